@@ -1,0 +1,1 @@
+//! Replays every batch, then cosigns it or halts with evidence.

@@ -1,0 +1,1 @@
+//! Reads dumps and batches from files.

@@ -1,0 +1,1 @@
+//! Asks every node for its position.

@@ -1,0 +1,1 @@
+//! The cluster folder, and the processes that run from it.

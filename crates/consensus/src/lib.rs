@@ -1,0 +1,1 @@
+//! A replicated log that survives old and empty disks.

@@ -1,0 +1,1 @@
+//! Keeps, serves and relays headers, deltas and cosignatures.

@@ -1,0 +1,65 @@
+//! Files, and exactly what a power cut may do to them.
+//!
+//! Until [`File::sync`] returns, any part of a write may be lost. Until [`Disk::sync`] returns, a
+//! create, rename or remove may be undone. A call that fails may have taken effect all the same.
+//! Every call blocks, so async code makes it through [`Workers`](crate::Workers).
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// One folder. Names hold no `/`.
+pub trait Disk: Send + Sync {
+    /// Makes an empty file, in place of any other of that name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens a file to read and write. It stays readable after it is removed or replaced.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The names of the files, sorted.
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the folder's names durable.
+    fn sync(&self) -> io::Result<()>;
+    /// A subfolder, durably made if it is missing.
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// The whole of a small file, or `None` if there is no such file.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let mut contents = vec![0; file.size()? as usize];
+        file.read_at(0, &mut contents)?;
+        Ok(Some(contents))
+    }
+
+    /// Durably replaces a small file. A crash leaves the old contents or the new.
+    fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let draft_name = format!("{name}.draft");
+        let draft = self.create(&draft_name)?;
+        draft.write_at(0, contents)?;
+        draft.sync()?;
+        self.rename(&draft_name, name)?;
+        self.sync()
+    }
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`. After an error, any part of them may have landed.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    /// Cuts the file, or extends it with zeros.
+    fn resize(&self, size: u64) -> io::Result<()>;
+    /// After an error, earlier writes may be gone for good even if a later sync succeeds.
+    fn sync(&self) -> io::Result<()>;
+    /// The contents of a file that will never change again, without copying them.
+    fn map(&self) -> io::Result<Bytes>;
+    /// Starts writing a range out without waiting, so that a later sync has little left to do and
+    /// does not hold up the log's.
+    fn start_writeback(&self, _offset: u64, _length: u64) {}
+}

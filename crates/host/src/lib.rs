@@ -1,0 +1,69 @@
+//! The disk, network, clock and threads that a node runs on.
+//!
+//! Nodes reach the outside world only through a [`Host`], so the same code runs on a real machine
+//! and in a seeded simulation. Timers are `tokio::time`, which a simulation drives too.
+
+mod disk;
+mod network;
+mod os_disk;
+mod workers;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use disk::{Disk, File};
+pub use network::{Listener, Network, Stream, Tcp};
+pub use os_disk::OsDisk;
+pub use workers::{Inline, Job, Lane, Threads, Workers};
+
+/// Everything outside the process, as one node sees it.
+#[derive(Clone)]
+pub struct Host {
+    /// The node's `data/` folder.
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub clock: Arc<dyn Clock>,
+    pub workers: Arc<dyn Workers>,
+    pub entropy: Arc<dyn Entropy>,
+}
+
+impl Host {
+    /// This machine, with `data_folder` locked against other processes.
+    pub fn real(data_folder: &Path, compute_threads: usize) -> io::Result<Self> {
+        Ok(Self {
+            disk: Arc::new(OsDisk::lock(data_folder)?),
+            network: Arc::new(Tcp),
+            clock: Arc::new(SystemClock),
+            workers: Arc::new(Threads::new(compute_threads)?),
+            entropy: Arc::new(SystemEntropy),
+        })
+    }
+}
+
+/// Wall time. It may jump either way, so nothing that must be right depends on it.
+pub trait Clock: Send + Sync {
+    fn unix_ms(&self) -> u64;
+}
+
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn unix_ms(&self) -> u64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+    }
+}
+
+/// Random numbers for boot ids, attempts and time-outs.
+pub trait Entropy: Send + Sync {
+    fn next_u64(&self) -> u64;
+}
+
+pub struct SystemEntropy;
+
+impl Entropy for SystemEntropy {
+    fn next_u64(&self) -> u64 {
+        getrandom::u64().expect("the operating system has a random source")
+    }
+}

@@ -1,0 +1,133 @@
+//! A folder of the real file system.
+
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Disk, File};
+
+pub struct OsDisk {
+    path: PathBuf,
+    /// The top folder's lock, which lasts as long as any subfolder is in use.
+    lock: Arc<fs::File>,
+}
+
+impl OsDisk {
+    /// Opens a folder, made if it is missing, and keeps other processes out of it.
+    pub fn lock(path: &Path) -> io::Result<Self> {
+        make_folder(path)?;
+        let lock = fs::File::open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("{} is in use by another process", path.display()),
+            ),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Self { path: path.to_owned(), lock: Arc::new(lock) })
+    }
+
+    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+        let file = options.read(true).write(true).mode(0o600).open(self.path.join(name))?;
+        Ok(Arc::new(OsFile(file)))
+    }
+}
+
+fn make_folder(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // Also when it was there already: whoever made it may have died before this sync.
+    fs::File::open(path.join(".."))?.sync_all()
+}
+
+impl Disk for OsDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        // Truncating in place would pull the pages from under anyone who has the old file mapped.
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.open_with(name, OpenOptions::new().create_new(true)),
+        }
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, &mut OpenOptions::new())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.path)?.sync_all()
+    }
+
+    fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        let path = self.path.join(name);
+        make_folder(&path)?;
+        Ok(Arc::new(Self { path, lock: self.lock.clone() }))
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(&self.path)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    #[allow(unsafe_code)]
+    fn map(&self) -> io::Result<Bytes> {
+        // SAFETY: callers map only files that they never write again, `create` never reuses a
+        // file, and the folder's lock keeps other nodes out. Readers check what they take from it.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&self.0) }?))
+    }
+
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code)]
+    fn start_writeback(&self, offset: u64, length: u64) {
+        use std::os::fd::AsRawFd;
+        let (descriptor, flags) = (self.0.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
+        // SAFETY: the call takes no pointer, and the descriptor is open. A failure shows at `sync`.
+        unsafe { libc::sync_file_range(descriptor, offset as i64, length as i64, flags) };
+    }
+}

@@ -1,0 +1,128 @@
+//! Where hashing and blocking calls run, away from the threads that serve sockets.
+//!
+//! A simulation runs all jobs on one thread, so a job never waits for another job or a channel.
+
+use std::io;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::oneshot;
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Each lane has threads of its own, so work in one never queues behind another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Hashing that a root is waiting for.
+    Compute,
+    /// Reads, writes and syncs that somebody is waiting for.
+    Disk,
+    /// Folding, scrubbing and snapshots, at low priority.
+    Background,
+}
+
+pub trait Workers: Send + Sync {
+    /// Starts a job. Jobs may run in any order.
+    fn spawn(&self, lane: Lane, job: Job);
+    /// Calls `task` with each of `0..count` on the compute threads, and returns when all are done.
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync));
+    fn compute_threads(&self) -> usize;
+}
+
+impl dyn Workers {
+    /// Starts a job now. It runs to its end even if the returned future is dropped.
+    pub fn run<T, F>(&self, lane: Lane, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(lane, Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a started job runs to its end") }
+    }
+
+    /// Maps `items` on the compute threads, keeping their order.
+    pub fn map<I: Send, T: Send>(
+        &self,
+        items: impl IntoIterator<Item = I>,
+        task: impl Fn(I) -> T + Sync,
+    ) -> Vec<T> {
+        let slots: Vec<_> = items.into_iter().map(|item| Mutex::new((Some(item), None))).collect();
+        self.for_each(slots.len(), &|index| {
+            let mut slot = slots[index].lock();
+            slot.1 = slot.0.take().map(&task);
+        });
+        slots.into_iter().map(|slot| slot.into_inner().1.expect("every index was run")).collect()
+    }
+}
+
+/// Real threads.
+pub struct Threads {
+    compute: ThreadPool,
+    disk: ThreadPool,
+    background: ThreadPool,
+}
+
+const DISK_THREADS: usize = 8;
+const BACKGROUND_NICENESS: i32 = 10;
+
+impl Threads {
+    /// With `compute_threads` 0, there is one for each core.
+    pub fn new(compute_threads: usize) -> io::Result<Self> {
+        let named = |name: &'static str, threads: usize| {
+            ThreadPoolBuilder::new()
+                .num_threads(threads)
+                .thread_name(move |n| format!("{name}-{n}"))
+        };
+        let compute = named("compute", compute_threads).build().map_err(io::Error::other)?;
+        let disk = named("disk", DISK_THREADS).build().map_err(io::Error::other)?;
+        let background = named("background", (compute.current_num_threads() / 2).max(2))
+            .start_handler(|_| lower_priority())
+            .build()
+            .map_err(io::Error::other)?;
+        Ok(Self { compute, disk, background })
+    }
+}
+
+/// Only Linux gives each thread a priority of its own; elsewhere this would slow the whole node.
+fn lower_priority() {
+    if cfg!(target_os = "linux") {
+        let _best_effort = rustix::process::nice(BACKGROUND_NICENESS);
+    }
+}
+
+impl Workers for Threads {
+    fn spawn(&self, lane: Lane, job: Job) {
+        match lane {
+            Lane::Compute => self.compute.spawn_fifo(job),
+            Lane::Disk => self.disk.spawn_fifo(job),
+            Lane::Background => self.background.spawn_fifo(job),
+        }
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        self.compute.install(|| (0..count).into_par_iter().with_max_len(1).for_each(task));
+    }
+
+    fn compute_threads(&self) -> usize {
+        self.compute.current_num_threads()
+    }
+}
+
+/// Runs every job at once, on the caller's thread.
+pub struct Inline;
+
+impl Workers for Inline {
+    fn spawn(&self, _lane: Lane, job: Job) {
+        job();
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(task);
+    }
+
+    fn compute_threads(&self) -> usize {
+        1
+    }
+}

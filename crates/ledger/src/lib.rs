@@ -1,0 +1,1 @@
+//! Orders, recomputes, seals and signs batches.

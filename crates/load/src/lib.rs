@@ -1,0 +1,1 @@
+//! Seeded load against a cluster, with every answer checked.

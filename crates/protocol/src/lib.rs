@@ -1,0 +1,1 @@
+//! Rootbook's encodings, hashing rules and checks.

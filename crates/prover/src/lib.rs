@@ -1,0 +1,1 @@
+//! Serves proofs under the latest roots.

@@ -1,0 +1,1 @@
+//! A copy of the ledger's tree, held to its signed headers.

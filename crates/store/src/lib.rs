@@ -1,0 +1,1 @@
+//! A versioned sparse Merkle map.

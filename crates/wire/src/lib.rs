@@ -1,0 +1,1 @@
+//! HTTP over mutual TLS, with rights by role.
