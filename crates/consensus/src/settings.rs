@@ -1,0 +1,45 @@
+//! Every size and period of the replicated log.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub heartbeat_ms: u64,
+    /// A follower campaigns after silence of `election_max_ms` plus a random min..max.
+    pub election_min_ms: u64,
+    pub election_max_ms: u64,
+    /// How long a peer may make no progress on a call before its connection is dropped.
+    pub stall_ms: u64,
+    /// The size at which a log file is closed and the next begun.
+    pub file_bytes: u64,
+    /// How much of the newest entries is also kept in memory.
+    pub cache_bytes: u64,
+    /// The most that one message carries, unless a single entry is larger.
+    pub message_bytes: u64,
+    /// The most that is sent to one follower and not yet synced by it.
+    pub window_bytes: u64,
+    /// With less free disk than this, a leader refuses large commands.
+    pub reserve_bytes: u64,
+    /// The operator's override, for one start: these voters are gone, so finish the roll call
+    /// without them. It is never read from a file, where it could be forgotten.
+    #[serde(skip)]
+    pub absent_voters: Vec<String>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 40,
+            election_min_ms: 200,
+            election_max_ms: 300,
+            stall_ms: 5000,
+            file_bytes: 64 << 20,
+            cache_bytes: 64 << 20,
+            message_bytes: 4 << 20,
+            window_bytes: 32 << 20,
+            reserve_bytes: 256 << 20,
+            absent_voters: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What the log holds, and what it tells the state machine above it.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+/// Names one entry for ever. Later terms sort higher, as in Raft's "up to date" rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.index, self.term)
+    }
+}
+
+/// Opaque bytes, in two parts so that a leader can label a large request without copying it.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Command {
+    /// At most [`Command::MAX_HEAD_BYTES`].
+    pub head: Bytes,
+    /// At most [`Command::MAX_BODY_BYTES`].
+    pub body: Bytes,
+    /// Whether [`Consensus::newest_flagged`](crate::Consensus::newest_flagged) reports it.
+    pub flagged: bool,
+}
+
+impl Command {
+    pub const MAX_HEAD_BYTES: usize = 64 << 10;
+    pub const MAX_BODY_BYTES: usize = 256 << 20;
+}
+
+/// Sizes only: the contents hold account names, and must stay out of logs.
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Command({} + {} bytes)", self.head.len(), self.body.len())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub id: LogId,
+    /// `None` in the first entry of each term, and nowhere else.
+    pub command: Option<Command>,
+}
+
+/// How far the state machine has durably come. It is also all that a snapshot carries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// A committed entry. The state covers it and everything before it.
+    pub applied: LogId,
+    /// At most [`Checkpoint::MAX_STATE_BYTES`].
+    pub state: Bytes,
+}
+
+impl Checkpoint {
+    pub const MAX_STATE_BYTES: usize = 16 << 20;
+}
+
+/// What happened to this node's log, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Forget every earlier event, and start from this checkpoint. It is always the first event,
+    /// and comes again when a peer sends a checkpoint because this node is too far behind.
+    /// Restoring may take minutes: the log goes on being replicated meanwhile.
+    Restore(Checkpoint),
+    /// The next entry, whether new or found on disk. It may be neither synced nor committed.
+    Appended(Entry),
+    /// The entries from this index on are gone. None of them was reported as committed.
+    Truncated { from: u64 },
+    /// This entry and all before it are committed. All of them were reported as appended.
+    Committed(LogId),
+    /// This entry and all before it are synced to this node's disk, and were reported as appended.
+    /// A leader's entry can be committed before it is durable here.
+    Durable(LogId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub phase: Phase,
+    /// The newest term that this node knows of.
+    pub term: u64,
+    /// Whether this node won `term`. It may have been deposed and not know it yet.
+    pub leading: bool,
+    /// The roster name of the leader of `term`, if known.
+    pub leader: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Making sure that its disk is not an old one. Until then it neither votes nor answers.
+    Joining { waiting_for: String },
+    Voting,
+    /// Out of the cluster for now, and back by itself once there is room.
+    DiskFull,
+    /// Out of the cluster until restarted. It still answers roll calls if its disk allows.
+    Halted { reason: String },
+}
+
+/// The command is in no log, and never will be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error("this node does not lead the term")]
+    NotLeader,
+    #[error("the command is larger than the log allows")]
+    TooLarge,
+    #[error("the leader's disk is full")]
+    DiskFull,
+}
+
+/// No majority confirmed a leader in time. Try again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no leader is confirmed by a majority")]
+pub struct NoQuorum;
