@@ -1,1 +1,53 @@
 //! HTTP over mutual TLS, with rights by role.
+//!
+//! A [`Transport`] is one member's way into the cluster. It [listens](Transport::listen) for the
+//! other members of the [`Roster`], and calls them through a [`Peer`]. Users, who are not members,
+//! reach a [`PublicServer`] through [`Peer::public`]. `docs/security.md` has the rules and limits.
+//!
+//! ```no_run
+//! # use rootbook_wire::*;
+//! # async fn example(transport: Transport) -> Result<(), Box<dyn std::error::Error>> {
+//! # let shutdown = tokio_util::sync::CancellationToken::new();
+//! let server = transport.listen().await?;
+//! let echo = |caller: Caller, request: Request| async move {
+//!     caller.require(&[Role::Exchange])?;
+//!     Ok(reply::bytes(read_body(request, 1024).await?))
+//! };
+//! tokio::spawn(server.serve(echo, shutdown));
+//!
+//! let echoed = transport.peer("ledger-1").post("/v1/echo", "hello").bytes(1024).await?;
+//! # Ok(()) }
+//! ```
+
+mod body;
+mod call;
+mod certificates;
+mod connection;
+mod guarded;
+mod peer;
+mod public;
+mod refusal;
+pub mod reply;
+mod request;
+mod roster;
+mod server;
+mod status;
+mod tls;
+mod transport;
+
+pub use body::Body;
+pub use call::{Call, CallError, Reply};
+pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
+pub use connection::{Limits, upgrade};
+pub use http::{Method, StatusCode, header};
+pub use peer::Peer;
+pub use public::{Exposure, PublicServer};
+pub use refusal::Refusal;
+pub use request::{parse, query, read_body, read_json, segments};
+pub use roster::{Member, Role, Roster, RosterError};
+pub use server::{Caller, Server};
+pub use status::{NodeStatus, State};
+pub use transport::Transport;
+
+pub type Request = http::Request<hyper::body::Incoming>;
+pub type Response = http::Response<Body>;

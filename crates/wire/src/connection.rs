@@ -1,0 +1,172 @@
+//! What the members' port and the public port share: accepting, limits and HTTP.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::header::{CONNECTION, UPGRADE};
+use http::{HeaderValue, StatusCode};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use rootbook_host::{Listener, Stream};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::guarded::Guarded;
+use crate::{Refusal, Request, Response, reply};
+
+pub(crate) const UPGRADE_PROTOCOL: HeaderValue = HeaderValue::from_static("rootbook");
+
+/// Connections past the limit that are being told so. Any more are closed without a word.
+const TURNED_AWAY_AT_ONCE: usize = 256;
+const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// Open connections on one port. Each carries one request at a time.
+    pub connections: usize,
+    /// Of those, how many one member may hold, so that it cannot shut the others out.
+    pub connections_per_member: usize,
+    pub handshake_timeout_ms: u64,
+    /// From the end of one response to the end of the next request's headers.
+    pub idle_timeout_ms: u64,
+    /// How long a caller may read nothing while we have more to send.
+    pub stall_timeout_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 16_384,
+            connections_per_member: 256,
+            handshake_timeout_ms: 5_000,
+            idle_timeout_ms: 30_000,
+            stall_timeout_ms: 10_000,
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn handshake_timeout(&self) -> Duration {
+        Duration::from_millis(self.handshake_timeout_ms)
+    }
+
+    pub(crate) fn guard(&self, stream: Box<dyn Stream>) -> Guarded {
+        Guarded::new(stream, Duration::from_millis(self.stall_timeout_ms))
+    }
+}
+
+/// Runs `connection` for each stream, with a refusal for it to give if the port is full. Every
+/// connection ends with `shutdown`, or when this future is dropped.
+pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
+    listener: Box<dyn Listener>,
+    limits: Limits,
+    shutdown: CancellationToken,
+    connection: impl Fn(Guarded, Result<(), Refusal>) -> F,
+) {
+    let seats = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
+    let doorway = Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE));
+    let mut connections = JoinSet::new();
+    let mut start = |stream, room, permit: OwnedSemaphorePermit| {
+        while connections.try_join_next().is_some() {}
+        connections.spawn(connection(limits.guard(stream), room).map(|()| drop(permit)));
+    };
+    let mut failing = false;
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        let was_failing = std::mem::replace(&mut failing, accepted.is_err());
+        let stream = match accepted {
+            Ok(stream) => stream,
+            Err(error) => {
+                if !was_failing {
+                    tracing::warn!(%error, "cannot accept connections");
+                }
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        if let Ok(seat) = seats.clone().try_acquire_owned() {
+            start(stream, Ok(()), seat);
+        } else if let Ok(place) = doorway.clone().try_acquire_owned() {
+            let full = format!("the server is at its limit of {} connections", limits.connections);
+            start(stream, Err(Refusal::unavailable(full)), place);
+        }
+    }
+    connections.shutdown().await;
+}
+
+/// Gives `refusal` to a caller without parsing anything that it sends.
+pub(crate) async fn turn_away(mut stream: impl Stream, refusal: Refusal) {
+    let _best_effort = timeout(TURN_AWAY_TIMEOUT, async {
+        // Clients discard a response that comes before their request.
+        stream.read_u8().await?;
+        stream.write_all(refusal.into_last_words().as_bytes()).await?;
+        stream.shutdown().await
+    })
+    .await;
+}
+
+/// Answers requests until the connection ends. `buffer_bytes` bounds a request's headers, and how
+/// far a response is produced ahead of its reader.
+pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
+    stream: impl Stream + 'static,
+    limits: Limits,
+    buffer_bytes: usize,
+    handler: impl Fn(Request) -> F,
+) {
+    let sequel = Sequel::default();
+    let service = service_fn(|mut request: Request| {
+        if request.headers().contains_key(UPGRADE) {
+            request.extensions_mut().insert(sequel.clone());
+        }
+        handler(request)
+            .map(|answer| Ok::<_, Infallible>(answer.unwrap_or_else(Refusal::into_response)))
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(Duration::from_millis(limits.idle_timeout_ms))
+        .max_buf_size(buffer_bytes)
+        .auto_date_header(false)
+        .serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = connection.with_upgrades().await {
+        return tracing::trace!(%error, "a connection ended");
+    }
+    let upgraded = sequel.0.lock().take();
+    if let Some(upgraded) = upgraded {
+        upgraded.await;
+    }
+}
+
+/// What a connection's task does after HTTP. Running it there keeps an upgraded stream under the
+/// same limits, revocation and shutdown as any other.
+#[derive(Clone, Default)]
+struct Sequel(Arc<Mutex<Option<BoxFuture<'static, ()>>>>);
+
+/// Accepts [`Peer::upgrade`](crate::Peer::upgrade). Once the handler has returned the response,
+/// `talk` gets the raw stream, whose writes must be flushed.
+pub fn upgrade<F: Future<Output = ()> + Send + 'static>(
+    mut request: Request,
+    talk: impl FnOnce(Box<dyn Stream>) -> F + Send + 'static,
+) -> Result<Response, Refusal> {
+    let sequel = request.extensions_mut().remove::<Sequel>();
+    let sequel = sequel.ok_or_else(|| Refusal::bad_request("this path needs an Upgrade header"))?;
+    let upgraded = hyper::upgrade::on(request);
+    *sequel.0.lock() = Some(Box::pin(async move {
+        if let Ok(stream) = upgraded.await {
+            talk(Box::new(TokioIo::new(stream))).await;
+        }
+    }));
+    let mut response = reply::with_status(StatusCode::SWITCHING_PROTOCOLS, Response::default());
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("upgrade"));
+    response.headers_mut().insert(UPGRADE, UPGRADE_PROTOCOL);
+    Ok(response)
+}

@@ -1,0 +1,80 @@
+//! A server's "no": a status, and a body of `{"error": "..."}`.
+
+use http::StatusCode;
+use serde::{Deserialize, Serialize};
+
+use crate::{Response, reply};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message} (HTTP {})", status.as_u16())]
+pub struct Refusal {
+    pub status: StatusCode,
+    pub message: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ErrorBody {
+    error: String,
+}
+
+/// A refusal ends up in logs and terminals, so a server cannot make it long.
+const MESSAGE_CHARS: usize = 1000;
+
+impl Refusal {
+    pub fn new(status: StatusCode, message: impl ToString) -> Self {
+        Self { status, message: message.to_string() }
+    }
+
+    /// 400: the same request will never work.
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    /// 403: not for this caller.
+    pub fn forbidden(message: impl ToString) -> Self {
+        Self::new(StatusCode::FORBIDDEN, message)
+    }
+
+    /// 404: not here yet.
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, message)
+    }
+
+    /// 404, for a method and path that the server does not have.
+    pub fn no_route() -> Self {
+        Self::not_found("no such method and path")
+    }
+
+    /// 410: no longer kept.
+    pub fn gone(message: impl ToString) -> Self {
+        Self::new(StatusCode::GONE, message)
+    }
+
+    /// 500: the server's own fault.
+    pub fn internal(message: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, message)
+    }
+
+    /// 503: try another server, or this one later.
+    pub fn unavailable(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    pub fn into_response(self) -> Response {
+        reply::with_status(self.status, reply::json(&ErrorBody { error: self.message }))
+    }
+
+    /// The whole HTTP response, for a connection that is turned away unparsed.
+    pub(crate) fn into_last_words(self) -> String {
+        let body = serde_json::json!(ErrorBody { error: self.message }).to_string();
+        let headers = "connection: close\r\ncontent-type: application/json\r\ncontent-length";
+        format!("HTTP/1.1 {}\r\n{headers}: {}\r\n\r\n{body}", self.status, body.len())
+    }
+
+    pub(crate) fn decode(status: StatusCode, body: &[u8]) -> Self {
+        let text = serde_json::from_slice::<ErrorBody>(body)
+            .map_or_else(|_| String::from_utf8_lossy(body).into_owned(), |body| body.error);
+        let printable = |char: char| if char.is_control() { ' ' } else { char };
+        Self { status, message: text.chars().take(MESSAGE_CHARS).map(printable).collect() }
+    }
+}

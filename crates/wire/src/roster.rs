@@ -1,0 +1,159 @@
+//! Who belongs to the cluster, and as what.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    Ledger,
+    Relay,
+    Prover,
+    OpenAuditor,
+    BlindAuditor,
+    /// Submits batches and operates the cluster.
+    Exchange,
+}
+
+impl Role {
+    pub const AUDITORS: &[Role] = &[Role::OpenAuditor, Role::BlindAuditor];
+
+    pub fn is_auditor(self) -> bool {
+        Self::AUDITORS.contains(&self)
+    }
+
+    /// The role without an auditor's form, as node names begin.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Ledger => "ledger",
+            Self::Relay => "relay",
+            Self::Prover => "prover",
+            Self::OpenAuditor | Self::BlindAuditor => "auditor",
+            Self::Exchange => "exchange",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::OpenAuditor => "open-auditor",
+            Self::BlindAuditor => "blind-auditor",
+            other => other.kind(),
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Also the DNS name in its server certificate.
+    pub name: String,
+    pub role: Role,
+    /// The Ed25519 public key in its certificate.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// `host:port` of its mutual-TLS port. Auditors and the exchange have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Where users reach a proof server, such as `http://127.0.0.1:7100`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_url: Option<String>,
+}
+
+impl Member {
+    /// Refuses with 403 unless the member has one of `roles`.
+    pub fn require(&self, roles: &[Role]) -> Result<(), Refusal> {
+        if roles.contains(&self.role) {
+            return Ok(());
+        }
+        Err(Refusal::forbidden(format!("the role {} may not do this", self.role)))
+    }
+}
+
+/// The members, each with a name and a key of its own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
+pub struct Roster {
+    members: Vec<Member>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unchecked {
+    members: Vec<Member>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    #[error("the name {0:?} must be 1 to 63 of a-z, 0-9 and inner hyphens, starting with a letter")]
+    BadName(String),
+    #[error("two members are named {0}")]
+    RepeatedName(String),
+    #[error("{0} has the key of another member")]
+    RepeatedKey(String),
+}
+
+impl Roster {
+    pub fn new(members: Vec<Member>) -> Result<Self, RosterError> {
+        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for Member { name, key, .. } in &members {
+            if !is_dns_label(name) {
+                return Err(RosterError::BadName(name.clone()));
+            }
+            if !names.insert(name) {
+                return Err(RosterError::RepeatedName(name.clone()));
+            }
+            if !keys.insert(key) {
+                return Err(RosterError::RepeatedKey(name.clone()));
+            }
+        }
+        Ok(Self { members })
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.role == role)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.name == name)
+    }
+
+    pub fn with_key(&self, key: &[u8; 32]) -> Option<&Member> {
+        self.members.iter().find(|member| member.key == *key)
+    }
+
+    /// Where auditors fetch and report: the relays, or the ledger nodes if there are none.
+    pub fn hubs(&self) -> impl Iterator<Item = &Member> {
+        let has_relays = self.with_role(Role::Relay).next().is_some();
+        self.with_role(if has_relays { Role::Relay } else { Role::Ledger })
+    }
+
+    /// Whether a connection that was admitted as `member` may go on.
+    pub(crate) fn still_admits(&self, member: &Member) -> bool {
+        self.named(&member.name).is_some_and(|now| (now.role, now.key) == (member.role, member.key))
+    }
+}
+
+impl TryFrom<Unchecked> for Roster {
+    type Error = RosterError;
+
+    fn try_from(unchecked: Unchecked) -> Result<Self, RosterError> {
+        Self::new(unchecked.members)
+    }
+}
+
+fn is_dns_label(name: &str) -> bool {
+    name.len() <= 63
+        && name.starts_with(|first: char| first.is_ascii_lowercase())
+        && !name.ends_with('-')
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+}

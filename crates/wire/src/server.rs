@@ -1,0 +1,99 @@
+//! The members' port.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_host::Listener;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::connection::{accept_all, speak_http, turn_away};
+use crate::guarded::Guarded;
+use crate::{Limits, Member, Refusal, Request, Response, Transport};
+
+/// The member that sent a request, as the roster lists it.
+pub type Caller = Arc<Member>;
+
+const BUFFER_BYTES: usize = 512 * 1024;
+
+/// A bound port, from [`Transport::listen`].
+pub struct Server {
+    listener: Box<dyn Listener>,
+    transport: Transport,
+    limits: Limits,
+}
+
+impl Server {
+    pub(crate) fn new(listener: Box<dyn Listener>, transport: Transport) -> Self {
+        Self { listener, transport, limits: Limits::default() }
+    }
+
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    pub fn port(&self) -> io::Result<u16> {
+        self.listener.port()
+    }
+
+    /// Serves until `shutdown`. A handler's future is dropped if its caller hangs up or is revoked,
+    /// so work that must finish belongs in a task of its own.
+    pub async fn serve<H, F>(self, handler: H, shutdown: CancellationToken)
+    where
+        H: Fn(Caller, Request) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<Response, Refusal>> + Send + 'static,
+    {
+        let Self { listener, transport, limits } = self;
+        let port = Arc::new(Port { transport, limits, handler, seats: Mutex::default() });
+        accept_all(listener, limits, shutdown, |stream, room| port.clone().attend(stream, room))
+            .await;
+    }
+}
+
+struct Port<H> {
+    transport: Transport,
+    limits: Limits,
+    handler: H,
+    /// Each of a member's connections holds a clone of its entry.
+    seats: Mutex<BTreeMap<String, Arc<()>>>,
+}
+
+impl<H, F> Port<H>
+where
+    H: Fn(Caller, Request) -> F,
+    F: Future<Output = Result<Response, Refusal>>,
+{
+    async fn attend(self: Arc<Self>, stream: Guarded, room: Result<(), Refusal>) {
+        let handshake = timeout(self.limits.handshake_timeout(), self.transport.identify(stream));
+        let (stream, member) = match handshake.await {
+            Ok(Ok(identified)) => identified,
+            Ok(Err(error)) => return tracing::debug!(%error, "a handshake failed"),
+            Err(_) => return tracing::debug!("a handshake timed out"),
+        };
+        let (caller, _seat) = match room.and_then(|()| self.admit(member)) {
+            Ok(admitted) => admitted,
+            Err(refusal) => return turn_away(stream, refusal).await,
+        };
+        let handler = |request| (self.handler)(caller.clone(), request);
+        tokio::select! {
+            biased;
+            () = self.transport.revoked(&caller) => {
+                tracing::info!(member = caller.name, "closed a revoked member's connection");
+            }
+            () = speak_http(stream, self.limits, BUFFER_BYTES, handler) => {}
+        }
+    }
+
+    fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {
+        let member = member.ok_or_else(|| Refusal::forbidden("this key is not in the roster"))?;
+        let limit = self.limits.connections_per_member;
+        let mut seats = self.seats.lock();
+        let seat = seats.entry(member.name.clone()).or_default();
+        if Arc::strong_count(seat) > limit {
+            return Err(Refusal::unavailable(format!("a member may hold {limit} connections")));
+        }
+        Ok((Arc::new(member), seat.clone()))
+    }
+}

@@ -1,0 +1,57 @@
+//! The answer to `GET /v1/status`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// Restoring or catching up, and not yet voting or answering.
+    Joining,
+    Ready,
+    /// Running, but behind the ledger or out of touch with it.
+    Stale,
+    /// Stopped on a contradiction, until an operator acts.
+    Halted,
+    /// Not answering. No node says this of itself.
+    Down,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Joining => "joining",
+            Self::Ready => "ready",
+            Self::Stale => "stale",
+            Self::Halted => "halted",
+            Self::Down => "down",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub role: Role,
+    pub state: State,
+    /// The newest published batch that the node holds.
+    pub batch: Option<u64>,
+    /// That batch's root, in hex.
+    pub root: Option<String>,
+    /// The exchange's id for that batch.
+    pub id: Option<u64>,
+    pub leader: bool,
+    /// Why the node is in its state, for people.
+    pub detail: Option<String>,
+}
+
+impl NodeStatus {
+    /// A node that holds no batch.
+    pub fn new(name: impl Into<String>, role: Role, state: State) -> Self {
+        let name = name.into();
+        Self { name, role, state, batch: None, root: None, id: None, leader: false, detail: None }
+    }
+}

@@ -1,0 +1,154 @@
+//! The rustls configurations. Only TLS 1.3 is compiled in.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    CertificateError, ClientConfig, CommonState, ConfigBuilder, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
+    WantsVerifier,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{CredentialError, Credentials};
+
+/// All of an RFC 8410 public key but the key.
+const SPKI_PREFIX: &[u8; 12] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+pub(crate) fn mutual(
+    credentials: &Credentials,
+) -> Result<(TlsAcceptor, TlsConnector), CredentialError> {
+    let chain = certificates(&credentials.certificate_pem)?;
+    let key = private_key(&credentials.key_pem)?;
+    let holder = KeyHolder(provider().signature_verification_algorithms);
+    let mut server = server_builder()
+        .with_client_cert_verifier(Arc::new(holder))
+        .with_single_cert(chain.clone(), key.clone_key())
+        .map_err(CredentialError::of("the certificate"))?;
+    let mut client = client_builder()
+        .with_root_certificates(roots(&credentials.authority_pem)?)
+        .with_client_auth_cert(chain, key)
+        .map_err(CredentialError::of("the certificate"))?;
+    // Members keep their connections, and each new one proves its key afresh.
+    server.send_tls13_tickets = 0;
+    client.resumption = Resumption::disabled();
+    Ok((Arc::new(server).into(), Arc::new(client).into()))
+}
+
+pub(crate) fn public_server(chain: &str, key: &str) -> Result<TlsAcceptor, CredentialError> {
+    let server = server_builder()
+        .with_no_client_auth()
+        .with_single_cert(certificates(chain)?, private_key(key)?)
+        .map_err(CredentialError::of("the certificate"))?;
+    Ok(Arc::new(server).into())
+}
+
+/// Trusts `authority_pem`, or else the operating system's authorities.
+pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector, CredentialError> {
+    let mut trusted = RootCertStore::empty();
+    match authority_pem {
+        Some(pem) => trusted = roots(pem)?,
+        None => {
+            _ = trusted.add_parsable_certificates(rustls_native_certs::load_native_certs().certs)
+        }
+    }
+    Ok(Arc::new(client_builder().with_root_certificates(trusted).with_no_client_auth()).into())
+}
+
+/// The Ed25519 key that the other side proved it holds.
+pub(crate) fn peer_key(connection: &CommonState) -> Option<[u8; 32]> {
+    key_in(connection.peer_certificates()?.first()?)
+}
+
+fn key_in(certificate: &CertificateDer<'_>) -> Option<[u8; 32]> {
+    let info = ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info();
+    info.strip_prefix(SPKI_PREFIX)?.try_into().ok()
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = ring::default_provider();
+    // The cheaper cipher first: every batch crosses the wire dozens of times.
+    let fastest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| *suite != fastest);
+    Arc::new(provider)
+}
+
+fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
+    let builder = ServerConfig::builder_with_provider(provider());
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3")
+}
+
+fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    let builder = ClientConfig::builder_with_provider(provider());
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3")
+}
+
+fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
+    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
+        Ok(chain) if !chain.is_empty() => Ok(chain),
+        _ => Err(CredentialError::of("a certificate file")("it holds no certificate in PEM")),
+    }
+}
+
+fn private_key(pem: &str) -> Result<PrivateKeyDer<'static>, CredentialError> {
+    // The parser's own error may quote a line of the key.
+    PrivateKeyDer::from_pem_slice(pem.as_bytes())
+        .map_err(|_| CredentialError::of("the key file")("it holds no private key in PEM"))
+}
+
+fn roots(pem: &str) -> Result<RootCertStore, CredentialError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(pem)? {
+        roots.add(certificate).map_err(CredentialError::of("the authority's certificate"))?;
+    }
+    Ok(roots)
+}
+
+/// Establishes only that the caller holds the Ed25519 key in its certificate. Who signed the
+/// certificate does not matter, because rights come from the key's entry in the roster.
+#[derive(Debug)]
+struct KeyHolder(WebPkiSupportedAlgorithms);
+
+impl ClientCertVerifier for KeyHolder {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        key_in(certificate).ok_or(CertificateError::BadEncoding)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}

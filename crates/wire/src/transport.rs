@@ -1,0 +1,178 @@
+//! One member's identity, its view of the roster, and the handshakes that rest on them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_host::{Listener, Network, Stream};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::guarded::Guarded;
+use crate::peer::{Pool, Target};
+use crate::{CredentialError, Credentials, Member, Peer, Role, Roster, Server, tls};
+
+/// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
+const READ_AHEAD_BYTES: usize = 128 * 1024;
+const WRITE_AHEAD_BYTES: usize = 256 * 1024;
+
+/// Cheap to clone. Clones share the roster and the idle connections.
+#[derive(Clone)]
+pub struct Transport {
+    shared: Arc<Shared>,
+    listen_address: Option<Arc<str>>,
+}
+
+struct Shared {
+    network: Arc<dyn Network>,
+    name: String,
+    security: Security,
+    roster: watch::Sender<Arc<Roster>>,
+    pools: Mutex<BTreeMap<String, Arc<Pool>>>,
+}
+
+enum Security {
+    Mutual(TlsAcceptor, TlsConnector),
+    Plain,
+}
+
+impl Transport {
+    /// Mutual TLS, as the member `name`.
+    pub fn tls(
+        network: Arc<dyn Network>,
+        name: &str,
+        credentials: &Credentials,
+        roster: Roster,
+    ) -> Result<Self, CredentialError> {
+        let (acceptor, connector) = tls::mutual(credentials)?;
+        Ok(Self::new(network, name, Security::Mutual(acceptor, connector), roster))
+    }
+
+    /// No security at all: a caller states its name and is believed. For simulations, which TLS's
+    /// randomness would keep from replaying, and for tests. No configuration leads here.
+    pub fn plain(network: Arc<dyn Network>, name: &str, roster: Roster) -> Self {
+        Self::new(network, name, Security::Plain, roster)
+    }
+
+    fn new(network: Arc<dyn Network>, name: &str, security: Security, roster: Roster) -> Self {
+        let roster = watch::Sender::new(Arc::new(roster));
+        let shared =
+            Shared { network, name: name.into(), security, roster, pools: Mutex::default() };
+        Self { shared: Arc::new(shared), listen_address: None }
+    }
+
+    /// Makes [`listen`](Self::listen) bind `address`, where that is not the one that others dial.
+    pub fn with_listen_address(self, address: &str) -> Self {
+        Self { listen_address: Some(address.into()), ..self }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.shared.name
+    }
+
+    pub fn network(&self) -> &Arc<dyn Network> {
+        &self.shared.network
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.shared.roster.borrow().clone()
+    }
+
+    pub fn watch_roster(&self) -> watch::Receiver<Arc<Roster>> {
+        self.shared.roster.subscribe()
+    }
+
+    /// Replaces the roster. Connections from and to any member that it drops, or whose role or key
+    /// it changes, are closed.
+    pub fn set_roster(&self, roster: Roster) {
+        self.shared.roster.send_replace(Arc::new(roster));
+    }
+
+    /// Binds this member's address.
+    pub async fn listen(&self) -> io::Result<Server> {
+        let address = match &self.listen_address {
+            Some(address) => address.to_string(),
+            None => self.find(self.name())?.1,
+        };
+        Ok(Server::new(listen(&*self.shared.network, &address).await?, self.clone()))
+    }
+
+    /// The member `name`, looked up in the roster at each dial.
+    pub fn peer(&self, name: &str) -> Peer {
+        let pool = self.shared.pools.lock().entry(name.into()).or_default().clone();
+        Peer::new(name, Target::Member(self.clone()), pool)
+    }
+
+    /// Every other member that has `role` now.
+    pub fn peers(&self, role: Role) -> Vec<Peer> {
+        let roster = self.roster();
+        let others = roster.with_role(role).filter(|member| member.name != self.name());
+        others.map(|member| self.peer(&member.name)).collect()
+    }
+
+    fn find(&self, name: &str) -> io::Result<(Member, String)> {
+        let member = self.roster().named(name).cloned();
+        let found = member.and_then(|member| Some((member.clone(), member.address?)));
+        found.ok_or_else(|| io::Error::other(format!("the roster has no address for {name}")))
+    }
+
+    /// Ends once the roster no longer lists `member` as it did.
+    pub(crate) fn revoked(&self, member: &Member) -> impl Future<Output = ()> + use<> {
+        let (mut roster, member) = (self.watch_roster(), member.clone());
+        async move {
+            if roster.wait_for(|roster| !roster.still_admits(&member)).await.is_err() {
+                // The transport is gone, so the roster will never change again.
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// The dialler's half of the handshake.
+    pub(crate) async fn dial(&self, name: &str) -> io::Result<(Box<dyn Stream>, Member)> {
+        let (member, address) = self.find(name)?;
+        let mut stream = self.shared.network.connect(&address).await?;
+        let Security::Mutual(_, connector) = &self.shared.security else {
+            let own_name = self.name().as_bytes();
+            stream.write_all(&[&[own_name.len() as u8], own_name].concat()).await?;
+            return Ok((stream, member));
+        };
+        let server_name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
+        let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
+        let mut stream = connector.connect(server_name, stream).await?;
+        // The authority cannot take a certificate back, but the roster can.
+        if tls::peer_key(stream.get_ref().1) != Some(member.key) {
+            return Err(io::Error::other("the server's key is not the one in the roster"));
+        }
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
+        Ok((Box::new(stream), member))
+    }
+
+    /// The listener's half of the handshake. A stranger is no member.
+    pub(crate) async fn identify(
+        &self,
+        mut stream: Guarded,
+    ) -> io::Result<(Box<dyn Stream>, Option<Member>)> {
+        let Security::Mutual(acceptor, _) = &self.shared.security else {
+            let mut name = vec![0; stream.read_u8().await?.into()];
+            stream.read_exact(&mut name).await?;
+            let member = self.roster().named(&String::from_utf8_lossy(&name)).cloned();
+            return Ok((Box::new(stream), member));
+        };
+        let mut stream =
+            acceptor.accept(BufReader::with_capacity(READ_AHEAD_BYTES, stream)).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
+        let key = tls::peer_key(stream.get_ref().1);
+        let member = key.and_then(|key| self.roster().with_key(&key).cloned());
+        Ok((Box::new(stream), member))
+    }
+}
+
+pub(crate) async fn listen(network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {
+    let explain = |error: io::Error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    };
+    network.listen(address).await.map_err(explain)
+}
