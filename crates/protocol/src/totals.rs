@@ -1,0 +1,140 @@
+//! What a slice owes in each asset.
+
+use std::fmt;
+
+use crate::amount::write_units;
+use crate::codec::{preamble, require, sha256};
+use crate::{Amount, AssetIndex, Blinder, DecodeError, Digest, Encoded, OpenRecord, Reader};
+
+const KIND: u8 = b'N';
+
+/// A sum of amounts, modulo 2^256. No tree has enough entries to wrap it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Total {
+    pub high: u128,
+    pub low: u128,
+}
+
+impl Total {
+    #[inline]
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        let (low, carry) = self.low.overflowing_add(other.low);
+        Self { high: self.high.wrapping_add(other.high).wrapping_add(carry.into()), low }
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn minus(self, other: Self) -> Self {
+        let (low, borrow) = self.low.overflowing_sub(other.low);
+        Self { high: self.high.wrapping_sub(other.high).wrapping_sub(borrow.into()), low }
+    }
+}
+
+impl From<Amount> for Total {
+    #[inline]
+    fn from(amount: Amount) -> Self {
+        Self { high: 0, low: amount.0 }
+    }
+}
+
+impl fmt::Display for Total {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Long division by ten, a byte at a time.
+        let mut quotient = [self.high.to_be_bytes(), self.low.to_be_bytes()].concat();
+        let mut units = String::new();
+        while quotient.iter().any(|&byte| byte != 0) {
+            let mut remainder = 0;
+            for byte in &mut quotient {
+                let dividend = remainder * 256 + u16::from(*byte);
+                (*byte, remainder) = ((dividend / 10) as u8, dividend % 10);
+            }
+            units.insert(0, char::from(b'0' + remainder as u8));
+        }
+        write_units(formatter, &units)
+    }
+}
+
+/// A total for each asset.
+#[derive(Clone, Debug, Default)]
+pub struct Totals(Vec<Total>);
+
+impl Totals {
+    #[inline]
+    pub fn add(&mut self, record: &OpenRecord) {
+        let total = self.slot(record.asset);
+        *total = total.plus(record.amount.into());
+    }
+
+    #[inline]
+    pub fn remove(&mut self, record: &OpenRecord) {
+        let total = self.slot(record.asset);
+        *total = total.minus(record.amount.into());
+    }
+
+    /// Adds the totals of other entries.
+    pub fn merge(&mut self, other: &Self) {
+        for (asset, theirs) in other.iter() {
+            let total = self.slot(asset);
+            *total = total.plus(theirs);
+        }
+    }
+
+    /// The totals other than zero, by rising asset index.
+    pub fn iter(&self) -> impl Iterator<Item = (AssetIndex, Total)> {
+        let all = (0..=AssetIndex::MAX).zip(self.0.iter().copied());
+        all.filter(|(_, total)| *total != Total::default())
+    }
+
+    /// Stays the same while the slice is untouched, so it can be kept from batch to batch.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.encode())
+    }
+
+    /// What the slice table holds, given [`Self::digest`].
+    pub fn commitment(digest: &Digest, blinder: &Blinder) -> Digest {
+        Digest(sha256(&[&[0x04], &blinder.0, &digest.0]))
+    }
+
+    #[inline]
+    fn slot(&mut self, asset: AssetIndex) -> &mut Total {
+        let index = usize::from(asset);
+        if index >= self.0.len() {
+            self.0.resize(index + 1, Total::default());
+        }
+        &mut self.0[index]
+    }
+}
+
+impl PartialEq for Totals {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Totals {}
+
+impl Encoded for Totals {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(preamble(KIND));
+        out.extend((self.iter().count() as u32).to_be_bytes());
+        for (asset, total) in self.iter() {
+            out.extend(asset.to_be_bytes());
+            out.extend(total.high.to_be_bytes());
+            out.extend(total.low.to_be_bytes());
+        }
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.preamble(KIND)?;
+        let mut totals = Self::default();
+        for _ in 0..reader.u32()? {
+            let (asset, total) =
+                (reader.u16()?, Total { high: reader.u128()?, low: reader.u128()? });
+            require(usize::from(asset) >= totals.0.len(), "totals are out of order")?;
+            require(total != Total::default(), "a total of zero is listed")?;
+            *totals.slot(asset) = total;
+        }
+        Ok(totals)
+    }
+}

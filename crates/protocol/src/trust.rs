@@ -1,0 +1,266 @@
+//! The trust file, and whether a header is signed and cosigned as it demands.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::preamble;
+use crate::{Cosignature, DecodeError, Encoded, Form, Header, KeyId, LedgerId, PublicKey};
+use crate::{Reader, SignedHeader};
+
+/// The keys that somebody believes, and how many auditors they ask for.
+///
+/// Unknown fields are refused, since a misspelt one would quietly ask for less.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trust {
+    pub version: u32,
+    pub ledger: LedgerId,
+    pub ledger_keys: Vec<LedgerKey>,
+    pub auditors: Vec<Auditor>,
+    /// Each must be met for every slice.
+    pub require: Vec<Requirement>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LedgerKey {
+    pub key: PublicKey,
+    /// Set once the key is retired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_batch: Option<u64>,
+}
+
+/// One key of an auditor. Keys that share a name count once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Auditor {
+    pub name: String,
+    pub key: PublicKey,
+    pub form: Form,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
+    /// Set once the key is retired, so that older receipts still hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_batch: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Requirement {
+    pub at_least: usize,
+    /// Count only open auditors' open cosignatures.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub open: bool,
+    /// Count only this group's auditors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TrustError {
+    #[error("the trust file has version {0}, which this release does not read")]
+    Version(u32),
+    #[error("the trust file lists the auditor's key {0} twice")]
+    RepeatedKey(PublicKey),
+    #[error("the header belongs to another ledger than the trust file")]
+    OtherLedger,
+    #[error("the header of batch {batch} is not signed by a trusted ledger key")]
+    Unsigned { batch: u64 },
+    #[error("the header of batch {batch} is given as a change of key, and is not the next one")]
+    BadHandover { batch: u64 },
+    #[error("a cosignature is forged, or is for another header")]
+    BadCosignature,
+    /// More may still arrive.
+    #[error("{found} of the {} that the trust file demands", needed.describe())]
+    TooFewCosigners { needed: Requirement, found: usize },
+}
+
+impl Requirement {
+    fn describe(&self) -> String {
+        let open = if self.open { "open " } else { "" };
+        let group = self.group.as_ref().map_or(String::new(), |group| format!(" from {group:?}"));
+        format!("{} {open}cosignatures{group}", self.at_least)
+    }
+
+    fn counts(&self, auditor: &Auditor, cosignature: &Cosignature) -> bool {
+        let is_open = auditor.form == Form::Open && cosignature.form == Form::Open;
+        (is_open || !self.open) && self.group.iter().all(|group| auditor.groups.contains(group))
+    }
+}
+
+/// A header with all that vouches for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attested {
+    pub header: SignedHeader,
+    /// The headers that changed the ledger's key, oldest first, for trust files older than it.
+    pub handovers: Vec<SignedHeader>,
+    pub cosignatures: Vec<Cosignature>,
+}
+
+/// A header that [`Trust::check`] has accepted.
+#[derive(Clone, Debug)]
+pub struct Trusted {
+    pub header: Header,
+    /// How many auditors cover the least covered slice.
+    pub cosigners: usize,
+    pub keyring: Keyring,
+}
+
+/// The ledger's keys: those in a trust file, and those that they handed over to.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    ledger: LedgerId,
+    keys: Vec<LedgerKey>,
+}
+
+impl Trust {
+    pub const VERSION: u32 = 1;
+
+    /// Asks for two thirds of the auditors, with at least one open if there is one.
+    pub fn new(ledger: LedgerId, ledger_key: PublicKey, auditors: Vec<Auditor>) -> Self {
+        let ledger_keys = vec![LedgerKey { key: ledger_key, last_batch: None }];
+        let require = Self::default_requirements(&auditors);
+        Self { version: Self::VERSION, ledger, ledger_keys, auditors, require }
+    }
+
+    pub fn default_requirements(auditors: &[Auditor]) -> Vec<Requirement> {
+        let serving = || auditors.iter().filter(|auditor| auditor.last_batch.is_none());
+        let names: BTreeSet<_> = serving().map(|auditor| &auditor.name).collect();
+        let at_least = (2 * names.len()).div_ceil(3);
+        let mut require = vec![Requirement { at_least, open: false, group: None }];
+        if serving().any(|auditor| auditor.form == Form::Open) {
+            require.push(Requirement { at_least: 1, open: true, group: None });
+        }
+        require
+    }
+
+    pub fn validate(&self) -> Result<(), TrustError> {
+        if self.version != Self::VERSION {
+            return Err(TrustError::Version(self.version));
+        }
+        let mut seen = BTreeSet::new();
+        let repeated = self.auditors.iter().find(|auditor| !seen.insert(auditor.key));
+        repeated.map_or(Ok(()), |auditor| Err(TrustError::RepeatedKey(auditor.key)))
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        Keyring { ledger: self.ledger, keys: self.ledger_keys.clone() }
+    }
+
+    /// Whose cosignature this is, going by its key and batch alone.
+    pub fn auditor_of(&self, cosignature: &Cosignature) -> Option<&Auditor> {
+        let auditor = self.auditors.iter().find(|auditor| auditor.key == cosignature.auditor)?;
+        auditor.last_batch.is_none_or(|last| cosignature.batch <= last).then_some(auditor)
+    }
+
+    /// Checks every signature, then that there are enough.
+    pub fn check(&self, attested: &Attested) -> Result<Trusted, TrustError> {
+        self.validate()?;
+        let keyring = self.keyring().after(&attested.handovers)?;
+        let header = *keyring.check(&attested.header)?;
+        if !attested.cosignatures.iter().all(|one| one.is_about(&header) && one.is_signed()) {
+            return Err(TrustError::BadCosignature);
+        }
+        let cosigners = self.count_cosigners(&header, &attested.cosignatures)?;
+        Ok(Trusted { header, cosigners, keyring })
+    }
+
+    /// Holds cosignatures that are already checked against the requirements.
+    pub fn count_cosigners(
+        &self,
+        header: &Header,
+        cosignatures: &[Cosignature],
+    ) -> Result<usize, TrustError> {
+        let known: Vec<_> =
+            cosignatures.iter().filter_map(|one| Some((self.auditor_of(one)?, one))).collect();
+        // Coverage can only drop at the first slice, or just past the end of somebody's range.
+        let mut edges = BTreeSet::from([0]);
+        edges.extend(known.iter().map(|(_, one)| one.slices.last() + 1));
+        let fewest = |requirement: &Requirement| {
+            let covering = |&slice: &usize| {
+                let counted = known.iter().filter(|(auditor, one)| {
+                    one.slices.contains(slice) && requirement.counts(auditor, one)
+                });
+                counted.map(|(auditor, _)| &auditor.name).collect::<BTreeSet<_>>().len()
+            };
+            edges.range(..header.slicing.count()).map(covering).min().unwrap_or(0)
+        };
+        for requirement in &self.require {
+            let found = fewest(requirement);
+            if found < requirement.at_least {
+                return Err(TrustError::TooFewCosigners { needed: requirement.clone(), found });
+            }
+        }
+        Ok(fewest(&Requirement { at_least: 0, open: false, group: None }))
+    }
+}
+
+impl Keyring {
+    /// Follows changes of key. Those that no known key signed are passed over, since a trust file
+    /// may be newer than they are.
+    pub fn after(mut self, handovers: &[SignedHeader]) -> Result<Self, TrustError> {
+        let mut newest = None;
+        for signed in handovers {
+            let Header { batch, key_id, next_key, .. } = signed.header;
+            if !signed.header.hands_over() || newest.replace(batch) >= Some(batch) {
+                return Err(TrustError::BadHandover { batch });
+            }
+            if self.with_id(key_id).next().is_some() {
+                self.check(signed)?;
+                self.learn(next_key);
+            }
+        }
+        Ok(self)
+    }
+
+    /// Adds the key that an accepted header names for the next.
+    pub fn learn(&mut self, key: PublicKey) {
+        if self.keys.iter().all(|known| known.key != key) {
+            self.keys.push(LedgerKey { key, last_batch: None });
+        }
+    }
+
+    pub fn check<'a>(&self, signed: &'a SignedHeader) -> Result<&'a Header, TrustError> {
+        let header = &signed.header;
+        if header.ledger != self.ledger {
+            return Err(TrustError::OtherLedger);
+        }
+        let signed_it = |known: &LedgerKey| {
+            known.last_batch.is_none_or(|last| header.batch <= last)
+                && signed.is_signed_by(&known.key)
+        };
+        let is_signed = self.with_id(header.key_id).any(signed_it);
+        is_signed.then_some(header).ok_or(TrustError::Unsigned { batch: header.batch })
+    }
+
+    pub(crate) fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
+    pub(crate) fn with_id(&self, id: KeyId) -> impl Iterator<Item = &LedgerKey> {
+        self.keys.iter().filter(move |known| known.key.id() == id)
+    }
+}
+
+const ATTESTED_KIND: u8 = b'T';
+
+impl Encoded for Attested {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(preamble(ATTESTED_KIND));
+        self.header.write(out);
+        out.extend((self.handovers.len() as u32).to_be_bytes());
+        self.handovers.iter().for_each(|handover| handover.write(out));
+        out.extend((self.cosignatures.len() as u32).to_be_bytes());
+        self.cosignatures.iter().for_each(|cosignature| cosignature.write(out));
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        fn list<T: Encoded>(reader: &mut Reader<'_>) -> Result<Vec<T>, DecodeError> {
+            (0..reader.u32()?).map(|_| T::read(reader)).collect()
+        }
+        reader.preamble(ATTESTED_KIND)?;
+        let header = SignedHeader::read(reader)?;
+        Ok(Self { header, handovers: list(reader)?, cosignatures: list(reader)? })
+    }
+}
