@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::client::danger::HandshakeSignatureValid;
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature};
+use rustls::crypto::{
+    CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature,
+};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::ParsedCertificate;
@@ -72,21 +74,21 @@ fn key_in(certificate: &CertificateDer<'_>) -> Option<[u8; 32]> {
 }
 
 fn provider() -> Arc<CryptoProvider> {
-    let mut provider = ring::default_provider();
+    let mut provider = aws_lc_rs::default_provider();
     // The cheaper cipher first: every batch crosses the wire dozens of times.
-    let fastest = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    let fastest = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != fastest);
     Arc::new(provider)
 }
 
 fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
     let builder = ServerConfig::builder_with_provider(provider());
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3")
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
 fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     let builder = ClientConfig::builder_with_provider(provider());
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("ring has TLS 1.3")
+    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
 fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
