@@ -4,6 +4,7 @@
 //! and in a seeded simulation. Timers are `tokio::time`, which a simulation drives too.
 
 mod disk;
+mod memory_disk;
 mod network;
 mod os_disk;
 mod workers;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use disk::{Disk, File};
+pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use os_disk::OsDisk;
 pub use workers::{Inline, Job, Lane, Threads, Workers};
@@ -39,6 +41,17 @@ impl Host {
             workers: Arc::new(Threads::new(compute_threads)?),
             entropy: Arc::new(SystemEntropy),
         })
+    }
+
+    /// Real sockets and time around any disk, with every job run where it is started.
+    pub fn inline(disk: impl Disk + 'static) -> Self {
+        Self {
+            disk: Arc::new(disk),
+            network: Arc::new(Tcp),
+            clock: Arc::new(SystemClock),
+            workers: Arc::new(Inline),
+            entropy: Arc::new(SystemEntropy),
+        }
     }
 }
 
