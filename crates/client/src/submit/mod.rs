@@ -1,1 +1,15 @@
-//! Submits batches to the ledger.
+//! Submits batches to the ledger and learns what became of them.
+//!
+//! Build [`Rows`] with a [`RowsBuilder`], hand them to a [`Submitter`] and act on the [`Outcome`].
+//! [`request`] and [`api`] are the bytes on the wire, which ledger nodes share.
+
+pub mod api;
+mod leader;
+mod outcome;
+pub mod request;
+mod rows;
+mod submitter;
+
+pub use outcome::{Outcome, Reason};
+pub use rows::{Chunk, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
+pub use submitter::{Batch, Submitter, SubmitterSettings};

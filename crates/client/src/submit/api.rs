@@ -1,0 +1,57 @@
+//! The paths and JSON bodies of the ledger's API, as `docs/ledger-api.md` gives them.
+
+use rootbook_protocol::{PublicKey, Root, SignedHeader};
+use serde::{Deserialize, Serialize};
+
+use super::Reason;
+
+pub const TICKET_PATH: &str = "/v1/ticket";
+pub const SUBMIT_PATH: &str = "/v1/submit";
+pub const OUTCOME_PATH: &str = "/v1/outcome";
+pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
+/// An HTTP header with the newest signed header that the caller has seen, in hex.
+pub const SEEN_HEADER: &str = "rootbook-seen";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TicketQuery {
+    pub id: u64,
+    /// The term in which the caller last saw this node lead. In any other, the node first checks
+    /// with a majority that it still does.
+    pub term: Option<u64>,
+}
+
+/// The leader's leave to submit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    pub ticket: u64,
+    pub term: u64,
+    pub max_rows: u32,
+    /// How long ago this leader told somebody that the id was rejected, if it did.
+    pub fenced_ms_ago: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OutcomeQuery {
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyChange {
+    pub key: PublicKey,
+}
+
+/// The leader's last word on one attempt or query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Answer {
+    Saved {
+        batch: u64,
+        root: Root,
+        header: Box<SignedHeader>,
+    },
+    Rejected {
+        reason: Reason,
+    },
+    /// This attempt decided nothing: send it again with the same ticket.
+    Retry,
+}

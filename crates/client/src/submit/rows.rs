@@ -1,0 +1,232 @@
+//! A batch's rows, encoded once as in `docs/ledger-api.md` and never copied again.
+//!
+//! The rows lie in chunks behind a table of their lengths and digests, so a node can check, parse
+//! and tag each chunk on a different core without a pass over the whole.
+
+use bytes::{Buf, BufMut, Bytes};
+use rootbook_protocol::{Account, Asset};
+use sha2::{Digest, Sha256};
+
+/// Every chunk but the last holds this many rows, which fixes the index of each row.
+const CHUNK_ROWS: usize = 512;
+const MAX_ROW_BYTES: usize = 1 + Account::MAX_BYTES + 1 + Asset::MAX_BYTES + 1 + 16;
+/// The kind and the number of rows.
+const HEAD_BYTES: usize = 1 + 4;
+/// A chunk's length and digest.
+const TABLE_ENTRY_BYTES: usize = 4 + 32;
+const MINUS_BIT: u8 = 0x80;
+
+/// What the amounts of a batch mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Credits and debits. An entry may appear many times, and only its net result counts.
+    Changes = 1,
+    /// New balances. Each entry appears once.
+    Balances = 2,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sign {
+    Plus,
+    Minus,
+}
+
+/// One row. `amount` counts units of 10^-18.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Row<'a> {
+    pub account: &'a str,
+    pub asset: Asset,
+    pub sign: Sign,
+    pub amount: u128,
+}
+
+/// Why bytes or a row cannot be part of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("the request is not in a format that this version reads")]
+    Format,
+    #[error("the request does not match its checksum")]
+    Checksum,
+    #[error("an account must be 1 to 128 bytes of UTF-8")]
+    Account { row: u32 },
+    #[error("an asset must be 1 to 20 characters of A-Z 0-9 . _ -")]
+    Asset { row: u32 },
+    #[error("a balance cannot be negative")]
+    NegativeBalance { row: u32 },
+}
+
+pub struct RowsBuilder {
+    kind: Kind,
+    count: u32,
+    table: Vec<u8>,
+    chunks: Vec<u8>,
+    open_chunk_start: usize,
+}
+
+impl RowsBuilder {
+    pub fn new(kind: Kind) -> Self {
+        Self { kind, count: 0, table: Vec::new(), chunks: Vec::new(), open_chunk_start: 0 }
+    }
+
+    /// Adds a row. A rejection names rows by the order of these calls, from 0.
+    pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
+        let row = row.checked(self.kind, self.count)?;
+        for text in [row.account.as_bytes(), row.asset.as_bytes()] {
+            self.chunks.put_u8(text.len() as u8);
+            self.chunks.put_slice(text);
+        }
+        let digits = &row.amount.to_be_bytes()[row.amount.leading_zeros() as usize / 8..];
+        let sign_bit = if row.sign == Sign::Minus { MINUS_BIT } else { 0 };
+        self.chunks.put_u8(sign_bit | digits.len() as u8);
+        self.chunks.put_slice(digits);
+        self.count += 1;
+        if (self.count as usize).is_multiple_of(CHUNK_ROWS) {
+            self.close_chunk();
+        }
+        Ok(())
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn finish(mut self) -> Rows {
+        if self.open_chunk_start < self.chunks.len() {
+            self.close_chunk();
+        }
+        let head = [&[self.kind as u8][..], &self.count.to_be_bytes()].concat();
+        let encoded = [head, self.table, self.chunks].concat().into();
+        Rows { kind: self.kind, count: self.count, encoded }
+    }
+
+    fn close_chunk(&mut self) {
+        let chunk = &self.chunks[self.open_chunk_start..];
+        self.table.put_u32(chunk.len() as u32);
+        self.table.put_slice(&Sha256::digest(chunk));
+        self.open_chunk_start = self.chunks.len();
+    }
+}
+
+impl Row<'_> {
+    /// Applies the rules that builder and reader share. Minus zero is zero.
+    fn checked(self, kind: Kind, row: u32) -> Result<Self, Malformed> {
+        let sign = if self.amount == 0 { Sign::Plus } else { self.sign };
+        if !(1..=Account::MAX_BYTES).contains(&self.account.len()) {
+            Err(Malformed::Account { row })
+        } else if kind == Kind::Balances && sign == Sign::Minus {
+            Err(Malformed::NegativeBalance { row })
+        } else {
+            Ok(Self { sign, ..self })
+        }
+    }
+}
+
+/// The finished rows of a batch. Cheap to clone.
+#[derive(Clone)]
+pub struct Rows {
+    kind: Kind,
+    count: u32,
+    encoded: Bytes,
+}
+
+impl Rows {
+    /// The longest encoding that `count` rows can have.
+    pub const fn max_bytes(count: u32) -> usize {
+        table_end(count) + count as usize * MAX_ROW_BYTES
+    }
+
+    /// Checks the layout alone. The rows are checked as each chunk is read.
+    pub fn decode(encoded: Bytes) -> Result<Self, Malformed> {
+        let mut head = encoded.get(..HEAD_BYTES).ok_or(Malformed::Format)?;
+        let kind = match head.get_u8() {
+            1 => Kind::Changes,
+            2 => Kind::Balances,
+            _ => return Err(Malformed::Format),
+        };
+        let count = head.get_u32();
+        let table = encoded.get(HEAD_BYTES..table_end(count)).ok_or(Malformed::Format)?;
+        let chunk_bytes: u64 =
+            table.chunks_exact(TABLE_ENTRY_BYTES).map(|mut entry| u64::from(entry.get_u32())).sum();
+        if table_end(count) as u64 + chunk_bytes != encoded.len() as u64 {
+            return Err(Malformed::Format);
+        }
+        Ok(Self { kind, count, encoded })
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn encoded(&self) -> &Bytes {
+        &self.encoded
+    }
+
+    /// Covers every byte, through the chunks' digests in the table.
+    pub fn digest(&self) -> [u8; 32] {
+        Sha256::digest(&self.encoded[..table_end(self.count)]).into()
+    }
+
+    pub fn chunks(&self) -> impl Iterator<Item = Chunk<'_>> {
+        let (head_and_table, mut rest) = self.encoded.split_at(table_end(self.count));
+        let entries = head_and_table[HEAD_BYTES..].chunks_exact(TABLE_ENTRY_BYTES);
+        entries.zip((0..self.count).step_by(CHUNK_ROWS)).map(move |(mut entry, first_row)| {
+            let bytes;
+            (bytes, rest) = rest.split_at(entry.get_u32() as usize);
+            let count = (self.count - first_row).min(CHUNK_ROWS as u32);
+            Chunk { kind: self.kind, first_row, count, digest: entry, bytes }
+        })
+    }
+}
+
+const fn table_end(count: u32) -> usize {
+    HEAD_BYTES + (count as usize).div_ceil(CHUNK_ROWS) * TABLE_ENTRY_BYTES
+}
+
+/// A run of rows that can be read without the others.
+pub struct Chunk<'a> {
+    kind: Kind,
+    first_row: u32,
+    count: u32,
+    digest: &'a [u8],
+    bytes: &'a [u8],
+}
+
+impl<'a> Chunk<'a> {
+    /// The index in the batch of this chunk's first row.
+    pub fn first_row(&self) -> u32 {
+        self.first_row
+    }
+
+    /// Checks the chunk against its digest and parses it.
+    pub fn read(&self) -> Result<Vec<Row<'a>>, Malformed> {
+        if Sha256::digest(self.bytes)[..] != *self.digest {
+            return Err(Malformed::Checksum);
+        }
+        let mut rest = self.bytes;
+        let mut rows = Vec::with_capacity(self.count as usize);
+        for row in self.first_row..self.first_row + self.count {
+            rows.push(take_row(&mut rest, row)?.checked(self.kind, row)?);
+        }
+        if rest.is_empty() { Ok(rows) } else { Err(Malformed::Format) }
+    }
+}
+
+fn take_row<'a>(rest: &mut &'a [u8], row: u32) -> Result<Row<'a>, Malformed> {
+    let mut take = |length: u8| rest.split_off(..length as usize).ok_or(Malformed::Format);
+    let length = take(1)?[0];
+    let account = str::from_utf8(take(length)?).map_err(|_| Malformed::Account { row })?;
+    let length = take(1)?[0];
+    let asset = Asset::new(take(length)?).map_err(|_| Malformed::Asset { row })?;
+    let marker = take(1)?[0];
+    let digits = take(marker & !MINUS_BIT)?;
+    if digits.len() > size_of::<u128>() {
+        return Err(Malformed::Format);
+    }
+    let amount = digits.iter().fold(0, |amount, &digit| amount << 8 | u128::from(digit));
+    let sign = if marker & MINUS_BIT == 0 { Sign::Plus } else { Sign::Minus };
+    Ok(Row { account, asset, sign, amount })
+}

@@ -1,0 +1,254 @@
+//! Sends batches in order, and keeps at each until its outcome is certain or patience runs out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootbook_protocol::PublicKey;
+use rootbook_wire::{Body, CallError, StatusCode, Transport};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::api::{Answer, KeyChange, OUTCOME_PATH, OutcomeQuery, SIGNING_KEY_PATH, SUBMIT_PATH};
+use super::leader::{Finder, Leader};
+use super::request::{After, Attempt, Request};
+use super::{Outcome, Reason, Rows};
+
+#[derive(Clone)]
+pub struct Batch {
+    /// The exchange's own increasing number.
+    pub id: u64,
+    /// Save the batch only if this is the last saved id. Without it, a batch follows the submit
+    /// before it if that is still running and has a lower id.
+    pub after: Option<u64>,
+    pub rows: Rows,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SubmitterSettings {
+    /// How long a call keeps trying before it answers [`Outcome::Unknown`].
+    pub patience: Duration,
+    /// How long a leader may be silent before the others are asked whether it still leads.
+    pub suspicion: Duration,
+    pub retry_pause: Duration,
+    pub ticket_timeout: Duration,
+    /// Bounds one attempt, from its first byte to its answer.
+    pub attempt_timeout: Duration,
+}
+
+impl Default for SubmitterSettings {
+    fn default() -> Self {
+        Self {
+            patience: Duration::from_secs(30),
+            suspicion: Duration::from_millis(150),
+            retry_pause: Duration::from_millis(15),
+            ticket_timeout: Duration::from_secs(2),
+            attempt_timeout: Duration::from_secs(20),
+        }
+    }
+}
+
+/// The exchange's way into the ledger. Clones share one pipeline.
+#[derive(Clone)]
+pub struct Submitter(Arc<Shared>);
+
+struct Shared {
+    finder: Finder,
+    settings: SubmitterSettings,
+    newest: Mutex<Option<Running>>,
+}
+
+/// A submit, as the one behind it in the pipeline sees it.
+#[derive(Clone)]
+struct Running {
+    id: u64,
+    progress: watch::Receiver<Progress>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// Its newest attempt that a leader has put in the log.
+    ordered: Option<Attempt>,
+    rejected: bool,
+}
+
+impl Submitter {
+    /// `transport` must have the role of the exchange.
+    pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
+        let finder = Finder::new(transport, settings);
+        Self(Arc::new(Shared { finder, settings, newest: Mutex::default() }))
+    }
+
+    /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
+    /// that to be saved. Dropping the future stops the retries and leaves the outcome unknown.
+    pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
+        let (progress, watched) = watch::channel(Progress::default());
+        let previous = self.0.newest.lock().replace(Running { id: batch.id, progress: watched });
+        let predecessor = previous.filter(|previous| {
+            let running = previous.progress.has_changed().is_ok();
+            running && batch.after.map_or(previous.id < batch.id, |after| after == previous.id)
+        });
+        let shared = self.0.clone();
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut submit = Submit { shared: &shared, batch, predecessor, progress, sent: false };
+            let outcome = shared.patiently(submit.run()).await;
+            let rejected = matches!(outcome, Outcome::Rejected(_));
+            submit.progress.send_modify(|progress| progress.rejected = rejected);
+            outcome
+        }));
+        async move { task.await.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }) }
+    }
+
+    /// Says what became of `id`. Unless it is saved, this ends every submit of it that is under
+    /// way, from any process, so "rejected" stays true until somebody submits it afresh.
+    pub async fn outcome(&self, id: u64) -> Outcome {
+        let Shared { finder, settings, .. } = &*self.0;
+        let ask_until_answered = async {
+            loop {
+                let leader = finder.find(id).await;
+                let call = leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id });
+                let answer = call.timeout(settings.attempt_timeout).json();
+                if let Some(outcome) = self.0.settle(&leader, id, answer).await {
+                    return outcome;
+                }
+            }
+        };
+        self.0.patiently(ask_until_answered).await
+    }
+
+    /// Has the next header hand over to `key`, whose private half every ledger node must already
+    /// hold. It is safe to call again after an error.
+    pub async fn change_signing_key(&self, key: PublicKey) -> Result<(), CallError> {
+        let found = timeout(self.0.settings.patience, self.0.finder.find(0)).await;
+        let leader = found.map_err(|_| CallError::TimedOut)?;
+        leader.peer.post_json(SIGNING_KEY_PATH, &KeyChange { key }).send().await.map(drop)
+    }
+}
+
+impl Shared {
+    async fn patiently(&self, work: impl Future<Output = Outcome>) -> Outcome {
+        let outcome = timeout(self.settings.patience, work).await;
+        outcome.unwrap_or_else(|_| Outcome::Unknown { cause: self.finder.trouble() })
+    }
+
+    /// The outcome that `answer` gives, or `None` once it is time to try again.
+    async fn settle(
+        &self,
+        leader: &Leader,
+        id: u64,
+        answer: impl Future<Output = Result<Answer, CallError>>,
+    ) -> Option<Outcome> {
+        let answer = tokio::select! {
+            biased;
+            answer = answer => answer,
+            _ = self.finder.successor(leader, id) => return None,
+        };
+        match answer {
+            Ok(Answer::Saved { batch, root, header }) => {
+                self.finder.note_saved(*header);
+                return Some(Outcome::Saved { batch, root });
+            }
+            Ok(Answer::Rejected { reason }) => return Some(Outcome::Rejected(reason)),
+            Ok(Answer::Retry) => {}
+            Err(error) => self.finder.note_trouble(&leader.peer, &error),
+        }
+        sleep(self.settings.retry_pause).await;
+        None
+    }
+}
+
+struct Submit<'a> {
+    shared: &'a Shared,
+    batch: Batch,
+    predecessor: Option<Running>,
+    progress: watch::Sender<Progress>,
+    /// Whether any attempt may have reached a log. From then on only the ledger can reject.
+    sent: bool,
+}
+
+impl Submit<'_> {
+    async fn run(&mut self) -> Outcome {
+        let (shared, id, began) = (self.shared, self.batch.id, Instant::now());
+        let mut leader = shared.finder.find(id).await;
+        if let Some(reason) = self.refusal(&leader, began) {
+            return Outcome::Rejected(reason);
+        }
+        let ticket = leader.ticket.ticket;
+        loop {
+            let attempt = Attempt { ticket, term: leader.ticket.term };
+            let after = match self.wait_for_turn(attempt).await {
+                Turn::Now(after) => after,
+                Turn::Never(reason) => return Outcome::Rejected(reason),
+                Turn::WithNewerLeader => {
+                    leader = shared.finder.search(id, attempt.term + 1).await;
+                    continue;
+                }
+            };
+            let request = Request { id, attempt, after, rows: self.batch.rows.clone() };
+            if let Some(outcome) = shared.settle(&leader, id, self.send(&leader, request)).await {
+                return outcome;
+            }
+            leader = shared.finder.find(id).await;
+        }
+    }
+
+    /// A reason not to send anything at all.
+    fn refusal(&self, leader: &Leader, began: Instant) -> Option<Reason> {
+        let limit = leader.ticket.max_rows;
+        // No fence can tell a submit that has never reached the ledger from one that starts later.
+        // But if it was plainly waiting while `outcome` said "rejected", it should not go on.
+        let waited = leader.asked_at - began;
+        let overtaken =
+            leader.ticket.fenced_ms_ago.is_some_and(|ago| u128::from(ago) < waited.as_millis());
+        if self.batch.rows.count() > limit {
+            Some(Reason::TooManyRows { limit })
+        } else {
+            overtaken.then_some(Reason::Fenced)
+        }
+    }
+
+    /// Waits until the predecessor is in this leader's log, or has ended.
+    async fn wait_for_turn(&mut self, attempt: Attempt) -> Turn {
+        let Some(Running { id, progress }) = &mut self.predecessor else {
+            return Turn::Now(self.batch.after.map(|id| After { id, ticket: attempt.ticket }));
+        };
+        let in_log = |seen: &Progress| seen.ordered.is_some_and(|at| at.term >= attempt.term);
+        let ended = progress.wait_for(in_log).await.is_err();
+        let Progress { ordered, rejected } = *progress.borrow();
+        let Attempt { ticket, term } = ordered.unwrap_or(attempt);
+        if rejected && !self.sent {
+            Turn::Never(Reason::AfterRejected { after: *id })
+        } else if term > attempt.term && !ended {
+            Turn::WithNewerLeader
+        } else {
+            Turn::Now(Some(After { id: *id, ticket }))
+        }
+    }
+
+    async fn send(&mut self, leader: &Leader, request: Request) -> Result<Answer, CallError> {
+        let call = leader.peer.post(SUBMIT_PATH, Body::joined(request.encode()));
+        let sent_before = std::mem::replace(&mut self.sent, true);
+        // The status line comes once the request is in the log, and the body once it is decided.
+        match call.timeout(self.shared.settings.attempt_timeout).send().await {
+            Ok(reply) => {
+                self.progress.send_modify(|progress| progress.ordered = Some(request.attempt));
+                reply.json().await
+            }
+            Err(error @ (CallError::Unreachable(_) | CallError::Refused(_))) => {
+                self.sent = sent_before;
+                if error.status() == Some(StatusCode::INSUFFICIENT_STORAGE) && !self.sent {
+                    return Ok(Answer::Rejected { reason: Reason::DiskFull });
+                }
+                Err(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+enum Turn {
+    Now(Option<After>),
+    Never(Reason),
+    WithNewerLeader,
+}
