@@ -1,1 +1,99 @@
-//! Asks every node for its position.
+//! Every node's position, in bounded time whatever is down.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rootbook_wire::{Member, NodeStatus, Role, State, Transport};
+use serde::{Deserialize, Serialize};
+
+/// All nodes are asked at once, so this bounds the whole survey.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// Auditors report twice a second.
+const SILENT_AFTER_MS: u64 = 3_000;
+
+/// Serializes as `rootbook status --json` prints it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ClusterStatus {
+    /// The newest published batch that any node holds.
+    pub batch: Option<u64>,
+    pub root: Option<String>,
+    pub id: Option<u64>,
+    /// In the roster's order.
+    #[serde(serialize_with = "serialize_nodes")]
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// One entry of a hub's `GET /v1/reports`.
+#[derive(Deserialize)]
+struct Report {
+    name: String,
+    age_ms: u64,
+    state: State,
+    batch: Option<u64>,
+    root: Option<String>,
+    detail: Option<String>,
+}
+
+/// Asks every node that listens for its position, and the hubs for the auditors'.
+pub async fn status(transport: &Transport) -> ClusterStatus {
+    let roster = transport.roster();
+    let members = || roster.members().iter().filter(|member| member.role != Role::Exchange);
+    let asked = members().map(|member| async {
+        if member.role.is_auditor() { None } else { Some(ask(transport, member).await) }
+    });
+    let heard = roster.hubs().map(|hub| {
+        transport.peer(&hub.name).get("/v1/reports").timeout(TIMEOUT).json::<Vec<Report>>()
+    });
+    let (answers, reports) = join(join_all(asked), join_all(heard)).await;
+    let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
+    let nodes: Vec<_> = members()
+        .zip(answers)
+        .map(|(member, answer)| answer.unwrap_or_else(|| reported(member, &reports)))
+        .collect();
+
+    let sound = nodes.iter().filter(|node| node.state != State::Halted && !node.role.is_auditor());
+    let newest = sound.max_by_key(|node| (node.batch, node.id));
+    let (batch, root, id) =
+        newest.map_or((None, None, None), |node| (node.batch, node.root.clone(), node.id));
+    ClusterStatus { batch, root, id, nodes }
+}
+
+async fn ask(transport: &Transport, member: &Member) -> NodeStatus {
+    match transport.peer(&member.name).get("/v1/status").timeout(TIMEOUT).json().await {
+        Ok(status) => NodeStatus { name: member.name.clone(), role: member.role, ..status },
+        Err(error) => down(member, error.to_string()),
+    }
+}
+
+fn reported(auditor: &Member, reports: &[Report]) -> NodeStatus {
+    let own = reports.iter().filter(|report| report.name == auditor.name);
+    let Some(report) = own.min_by_key(|report| report.age_ms) else {
+        return down(auditor, "no report from it".into());
+    };
+    // A halt outlives the auditor's process, and must not be mistaken for an outage.
+    let status = if report.age_ms <= SILENT_AFTER_MS || report.state == State::Halted {
+        let status = NodeStatus::new(&auditor.name, auditor.role, report.state);
+        NodeStatus { detail: report.detail.clone(), ..status }
+    } else {
+        down(auditor, format!("silent for {} s", report.age_ms / 1000))
+    };
+    NodeStatus { batch: report.batch, root: report.root.clone(), ..status }
+}
+
+fn down(member: &Member, detail: String) -> NodeStatus {
+    NodeStatus { detail: Some(detail), ..NodeStatus::new(&member.name, member.role, State::Down) }
+}
+
+/// To users both kinds of auditor have the role `auditor`, and differ in `form`.
+fn serialize_nodes<S: serde::Serializer>(nodes: &[NodeStatus], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(nodes.iter().map(|node| {
+        let mut fields = serde_json::json!(node);
+        fields["role"] = node.role.kind().into();
+        match node.role {
+            Role::OpenAuditor => fields["form"] = "open".into(),
+            Role::BlindAuditor => fields["form"] = "blind".into(),
+            _ => {}
+        }
+        fields
+    }))
+}

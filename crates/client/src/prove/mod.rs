@@ -1,1 +1,166 @@
-//! Fetches and checks proofs.
+//! Fetches a proof and its cosignatures, and hands over a receipt only once it verifies.
+
+mod server;
+
+use std::time::Duration;
+
+use rootbook_protocol::{
+    Asset, Credential, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement, Trust,
+    TrustError,
+};
+use tokio::time::{Instant, sleep};
+
+pub use server::{FetchError, ProofServer};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long one server may keep us waiting for cosignatures before we ask the next.
+const TURN: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A receipt that has verified, and what it proves.
+#[derive(Clone, Debug)]
+pub struct Proven {
+    pub receipt: Receipt,
+    pub statement: Statement,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProveError {
+    #[error("there is no proof server to ask")]
+    NoServers,
+    #[error("{url}: {error}")]
+    Fetch { url: String, error: FetchError },
+    /// The ledger signed the header, but auditors are down, slow or halted.
+    #[error("batch {batch} is not yet cosigned: it has {shortfall}")]
+    NotCosigned { batch: u64, shortfall: TrustError },
+    /// The server lied or is broken, or the trust file or proof key is for another ledger.
+    #[error("the answer from {url} does not verify: {error}")]
+    Invalid { url: String, error: ReceiptError },
+}
+
+impl ProveError {
+    /// Of several servers' failures, the user is shown the one that says most.
+    fn weight(&self) -> u8 {
+        match self {
+            Self::NoServers => 0,
+            Self::Fetch { error: FetchError::Failed(_), .. } => 1,
+            Self::Fetch { error: FetchError::Unavailable(_), .. } => 2,
+            Self::Fetch { .. } => 3,
+            Self::NotCosigned { .. } => 4,
+            Self::Invalid { .. } => 5,
+        }
+    }
+
+    fn may_pass(&self) -> bool {
+        matches!(
+            self,
+            Self::NotCosigned { .. } | Self::Fetch { error: FetchError::Unavailable(_), .. }
+        )
+    }
+}
+
+/// Asks its servers in order, and believes none of them.
+#[derive(Clone)]
+pub struct ProofClient {
+    servers: Vec<ProofServer>,
+    trust: Trust,
+    patience: Duration,
+}
+
+/// What one call of [`ProofClient::prove`] is after.
+struct Question<'a> {
+    credential: &'a Credential,
+    asset: Asset,
+    request: ProofRequest,
+    deadline: Instant,
+}
+
+impl ProofClient {
+    pub fn new(servers: Vec<ProofServer>, trust: Trust) -> Self {
+        Self { servers, trust, patience: DEFAULT_PATIENCE }
+    }
+
+    /// How long to wait for cosignatures, and for servers that are starting. The default is 5 s.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Proves the account's balance of `asset`, or its absence, at `batch` or at the newest root.
+    /// The receipt is stale only if no server gave a fresh one.
+    pub async fn prove(
+        &self,
+        credential: &Credential,
+        asset: Asset,
+        batch: Option<u64>,
+    ) -> Result<Proven, ProveError> {
+        let tag = credential.proof_key.nonce(&asset).tag(credential.account(), &asset);
+        let request = ProofRequest { batch, tags: vec![tag] };
+        let deadline = Instant::now() + self.patience;
+        let question = Question { credential, asset, request, deadline };
+        // An answer is kept while it lacks only cosignatures. Asking afresh each turn would chase
+        // a root that is always newer than slow auditors.
+        let mut answers = vec![None; self.servers.len()];
+        let mut stale: Option<Proven> = None;
+        loop {
+            let mut failures = Vec::new();
+            for (server, answer) in self.servers.iter().zip(&mut answers) {
+                match self.ask(server, &question, answer).await {
+                    Ok(proven) if !proven.receipt.stale => return Ok(proven),
+                    Ok(proven) => {
+                        stale =
+                            stale.into_iter().chain([proven]).max_by_key(|one| one.receipt.batch);
+                    }
+                    Err(failure) => failures.push(failure),
+                }
+            }
+            let fresh_is_due = answers.iter().flatten().any(|answer| !answer.stale);
+            let is_worth_waiting =
+                fresh_is_due || (stale.is_none() && failures.iter().any(ProveError::may_pass));
+            if !is_worth_waiting || Instant::now() >= deadline {
+                let failure = failures.into_iter().max_by_key(ProveError::weight);
+                return stale.ok_or(failure.unwrap_or(ProveError::NoServers));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// One server's turn. `kept` holds its answer afterwards only if cosignatures are still due.
+    async fn ask(
+        &self,
+        server: &ProofServer,
+        question: &Question<'_>,
+        kept: &mut Option<ProofAnswer>,
+    ) -> Result<Proven, ProveError> {
+        let Question { credential, asset, request, deadline } = question;
+        let failed = |error| ProveError::Fetch { url: server.url().into(), error };
+        let invalid = |error| ProveError::Invalid { url: server.url().into(), error };
+        let answer = match kept.take() {
+            Some(answer) => answer,
+            None => server.fetch_caught_up(request).await.map_err(failed)?,
+        };
+        let batch = answer.batch;
+        if request.batch.is_some_and(|asked| asked != batch) {
+            return Err(invalid(ReceiptError::OtherHeader));
+        }
+        let turn_end = (Instant::now() + TURN).min(*deadline);
+        let mut wanted = self.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
+        loop {
+            let wait = turn_end.saturating_duration_since(Instant::now());
+            let root = server.root(Some(batch), wanted, wait).await.map_err(failed)?;
+            let held = root.cosignatures.len();
+            let receipt = Receipt::new(credential, *asset, answer.clone(), root);
+            match receipt.verify(&self.trust) {
+                Ok(statement) => return Ok(Proven { receipt, statement }),
+                Err(ReceiptError::Trust(shortfall @ TrustError::TooFewCosigners { .. })) => {
+                    if held < wanted || wait.is_zero() {
+                        *kept = Some(answer);
+                        return Err(ProveError::NotCosigned { batch, shortfall });
+                    }
+                    // Enough in number, but not of the kinds that the trust file demands.
+                    wanted = held + 1;
+                }
+                Err(error) => return Err(invalid(error)),
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The public proof API, call by call. Nothing here checks an answer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_host::Network;
+use rootbook_protocol::{Attested, Encoded, ProofAnswer, ProofRequest};
+use rootbook_wire::{Call, CallError, Peer, StatusCode, header, reply};
+
+const ANSWER_LIMIT_BYTES: usize = 16 << 20;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// One proof server. Cheap to clone; clones share kept-alive connections, one for each call at once.
+#[derive(Clone)]
+pub struct ProofServer {
+    peer: Peer,
+    timeout: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// The batch has left the window. Ask for a newer one.
+    #[error("{0}")]
+    TooOld(String),
+    /// The server does not have the batch. It may soon.
+    #[error("{0}")]
+    NotYet(String),
+    /// The server is starting, repairing itself or overloaded. Ask another.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Failed(CallError),
+}
+
+impl From<CallError> for FetchError {
+    fn from(error: CallError) -> Self {
+        let CallError::Refused(refusal) = error else { return Self::Failed(error) };
+        match refusal.status {
+            StatusCode::GONE => Self::TooOld(refusal.message),
+            StatusCode::NOT_FOUND => Self::NotYet(refusal.message),
+            StatusCode::SERVICE_UNAVAILABLE => Self::Unavailable(refusal.message),
+            _ => Self::Failed(refusal.into()),
+        }
+    }
+}
+
+impl ProofServer {
+    /// An `https` server's certificate must come from `authority_pem`, or without one, from an
+    /// authority that the operating system trusts.
+    pub fn new(
+        network: Arc<dyn Network>,
+        url: &str,
+        authority_pem: Option<&str>,
+    ) -> io::Result<Self> {
+        Ok(Self { peer: Peer::public(network, url, authority_pem)?, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// Bounds each call, beyond any wait that it asks for. The default is 3 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The same server over connections of its own. Called by one task, that is one connection.
+    pub fn dedicated(&self) -> Self {
+        Self { peer: self.peer.dedicated(), timeout: self.timeout }
+    }
+
+    pub fn url(&self) -> &str {
+        self.peer.name()
+    }
+
+    /// With no batch named, the answer is under the server's newest root, which may be up to two
+    /// batches behind the ledger without being stale.
+    pub async fn fetch(&self, request: &ProofRequest) -> Result<ProofAnswer, FetchError> {
+        self.post("/v1/proofs", request).await
+    }
+
+    /// Like [`Self::fetch`], but the server first waits briefly for every batch that was published
+    /// before the call.
+    pub async fn fetch_caught_up(&self, request: &ProofRequest) -> Result<ProofAnswer, FetchError> {
+        self.post("/v1/proofs?catch_up=true", request).await
+    }
+
+    /// A batch's header, or the newest, with its cosignatures. The server waits up to `wait` for
+    /// the batch and for `cosigners` cosignatures, and then answers with those that it has.
+    pub async fn root(
+        &self,
+        batch: Option<u64>,
+        cosigners: usize,
+        wait: Duration,
+    ) -> Result<Attested, FetchError> {
+        let batch = batch.map_or("latest".into(), |batch| batch.to_string());
+        let path = format!("/v1/roots/{batch}?cosigners={cosigners}&wait_ms={}", wait.as_millis());
+        let call = self.peer.get(&path).header(header::ACCEPT, reply::BINARY);
+        decoded(call.timeout(self.timeout + wait)).await
+    }
+
+    /// Succeeds once the server answers proofs.
+    pub async fn ready(&self) -> Result<(), FetchError> {
+        self.peer.get("/readyz").timeout(self.timeout).bytes(ANSWER_LIMIT_BYTES).await?;
+        Ok(())
+    }
+
+    async fn post(&self, path: &str, request: &ProofRequest) -> Result<ProofAnswer, FetchError> {
+        decoded(self.peer.post(path, request.encode()).repeatable().timeout(self.timeout)).await
+    }
+}
+
+async fn decoded<T: Encoded>(call: Call) -> Result<T, FetchError> {
+    T::decode(&call.bytes(ANSWER_LIMIT_BYTES).await?)
+        .map_err(|error| FetchError::Failed(CallError::Malformed(error.to_string())))
+}
