@@ -1,1 +1,14 @@
-//! Reads dumps and batches from files.
+//! Reads the exchange's books: batches and dumps, as CSV or JSON Lines.
+//!
+//! [`read_batch`] turns a file into rows to submit. [`Sorted`] takes a [`Dump`] of any size to the
+//! tree's path order in bounded memory, for genesis and for [`root`]. `docs/files.md` has the rules.
+
+mod batch;
+mod bulk;
+mod error;
+mod read;
+
+pub use batch::{BatchFile, read_batch};
+pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
+pub use error::{Cause, Error};
+pub use read::{DecimalMark, Input};

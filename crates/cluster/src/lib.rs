@@ -1,1 +1,27 @@
-//! The cluster folder, and the processes that run from it.
+//! A cluster as its operator sees it: a folder, and the processes that run from it.
+//!
+//! ```text
+//! DIR/trust.json    the public keys that a user needs
+//! DIR/exchange/     the exchange's own keys: submitting, the secret, signing, the authority
+//! DIR/NAME/         one node, with all that it needs and nothing else
+//! ```
+//!
+//! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
+//! [`Supervisor`] runs them all. `docs/files.md` lists every file.
+
+mod cluster;
+mod config;
+mod files;
+mod folder;
+mod genesis;
+mod init;
+mod plan;
+mod readiness;
+mod supervisor;
+
+pub use cluster::Cluster;
+pub use folder::{read_secret, read_trust};
+pub use genesis::make_genesis;
+pub use init::{Founded, init, init_with};
+pub use plan::Plan;
+pub use supervisor::Supervisor;

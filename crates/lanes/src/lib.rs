@@ -13,6 +13,7 @@ mod portable;
 #[allow(unsafe_code)]
 mod sha_ni;
 mod state;
+mod tags;
 
 pub use messages::{HmacKey, Message};
 use state::State;

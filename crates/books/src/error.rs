@@ -1,0 +1,102 @@
+//! What can be wrong with a file. No message repeats an account.
+
+use std::io;
+
+use rootbook_protocol::{AmountError, AssetListError, NameError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Mend the file. Lines count from 1.
+    #[error("line {line}: {cause}")]
+    Line { line: u64, cause: Cause },
+    #[error("cannot be read: {0}")]
+    Read(io::Error),
+    /// The file may be sound: free some disk space and try again.
+    #[error("cannot write while loading: {0}")]
+    Write(io::Error),
+    #[error("loading was interrupted")]
+    Interrupted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Cause {
+    #[error("the file is empty; even a batch with no rows needs its CSV header")]
+    Empty,
+    #[error("this is not UTF-8 text; save the file as CSV in UTF-8")]
+    NotUtf8,
+    #[error("this row has no end within 1 MiB; is a quote left open?")]
+    EndlessRow,
+    #[error(
+        "a quote is out of place or left open; quote the whole value, and double any quote in it"
+    )]
+    StrayQuote,
+    #[error("there is no header; expected account,asset,balance or account,asset,change")]
+    NoHeader,
+    #[error("the header has no `{0}` column")]
+    MissingColumn(&'static str),
+    #[error("the header has more than one `{0}` column")]
+    RepeatedColumn(&'static str),
+    #[error("there is neither a `balance` nor a `change`")]
+    NoAmounts,
+    #[error("there are both a `balance` and a `change`; a file holds one or the other")]
+    BalancesAndChanges,
+    #[error("a dump of the books holds a `balance`, not a `change`")]
+    ChangesInDump,
+    #[error("this looks like a row, but the header is below it, on line {header_line}")]
+    RowAboveHeader { header_line: u64 },
+    #[error(
+        "the header has {expected} columns but this row has {found}{}",
+        if found > expected { "; quote any value that holds the separator" } else { "" }
+    )]
+    CellCount { found: usize, expected: usize },
+    #[error("expected JSON Lines, with one object a line, but {0}")]
+    NotJson(String),
+    #[error("there is no `{0}`")]
+    MissingValue(&'static str),
+    #[error("`{0}` must be a JSON string, since a JSON number can lose digits")]
+    NotAString(&'static str),
+    #[error("the account has spaces around it; quote it if they belong to it, or else remove them")]
+    UnquotedSpaces,
+    #[error("the account is {0} bytes long, but {rule}", rule = NameError::Account)]
+    Account(usize),
+    #[error("{} is not an asset: {}", shown(.0), NameError::Asset)]
+    Asset(String),
+    #[error(transparent)]
+    TooManyAssets(#[from] AssetListError),
+    #[error("{} is not a decimal number", shown(.0))]
+    NotANumber(String),
+    #[error(
+        "{} is ambiguous: its mark may start a fraction or group thousands; \
+         write it another way, or give --decimal-mark",
+        shown(.0)
+    )]
+    AmbiguousNumber(String),
+    #[error(
+        "{} does not use this file's decimal mark, {expected:?}; \
+         write it like the others, or give --decimal-mark",
+        shown(.value)
+    )]
+    MixedMarks { value: String, expected: char },
+    #[error("{} cannot be held exactly: {error}", shown(.value))]
+    Amount { value: String, error: AmountError },
+    #[error("the balance {} is negative; record debt as an asset of its own", shown(.0))]
+    NegativeBalance(String),
+    #[error("duplicate of line {first_line}: each account and asset may have only one balance")]
+    Duplicate { first_line: u64 },
+    #[error("too many rows: this ledger takes at most {limit} in a batch (see init --max-rows)")]
+    TooManyRows { limit: u32 },
+}
+
+impl Cause {
+    pub(crate) fn at(self, line: u64) -> Error {
+        Error::Line { line, cause: self }
+    }
+}
+
+/// A value from the file, cut short and with its control characters escaped.
+fn shown(value: &str) -> String {
+    match value.char_indices().nth(64) {
+        Some((end, _)) => format!("{:?}...", &value[..end]),
+        None => format!("{value:?}"),
+    }
+}

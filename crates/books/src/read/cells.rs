@@ -1,0 +1,103 @@
+//! Splits CSV rows into cells, remembering which were quoted.
+//!
+//! `csv_core` never fails: it makes what it can of a stray or unclosed quote. Here that would turn
+//! one account into another, so each cell is held against the bytes that it came from.
+
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+
+use super::blocks::{line_breaks, split_line};
+use crate::Cause;
+
+pub struct Cells<'a> {
+    reader: Reader,
+    separator: u8,
+    /// Whether the file puts a space after each separator.
+    spaced: bool,
+    rest: &'a str,
+    next_line: u64,
+    row: Vec<Cell<'a>>,
+    unquoted: Vec<u8>,
+}
+
+pub struct Cell<'a> {
+    pub text: std::borrow::Cow<'a, str>,
+    pub quoted: bool,
+}
+
+impl Cell<'_> {
+    pub fn is_blank(&self) -> bool {
+        self.text.trim().is_empty()
+    }
+}
+
+impl<'a> Cells<'a> {
+    pub fn new(text: &'a str, first_line: u64, separator: u8, spaced: bool) -> Self {
+        let mut reader = ReaderBuilder::new().delimiter(separator).build();
+        // A new reader drops a leading byte-order mark, which here would be part of an account.
+        reader.read_field(b"\n", &mut [0]);
+        let unquoted = Vec::new();
+        Self { reader, separator, spaced, rest: text, next_line: first_line, row: vec![], unquoted }
+    }
+
+    /// The next row and the line that it starts on.
+    pub fn next_row(&mut self) -> Option<(u64, Result<&[Cell<'a>], Cause>)> {
+        if self.rest.is_empty() {
+            return None;
+        }
+        let line = self.next_line;
+        self.row.clear();
+        loop {
+            match self.next_cell() {
+                Ok(cell) => self.row.push(cell),
+                Err(cause) => return Some((line, Err(cause))),
+            }
+            match self.rest.as_bytes().first() {
+                Some(&byte) if byte == self.separator => {
+                    self.rest = &self.rest[1..];
+                    if self.spaced {
+                        self.rest = self.rest.strip_prefix(' ').unwrap_or(self.rest);
+                    }
+                }
+                _ => break,
+            }
+        }
+        self.rest = split_line(self.rest).1;
+        self.next_line += 1;
+        Some((line, Ok(&self.row)))
+    }
+
+    /// Reads up to, but not including, the separator or line break that ends the cell.
+    fn next_cell(&mut self) -> Result<Cell<'a>, Cause> {
+        if self.rest.starts_with('"') {
+            return self.next_quoted_cell();
+        }
+        let ends = |byte| byte == self.separator || matches!(byte, b'\n' | b'\r' | b'"');
+        let length = self.rest.bytes().position(ends).unwrap_or(self.rest.len());
+        let (text, rest) = self.rest.split_at(length);
+        if rest.starts_with('"') {
+            return Err(Cause::StrayQuote);
+        }
+        self.rest = rest;
+        Ok(Cell { text: text.into(), quoted: false })
+    }
+
+    fn next_quoted_cell(&mut self) -> Result<Cell<'a>, Cause> {
+        self.unquoted.resize(self.unquoted.len().max(self.rest.len()), 0);
+        let (result, read, written) =
+            self.reader.read_field(self.rest.as_bytes(), &mut self.unquoted);
+        let length = read - usize::from(matches!(result, ReadFieldResult::Field { .. }));
+        let (raw, rest) = self.rest.split_at(length);
+        let unquoted = &self.unquoted[..written];
+        let inner_quotes = unquoted.iter().filter(|&&byte| byte == b'"').count();
+        if !raw.ends_with('"') || raw.len() != written + inner_quotes + 2 {
+            return Err(Cause::StrayQuote);
+        }
+        self.rest = rest;
+        self.next_line += line_breaks(unquoted);
+        let text = match inner_quotes {
+            0 => raw[1..length - 1].into(),
+            _ => str::from_utf8(unquoted).expect("only quotes were removed").to_owned().into(),
+        };
+        Ok(Cell { text, quoted: true })
+    }
+}

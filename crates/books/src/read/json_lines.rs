@@ -1,0 +1,88 @@
+//! JSON Lines: one object a line, with the CSV columns as its keys.
+
+use std::borrow::Cow;
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::blocks::split_line;
+use super::{Kind, RawRow, amount_column, kind_with};
+use crate::{Cause, Error};
+
+/// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.
+#[derive(Deserialize)]
+struct Object<'a> {
+    #[serde(borrow, alias = "Account", alias = "ACCOUNT")]
+    account: Option<&'a RawValue>,
+    #[serde(borrow, alias = "Asset", alias = "ASSET")]
+    asset: Option<&'a RawValue>,
+    #[serde(borrow, alias = "Balance", alias = "BALANCE")]
+    balance: Option<&'a RawValue>,
+    #[serde(borrow, alias = "Change", alias = "CHANGE")]
+    change: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> Object<'a> {
+    fn parse(line: &'a str) -> Result<(Self, Kind), Cause> {
+        if !line.trim_start().starts_with('{') {
+            return Err(Cause::NotJson("it does not start with `{`".to_owned()));
+        }
+        let object: Self = serde_json::from_str(line).map_err(|error| {
+            // The parser sees one line at a time, so its own line number would mislead.
+            Cause::NotJson(error.to_string().replace(" at line 1 column ", " at column "))
+        })?;
+        let kind = kind_with(object.balance.is_some(), object.change.is_some())?;
+        Ok((object, kind))
+    }
+}
+
+fn string<'a>(key: &'static str, value: Option<&'a RawValue>) -> Result<Cow<'a, str>, Cause> {
+    let value = value.ok_or(Cause::MissingValue(key))?;
+    serde_json::from_str(value.get()).map(|Text(text)| text).map_err(|_| Cause::NotAString(key))
+}
+
+/// The lines that are not blank, with their numbers.
+fn lines(mut text: &str, first_line: u64) -> impl Iterator<Item = (u64, &str)> {
+    let all = std::iter::from_fn(move || {
+        let (line, rest) = (!text.is_empty()).then(|| split_line(text))?;
+        text = rest;
+        Some(line)
+    });
+    (first_line..).zip(all).filter(|(_, line)| !line.trim().is_empty())
+}
+
+/// The kind of the first row, and its line, if `text` is JSON Lines.
+pub fn recognise(text: &str) -> Result<Option<(Kind, u64)>, Error> {
+    let Some((line, first)) = lines(text, 1).next() else { return Err(Cause::Empty.at(1)) };
+    let first = first.trim();
+    if first.strip_prefix('[').is_some_and(|rest| rest.is_empty() || rest.trim().starts_with('{')) {
+        return Err(Cause::NotJson("this file is one array".to_owned()).at(line));
+    }
+    if !first.starts_with('{') {
+        return Ok(None);
+    }
+    Object::parse(first).map(|(_, kind)| Some((kind, line))).map_err(|cause| cause.at(line))
+}
+
+pub fn rows(
+    text: &str,
+    first_line: u64,
+    kind: Kind,
+    mut take: impl FnMut(RawRow) -> Result<(), Cause>,
+) -> Result<(), Error> {
+    let mut read = |line, text| {
+        let (object, row_kind) = Object::parse(text)?;
+        if row_kind != kind {
+            return Err(Cause::BalancesAndChanges);
+        }
+        let account = string("account", object.account)?;
+        let asset = string("asset", object.asset)?;
+        let amount = string(amount_column(kind), object.balance.or(object.change))?;
+        take(RawRow { line, account: &account, asset: &asset, amount: &amount })
+    };
+    lines(text, first_line)
+        .try_for_each(|(line, text)| read(line, text).map_err(|cause| cause.at(line)))
+}

@@ -1,0 +1,179 @@
+//! The one place where a file's bytes become checked rows.
+//!
+//! The first block settles the file's [`Layout`]. After that each block stands alone.
+
+mod blocks;
+mod cells;
+mod json_lines;
+mod number;
+mod table;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use rootbook_client::submit::{Kind, Row, Sign};
+use rootbook_protocol::{Account, Amount, Asset};
+
+use crate::{Cause, Error};
+pub(crate) use blocks::{Block, Blocks};
+pub use number::DecimalMark;
+use number::Notation;
+use table::Table;
+
+/// A file or stream that has not been read yet.
+pub struct Input {
+    stream: Box<dyn Read + Send>,
+    pub(crate) size: Option<u64>,
+    decimal_mark: Option<DecimalMark>,
+}
+
+impl Input {
+    /// `-` is standard input.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        if path == Path::new("-") {
+            return Ok(Self::from_stream(io::stdin()));
+        }
+        let file = File::open(path).map_err(Error::Read)?;
+        let size = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
+        Ok(Self { size, ..Self::from_stream(file) })
+    }
+
+    pub fn from_stream(stream: impl Read + Send + 'static) -> Self {
+        Self { stream: Box::new(stream), size: None, decimal_mark: None }
+    }
+
+    /// Settles amounts such as `1,234`, which are otherwise refused as ambiguous.
+    pub fn with_decimal_mark(self, decimal_mark: Option<DecimalMark>) -> Self {
+        Self { decimal_mark, ..self }
+    }
+
+    /// Reads up to the first row.
+    pub(crate) fn start(self) -> Result<(Layout, Blocks), Error> {
+        let mut blocks = Blocks::new(self.stream);
+        let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
+        let text = first.text()?.trim_start_matches('\u{feff}');
+        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text)? {
+            Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
+            None => {
+                let (table, line, below) = Table::find(text)?;
+                let kind = table.kind;
+                (Format::Table(table), kind, line, below, line + 1)
+            }
+        };
+        blocks.quotes_join_lines = matches!(format, Format::Table(_));
+        blocks.put_back(first_line, rows.as_bytes());
+        let mut layout = Layout { format, kind, kind_line, notation: Notation::Unknown };
+        layout.notation = match self.decimal_mark {
+            Some(mark) => Notation::Stated(mark),
+            None => layout.notation_of(rows),
+        };
+        Ok((layout, blocks))
+    }
+}
+
+enum Format {
+    Table(Table),
+    JsonLines,
+}
+
+pub(crate) struct Layout {
+    format: Format,
+    pub kind: Kind,
+    /// The header, or the first row if there is none.
+    pub kind_line: u64,
+    notation: Notation,
+}
+
+impl Layout {
+    /// Hands over each row of `block` with its line, up to the first fault.
+    pub fn rows(
+        &self,
+        block: &Block,
+        mut take: impl FnMut(u64, Row) -> Result<(), Cause>,
+    ) -> Result<(), Error> {
+        self.raw_rows(block.text()?, block.first_line, |raw| take(raw.line, self.check(&raw)?))
+    }
+
+    fn raw_rows(
+        &self,
+        text: &str,
+        first_line: u64,
+        take: impl FnMut(RawRow) -> Result<(), Cause>,
+    ) -> Result<(), Error> {
+        match &self.format {
+            Format::Table(table) => table.rows(text, first_line, take),
+            Format::JsonLines => json_lines::rows(text, first_line, self.kind, take),
+        }
+    }
+
+    fn check<'a>(&self, raw: &RawRow<'a>) -> Result<Row<'a>, Cause> {
+        let account = match raw.account.len() {
+            0 => return Err(Cause::MissingValue("account")),
+            1..=Account::MAX_BYTES => raw.account,
+            length => return Err(Cause::Account(length)),
+        };
+        let asset = raw.asset()?;
+        let text = raw.amount.trim();
+        if text.is_empty() {
+            return Err(Cause::MissingValue(amount_column(self.kind)));
+        }
+        let (negative, size) = self.notation.rewrite(text)?;
+        let Amount(amount) =
+            size.parse().map_err(|error| Cause::Amount { value: text.to_owned(), error })?;
+        let sign = if negative && amount != 0 { Sign::Minus } else { Sign::Plus };
+        if sign == Sign::Minus && self.kind == Kind::Balances {
+            return Err(Cause::NegativeBalance(text.to_owned()));
+        }
+        Ok(Row { account, asset, sign, amount })
+    }
+
+    /// Commas and JSON mean decimal points. Other files are written both ways, so the first amount
+    /// that has only one reading decides.
+    fn notation_of(&self, text: &str) -> Notation {
+        let Format::Table(Table { separator: separator @ (b';' | b'\t' | b'|'), .. }) = self.format
+        else {
+            return Notation::Seen(DecimalMark::Point);
+        };
+        let mut shown = None;
+        let _reported_by_the_real_pass = self.raw_rows(text, 1, |raw| {
+            shown = shown.or_else(|| DecimalMark::shown_by(raw.amount.trim()));
+            Ok(())
+        });
+        let assumed = (separator != b';').then_some(DecimalMark::Point);
+        shown.or(assumed).map_or(Notation::Unknown, Notation::Seen)
+    }
+}
+
+/// A row's three values, as the file has them.
+struct RawRow<'a> {
+    line: u64,
+    account: &'a str,
+    asset: &'a str,
+    amount: &'a str,
+}
+
+impl RawRow<'_> {
+    fn asset(&self) -> Result<Asset, Cause> {
+        match self.asset.trim() {
+            "" => Err(Cause::MissingValue("asset")),
+            name => name.parse().map_err(|_| Cause::Asset(name.to_owned())),
+        }
+    }
+}
+
+fn kind_with(has_balance: bool, has_change: bool) -> Result<Kind, Cause> {
+    match (has_balance, has_change) {
+        (true, false) => Ok(Kind::Balances),
+        (false, true) => Ok(Kind::Changes),
+        (true, true) => Err(Cause::BalancesAndChanges),
+        (false, false) => Err(Cause::NoAmounts),
+    }
+}
+
+fn amount_column(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Balances => "balance",
+        Kind::Changes => "change",
+    }
+}

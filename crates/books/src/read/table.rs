@@ -1,0 +1,137 @@
+//! CSV: finding the header, and picking our three columns out of each row.
+
+use super::blocks::split_line;
+use super::cells::{Cell, Cells};
+use super::number::DecimalMark;
+use super::{Kind, RawRow, amount_column, kind_with};
+use crate::{Cause, Error};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+const MOST_TITLE_LINES: u64 = 100;
+
+/// What the header says about the rows below it.
+pub struct Table {
+    pub kind: Kind,
+    pub separator: u8,
+    spaced: bool,
+    account: usize,
+    asset: usize,
+    amount: usize,
+    columns: usize,
+    /// Columns up to the last one with a name.
+    named_columns: usize,
+}
+
+impl Table {
+    /// Skips any title. Returns the table, the header's line, and the text below the header.
+    pub fn find(text: &str) -> Result<(Self, u64, &str), Error> {
+        let mut rest = text;
+        let mut nearest_miss = None;
+        for line in 1..=MOST_TITLE_LINES + 1 {
+            let (header, below) = split_line(rest);
+            for separator in SEPARATORS {
+                match Self::from_header(header, separator) {
+                    Some(Ok(table)) => {
+                        table.check_title(&text[..text.len() - rest.len()], line)?;
+                        return Ok((table, line, below));
+                    }
+                    Some(Err(cause)) => drop(nearest_miss.get_or_insert(cause.at(line))),
+                    None => {}
+                }
+            }
+            rest = below;
+        }
+        Err(nearest_miss.unwrap_or(Cause::NoHeader.at(1)))
+    }
+
+    /// `None` if the line looks nothing like our header.
+    fn from_header(header: &str, separator: u8) -> Option<Result<Self, Cause>> {
+        let spaced = header.as_bytes().windows(2).any(|pair| pair == [separator, b' ']);
+        let mut cells = Cells::new(header, 1, separator, spaced);
+        let names = cells.next_row()?.1.ok()?.iter().map(|cell| cell.text.trim().to_lowercase());
+        let names: Vec<String> = names.collect();
+        let has = |name: &str| names.iter().any(|found| found == name);
+        if ["account", "asset", "balance", "change"].into_iter().filter(|name| has(name)).count()
+            < 2
+        {
+            return None;
+        }
+        let column = |name: &'static str| {
+            let mut found = (0..names.len()).filter(|&index| names[index] == name);
+            match (found.next(), found.next()) {
+                (Some(index), None) => Ok(index),
+                (Some(_), Some(_)) => Err(Cause::RepeatedColumn(name)),
+                (None, _) => Err(Cause::MissingColumn(name)),
+            }
+        };
+        Some(kind_with(has("balance"), has("change")).and_then(|kind| {
+            Ok(Self {
+                kind,
+                separator,
+                spaced,
+                account: column("account")?,
+                asset: column("asset")?,
+                amount: column(amount_column(kind))?,
+                columns: names.len(),
+                named_columns: names
+                    .iter()
+                    .rposition(|name| !name.is_empty())
+                    .map_or(0, |at| at + 1),
+            })
+        }))
+    }
+
+    /// Sorting a file can move its header down. The rows above it must not pass for a title.
+    fn check_title(&self, mut title: &str, header_line: u64) -> Result<(), Error> {
+        for line in 1..header_line {
+            let (text, rest) = split_line(title);
+            let mut is_row = false;
+            let _not_a_row = self.rows(text, line, |row| {
+                is_row = DecimalMark::reads(row.amount.trim()) && row.asset().is_ok();
+                Ok(())
+            });
+            if is_row {
+                return Err(Cause::RowAboveHeader { header_line }.at(line));
+            }
+            title = rest;
+        }
+        Ok(())
+    }
+
+    pub fn rows(
+        &self,
+        text: &str,
+        first_line: u64,
+        mut take: impl FnMut(RawRow) -> Result<(), Cause>,
+    ) -> Result<(), Error> {
+        let mut cells = Cells::new(text, first_line, self.separator, self.spaced);
+        while let Some((line, row)) = cells.next_row() {
+            row.and_then(|row| match row.iter().all(Cell::is_blank) {
+                true => Ok(()),
+                false => take(self.pick(line, row)?),
+            })
+            .map_err(|cause| cause.at(line))?;
+        }
+        Ok(())
+    }
+
+    fn pick<'a>(&self, line: u64, row: &'a [Cell]) -> Result<RawRow<'a>, Cause> {
+        let needed = self.account.max(self.asset).max(self.amount) + 1;
+        // An unquoted `1,5` pushes its second half into the next column, so a row that runs long
+        // is trusted only if its spare cells are empty and could not have been pushed there.
+        let runs_long =
+            row.iter().skip(self.named_columns.max(needed)).any(|cell| !cell.is_blank());
+        let spills =
+            runs_long && (row.len() > self.columns || self.amount + 1 == self.named_columns);
+        let shifted = row.len() > self.columns && self.named_columns > needed;
+        if row.len() < needed || spills || shifted {
+            return Err(Cause::CellCount { found: row.len(), expected: self.named_columns });
+        }
+        let account = &row[self.account];
+        if !account.quoted && !account.is_blank() && account.text.trim_ascii() != account.text {
+            return Err(Cause::UnquotedSpaces);
+        }
+        let account = if account.quoted { &account.text } else { account.text.trim_ascii() };
+        Ok(RawRow { line, account, asset: &row[self.asset].text, amount: &row[self.amount].text })
+    }
+}

@@ -1,0 +1,121 @@
+//! A cluster folder, as the exchange uses it.
+
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rootbook_client::submit::{Submitter, SubmitterSettings};
+use rootbook_protocol::{Account, Credential, Secret, Trust};
+use rootbook_wire::{Role, Roster, Transport};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::folder::{self, Folder};
+
+pub(crate) const EXCHANGE: &str = "exchange";
+pub(crate) const TERMS: &str = "exchange.toml";
+pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
+
+/// What was fixed at genesis that the exchange's tools need.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Terms {
+    pub max_rows: u32,
+}
+
+/// Each call reads the files afresh, and only those that it needs.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    path: PathBuf,
+}
+
+impl Cluster {
+    pub fn open(path: &Path) -> Result<Self> {
+        ensure!(
+            path.join(folder::TRUST).is_file() && !path.join(folder::ROSTER).exists(),
+            "{} is not a cluster folder; `rootbook init` makes one",
+            path.display()
+        );
+        Ok(Self { path: path.to_owned() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn top(&self) -> Folder {
+        Folder(self.path.clone())
+    }
+
+    pub(crate) fn folder(&self, name: &str) -> Folder {
+        Folder(self.path.join(name))
+    }
+
+    pub fn trust(&self) -> Result<Trust> {
+        self.top().trust()
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        self.folder(EXCHANGE).roster()
+    }
+
+    pub fn secret(&self) -> Result<Secret> {
+        self.folder(EXCHANGE).secret()
+    }
+
+    /// The most rows that the ledger takes in one batch.
+    pub fn max_rows(&self) -> Result<u32> {
+        let path = self.folder(EXCHANGE).file(TERMS);
+        Ok(files::parse(&path, |text| toml::from_str::<Terms>(text))?.max_rows)
+    }
+
+    /// The certificate of the cluster's own authority, in PEM.
+    pub fn authority_pem(&self) -> Result<String> {
+        files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))
+    }
+
+    /// A way in with the exchange's rights.
+    pub fn transport(&self) -> Result<Transport> {
+        self.folder(EXCHANGE).transport(EXCHANGE)
+    }
+
+    pub fn submitter(&self) -> Result<Submitter> {
+        Ok(Submitter::new(self.transport()?, SubmitterSettings::default()))
+    }
+
+    /// Each proof server's name, and where users reach it.
+    pub fn proof_urls(&self) -> Result<Vec<(String, String)>> {
+        let roster = self.roster()?;
+        let provers = roster.with_role(Role::Prover).cloned();
+        Ok(provers.filter_map(|prover| Some((prover.name, prover.public_url?))).collect())
+    }
+
+    /// An account's proof key and certificate, under the newest signing key.
+    pub fn issue_key(&self, account: Account) -> Result<Credential> {
+        let key = self.folder(EXCHANGE).signing_keys()?.pop().context("there is no signing key")?;
+        Ok(Credential::issue(self.trust()?.ledger, &self.secret()?, account, &key))
+    }
+
+    /// The members that have a folder here.
+    pub(crate) fn nodes(&self) -> Result<Vec<String>> {
+        let roster = self.roster()?;
+        let names = roster.members().iter().map(|member| member.name.clone());
+        Ok(names.filter(|name| self.folder(name).file(folder::CONFIG).exists()).collect())
+    }
+
+    /// The members that have a folder here and are meant for this machine.
+    pub fn local_nodes(&self) -> Result<Vec<String>> {
+        #[derive(Deserialize)]
+        struct Placement {
+            host: String,
+        }
+        // Only a machine's own addresses can be bound. A node whose file is at fault is started
+        // all the same, to say what is wrong.
+        let is_here = |name: &String| {
+            let path = self.folder(name).file(folder::CONFIG);
+            let placement = files::parse(&path, |text| toml::from_str::<Placement>(text));
+            placement.map_or(true, |placement| UdpSocket::bind((placement.host, 0)).is_ok())
+        };
+        Ok(self.nodes()?.into_iter().filter(is_here).collect())
+    }
+}

@@ -1,0 +1,140 @@
+//! `node.toml`.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use rootbook_wire::{Credentials, Exposure, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, Readers};
+use crate::folder::{self, Folder};
+
+const PREFACE: &str = "# One Rootbook node. docs/files.md lists every setting and its default.\n\n";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    pub role: Role,
+    /// `rootbook up` starts the node only on this machine.
+    pub host: String,
+    /// What to bind, if not the roster's address.
+    pub listen: Option<String>,
+    #[serde(default)]
+    pub machine: Machine,
+    pub public: Option<Public>,
+}
+
+impl Config {
+    pub fn new(name: &str, role: Role, host: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            role,
+            host: host.to_owned(),
+            listen: None,
+            machine: Machine::default(),
+            public: None,
+        }
+    }
+
+    pub fn read(folder: &Folder) -> Result<Self> {
+        files::parse(&folder.file(folder::CONFIG), |text| {
+            let config: Self = toml::from_str(text)?;
+            config.check()?;
+            anyhow::Ok(config)
+        })
+    }
+
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        folder.write(folder::CONFIG, PREFACE.to_owned() + &toml::to_string(self)?, Readers::Anyone)
+    }
+
+    fn check(&self) -> Result<()> {
+        let Self { role, machine, .. } = self;
+        ensure!(*role != Role::Exchange, "`role`: the exchange is not a node");
+        ensure!(
+            machine.share > 0.0 && machine.share <= 1.0,
+            "`machine.share` must be above 0 and at most 1"
+        );
+        ensure!(
+            self.public.is_some() == (*role == Role::Prover),
+            "`public`: proof servers, and only they, have this section"
+        );
+        Ok(())
+    }
+}
+
+/// How much of its machine a node takes. The figures follow the machine that it starts on.
+#[derive(Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Machine {
+    pub share: f64,
+    pub compute_threads: Option<usize>,
+    pub network_threads: Option<NonZero<usize>>,
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        Self { share: 1.0, compute_threads: None, network_threads: None }
+    }
+}
+
+impl Machine {
+    /// Neighbours hash at different moments of a batch, so each may take twice its share.
+    pub fn compute_threads(&self) -> usize {
+        self.compute_threads.unwrap_or_else(|| cores(2.0 * self.share))
+    }
+
+    /// A proof server does its work on these. The others only move bytes, but one slow task must
+    /// not silence a ledger node's heartbeats.
+    pub fn network_threads(&self, role: Role) -> usize {
+        self.network_threads.map(NonZero::get).unwrap_or_else(|| match role {
+            Role::Prover => cores(2.0 * self.share),
+            Role::Ledger | Role::Relay => cores(self.share).clamp(2, 8),
+            _ => cores(self.share).min(2),
+        })
+    }
+}
+
+fn cores(share: f64) -> usize {
+    let all = std::thread::available_parallelism().map_or(1, NonZero::get);
+    ((all as f64 * share).ceil() as usize).clamp(1, all)
+}
+
+/// A proof server's port for users.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Public {
+    pub listen: String,
+    #[serde(default)]
+    pub behind_proxy: bool,
+    /// A chain in PEM. A relative path starts at the node's folder.
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+}
+
+impl Public {
+    pub fn new(listen: String, behind_proxy: bool) -> Self {
+        Self { listen, behind_proxy, certificate: None, key: None }
+    }
+
+    pub fn write_certificate(&mut self, folder: &Folder, issued: &Credentials) -> Result<()> {
+        let (certificate, key) = ("public-cert.pem", "public-key.pem");
+        (self.certificate, self.key) = (Some(certificate.into()), Some(key.into()));
+        folder.write(certificate, &issued.certificate_pem, Readers::Anyone)?;
+        folder.write(key, &issued.key_pem, Readers::Owner)
+    }
+
+    pub fn exposure(&self, folder: &Folder) -> Result<Exposure> {
+        Ok(match (&self.certificate, &self.key) {
+            (Some(certificate), Some(key)) => Exposure::Tls {
+                chain_pem: files::read(&folder.0.join(certificate))?,
+                key_pem: files::read(&folder.0.join(key))?,
+            },
+            (None, None) if self.behind_proxy => Exposure::BehindProxy,
+            (None, None) => Exposure::Loopback,
+            _ => bail!("`public.certificate` and `public.key` go together"),
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Reading and durably writing the small files of a cluster folder.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tempfile::{Builder, TempDir};
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    Owner,
+    Anyone,
+}
+
+pub fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Reads a file and makes sense of it, naming the file in any error.
+pub fn parse<T, E: Into<anyhow::Error>>(
+    path: &Path,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T> {
+    let text = read(path)?;
+    let parsed = parse(text.trim_start_matches('\u{feff}'));
+    parsed.map_err(Into::into).with_context(|| format!("in {}", path.display()))
+}
+
+/// Replaces a file in one step, so that a running node never reads half of it.
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    let mode = match readers {
+        Readers::Owner => 0o600,
+        Readers::Anyone => 0o644,
+    };
+    let write = || -> std::io::Result<()> {
+        let mut draft =
+            Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+        draft.write_all(contents.as_ref())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(parent(path))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn make_private_folder(path: &Path) -> Result<()> {
+    let made = DirBuilder::new().mode(0o700).create(path);
+    made.with_context(|| format!("cannot make {}", path.display()))
+}
+
+/// Copies a folder's contents, sharing nothing with the original that a fault could reach.
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    make_private_folder(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_folder(&entry.path(), &target)?;
+        } else {
+            let copied =
+                fs::copy(entry.path(), &target).and_then(|_| File::open(&target)?.sync_all());
+            copied.with_context(|| format!("cannot write {}", target.display()))?;
+        }
+    }
+    Ok(File::open(to)?.sync_all()?)
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// A folder that is built under another name, and either appears whole or not at all.
+pub struct Draft<'a> {
+    target: &'a Path,
+    folder: TempDir,
+}
+
+impl<'a> Draft<'a> {
+    /// `target` must be missing or empty.
+    pub fn of(target: &'a Path) -> Result<Self> {
+        let is_free = match fs::read_dir(target) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(_) => !target.exists(),
+        };
+        ensure!(is_free, "{} already exists and is not empty", target.display());
+        // An existing folder may be a mount point or somebody's working directory, which a rename
+        // cannot replace. Then the draft is made inside it.
+        let place = if target.exists() { target } else { parent(target) };
+        let folder = fs::create_dir_all(place)
+            .and_then(|()| Builder::new().prefix(".draft-").tempdir_in(place));
+        let folder = folder.with_context(|| format!("cannot write in {}", place.display()))?;
+        Ok(Self { target, folder })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let finish = || {
+            File::open(self.path())?.sync_all()?;
+            if !self.target.exists() {
+                fs::rename(self.path(), self.target)?;
+                return File::open(parent(self.target))?.sync_all();
+            }
+            for entry in fs::read_dir(self.path())?.collect::<Result<Vec<_>, _>>()? {
+                fs::rename(entry.path(), self.target.join(entry.file_name()))?;
+            }
+            File::open(self.target)?.sync_all()
+        };
+        finish().with_context(|| format!("cannot write {}", self.target.display()))
+    }
+}

@@ -1,0 +1,117 @@
+//! One member's folder: a node's, or the exchange's.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use rootbook_host::Tcp;
+use rootbook_protocol::{Secret, SigningKey, Trust};
+use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
+
+use crate::files::{self, Readers};
+
+pub const CONFIG: &str = "node.toml";
+pub const ROSTER: &str = "roster.toml";
+pub const TRUST: &str = "trust.json";
+pub const AUTHORITY: &str = "ca.pem";
+pub const CERTIFICATE: &str = "cert.pem";
+pub const KEY: &str = "key.pem";
+pub const SECRET: &str = "secret";
+pub const DATA: &str = "data";
+const SIGNING_KEY_PREFIX: &str = "signing-key-";
+
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+        files::replace(&self.file(name), contents, readers)
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        files::parse(&self.file(ROSTER), |text| toml::from_str(text))
+    }
+
+    pub fn write_roster(&self, roster: &Roster) -> Result<()> {
+        self.write(ROSTER, toml::to_string(roster)?, Readers::Anyone)
+    }
+
+    pub fn trust(&self) -> Result<Trust> {
+        read_trust(&self.file(TRUST))
+    }
+
+    pub fn write_trust(&self, trust: &Trust) -> Result<()> {
+        self.write(TRUST, serde_json::to_string_pretty(trust)? + "\n", Readers::Anyone)
+    }
+
+    pub fn secret(&self) -> Result<Secret> {
+        read_secret(&self.file(SECRET))
+    }
+
+    pub fn write_secret(&self, secret: &Secret) -> Result<()> {
+        self.write(SECRET, secret.to_hex() + "\n", Readers::Owner)
+    }
+
+    pub fn key(&self, name: &str) -> Result<NodeKey> {
+        files::parse(&self.file(name), NodeKey::from_pem)
+    }
+
+    /// `signing-key-1.pem`, `signing-key-2.pem` and so on, oldest first. There is at least one.
+    pub fn signing_keys(&self) -> Result<Vec<SigningKey>> {
+        let names = (1..).map(signing_key_name).enumerate();
+        names
+            .take_while(|(index, name)| *index == 0 || self.file(name).exists())
+            .map(|(_, name)| Ok(SigningKey::from_seed(self.key(&name)?.seed())))
+            .collect()
+    }
+
+    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<()> {
+        let pem = NodeKey::from_seed(key.seed()).to_pem();
+        self.write(&signing_key_name(number), pem, Readers::Owner)
+    }
+
+    pub fn credentials(&self) -> Result<Credentials> {
+        Ok(Credentials {
+            authority_pem: files::read(&self.file(AUTHORITY))?,
+            certificate_pem: files::read(&self.file(CERTIFICATE))?,
+            key_pem: files::read(&self.file(KEY))?,
+        })
+    }
+
+    pub fn write_credentials(&self, credentials: &Credentials) -> Result<()> {
+        self.write(AUTHORITY, &credentials.authority_pem, Readers::Anyone)?;
+        self.write(CERTIFICATE, &credentials.certificate_pem, Readers::Anyone)?;
+        self.write(KEY, &credentials.key_pem, Readers::Owner)
+    }
+
+    pub fn transport(&self, name: &str) -> Result<Transport> {
+        Transport::tls(Arc::new(Tcp), name, &self.credentials()?, self.roster()?)
+            .with_context(|| format!("in {}", self.0.display()))
+    }
+}
+
+fn signing_key_name(number: usize) -> String {
+    format!("{SIGNING_KEY_PREFIX}{number}.pem")
+}
+
+pub fn read_trust(path: &Path) -> Result<Trust> {
+    files::parse(path, |text| {
+        let trust: Trust = serde_json::from_str(text)?;
+        trust.validate()?;
+        anyhow::Ok(trust)
+    })
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    files::parse(path, |text| {
+        let mut secret = Secret::ZERO;
+        // The decoder's own error would quote a digit of the secret.
+        hex::decode_to_slice(text.trim(), &mut secret.0)
+            .map_err(|_| anyhow!("line 1: a ledger secret is 64 hex digits, and nothing else"))?;
+        anyhow::Ok(secret)
+    })
+}

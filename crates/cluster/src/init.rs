@@ -1,0 +1,196 @@
+//! Writes a new cluster's folder, whole or not at all.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use rootbook_books::{Commitment, Dump, Loading};
+use rootbook_host::{Clock, SystemClock};
+use rootbook_protocol::{Auditor, Form, LedgerId, PublicKey, Root, Secret, SigningKey};
+use rootbook_protocol::{Slicing, Trust};
+use rootbook_wire::{Authority, Member, NodeKey, Role, Roster};
+
+use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
+use crate::config::{Config, Public};
+use crate::files::{self, Draft, Readers};
+use crate::folder::{self, Folder};
+use crate::genesis::{self, Charter};
+use crate::plan::{Plan, Seat, address, is_loopback};
+
+/// Genesis, as [`init`] made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Founded {
+    pub batch: u64,
+    pub root: Root,
+    pub entries: u64,
+}
+
+/// Makes a cluster in `path`, which must be missing or empty. It blocks, and uses every core.
+pub fn init(path: &Path, plan: &Plan, dump: Dump) -> Result<Founded> {
+    init_with(path, plan, dump, Loading { show_progress: true, ..Loading::default() })
+}
+
+/// Like [`init`], with a say in how the load runs. Rows spill inside the new folder.
+pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Result<Founded> {
+    let seats = plan.seats()?;
+    let draft = Draft::of(path)?;
+    let founding = Founding::new(plan, &seats, draft.path())?;
+    founding.write_exchange()?;
+    for (seat, key) in seats.iter().zip(&founding.keys) {
+        founding.write_node(seat, key)?;
+    }
+    let loading = Loading { scratch: draft.path().to_owned(), ..loading };
+    let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
+    draft.finish()?;
+    Ok(Founded { batch: 0, root, entries })
+}
+
+/// A new cluster's keys and lists, on their way to disk.
+struct Founding<'a> {
+    plan: &'a Plan,
+    path: &'a Path,
+    secret: Secret,
+    signing_key: SigningKey,
+    authority: Authority,
+    exchange_key: NodeKey,
+    /// One for each seat.
+    keys: Vec<NodeKey>,
+    roster: Roster,
+    trust: Trust,
+}
+
+impl<'a> Founding<'a> {
+    fn new(plan: &'a Plan, seats: &[Seat], path: &'a Path) -> Result<Self> {
+        let keys: Vec<_> = seats.iter().map(|_| NodeKey::generate()).collect();
+        let exchange_key = NodeKey::generate();
+        let member = |(seat, key): (&Seat, &NodeKey)| Member {
+            name: seat.name.clone(),
+            role: seat.role,
+            key: key.public(),
+            address: seat.port.map(|port| address(&seat.host, port)),
+            public_url: seat.public_port.map(|port| {
+                let scheme = if needs_public_tls(plan, seat) { "https" } else { "http" };
+                format!("{scheme}://{}", address(&seat.host, port))
+            }),
+        };
+        let mut members: Vec<_> = seats.iter().zip(&keys).map(member).collect();
+        members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
+        let signing_key = SigningKey::from_seed(random());
+        let auditors = members.iter().filter_map(trusted_auditor).collect();
+        Ok(Self {
+            plan,
+            path,
+            secret: plan.secret.unwrap_or_else(|| Secret(random())),
+            trust: Trust::new(LedgerId(random()), signing_key.public(), auditors),
+            signing_key,
+            authority: Authority::new(NodeKey::generate()),
+            exchange_key,
+            keys,
+            roster: Roster::new(members)?,
+        })
+    }
+
+    fn write_member(&self, name: &str, hosts: &[String], key: &NodeKey) -> Result<Folder> {
+        let folder = Folder(self.path.join(name));
+        files::make_private_folder(&folder.0)?;
+        folder.write_credentials(&self.authority.issue(name, hosts, key)?)?;
+        folder.write_roster(&self.roster)?;
+        Ok(folder)
+    }
+
+    fn write_ledger_keys(&self, folder: &Folder) -> Result<()> {
+        folder.write_secret(&self.secret)?;
+        folder.write_signing_key(1, &self.signing_key)
+    }
+
+    fn write_exchange(&self) -> Result<()> {
+        Folder(self.path.to_owned()).write_trust(&self.trust)?;
+        let folder = self.write_member(EXCHANGE, &[], &self.exchange_key)?;
+        self.write_ledger_keys(&folder)?;
+        folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
+        let terms = Terms { max_rows: self.plan.max_rows };
+        folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
+    }
+
+    fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {
+        let hosts = std::slice::from_ref(&seat.host);
+        let folder = self.write_member(&seat.name, hosts, key)?;
+        folder.write_trust(&self.trust)?;
+        let mut config = Config::new(&seat.name, seat.role, &seat.host);
+        config.machine.share = seat.share;
+        config.machine.compute_threads = self.plan.compute_threads;
+        config.listen = seat.port.map(|port| listen_address(&seat.host, port));
+        if let Some(port) = seat.public_port {
+            let mut public = Public::new(listen_address(&seat.host, port), self.plan.behind_proxy);
+            if needs_public_tls(self.plan, seat) {
+                // A key of its own, which the operator swaps for one that browsers trust.
+                let issued = self.authority.issue(&seat.name, hosts, &NodeKey::generate())?;
+                public.write_certificate(&folder, &issued)?;
+            }
+            config.public = Some(public);
+        }
+        config.write(&folder)?;
+        match seat.role {
+            Role::Ledger => self.write_ledger_keys(&folder),
+            _ => files::make_private_folder(&folder.file(folder::DATA)),
+        }
+    }
+
+    fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
+        let voters = self.roster.with_role(Role::Ledger).map(|member| member.name.clone());
+        let charter = Charter {
+            id: self.plan.genesis_id,
+            time_ms: SystemClock.unix_ms(),
+            slicing: Slicing::new(self.plan.slice_bits)?,
+            max_rows: self.plan.max_rows,
+            voters: voters.collect(),
+        };
+        let folders: Vec<_> =
+            charter.voters.iter().map(|name| Folder(self.path.join(name))).collect();
+        if self.plan.no_data {
+            let commitment = rootbook_books::root(dump, &self.secret, loading)?;
+            folders
+                .iter()
+                .try_for_each(|folder| genesis::defer(folder, &charter, commitment.root))?;
+            return Ok(commitment);
+        }
+        let original = folders[0].file(folder::DATA);
+        let commitment = genesis::write(&folders[0], &original, &charter, dump, loading)?;
+        let copy = |folder: &Folder| files::copy_folder(&original, &folder.file(folder::DATA));
+        folders[1..].par_iter().try_for_each(copy)?;
+        Ok(commitment)
+    }
+}
+
+fn needs_public_tls(plan: &Plan, seat: &Seat) -> bool {
+    !plan.behind_proxy && !is_loopback(&seat.host)
+}
+
+/// A machine's own name often leads it to loopback, so a named host listens on every address.
+pub(crate) fn listen_address(host: &str, port: u16) -> String {
+    let is_exact = is_loopback(host) || host.parse::<std::net::IpAddr>().is_ok();
+    address(if is_exact { host } else { "0.0.0.0" }, port)
+}
+
+pub(crate) fn dialling_member(name: &str, role: Role, key: [u8; 32]) -> Member {
+    Member { name: name.to_owned(), role, key, address: None, public_url: None }
+}
+
+pub(crate) fn form_of(role: Role) -> Option<Form> {
+    match role {
+        Role::OpenAuditor => Some(Form::Open),
+        Role::BlindAuditor => Some(Form::Blind),
+        _ => None,
+    }
+}
+
+pub(crate) fn trusted_auditor(member: &Member) -> Option<Auditor> {
+    let (name, key) = (member.name.clone(), PublicKey(member.key));
+    Some(Auditor { name, key, form: form_of(member.role)?, groups: Vec::new(), last_batch: None })
+}
+
+fn random() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).expect("the operating system has a random source");
+    bytes
+}

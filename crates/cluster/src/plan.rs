@@ -1,0 +1,247 @@
+//! Which nodes a new cluster has, and where each of them runs.
+
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, value_parser};
+use rootbook_host::{Entropy, SystemEntropy};
+use rootbook_protocol::Secret;
+use rootbook_wire::Role;
+
+const LOOPBACK: &str = "127.0.0.1";
+/// Below the ports that any common system hands to outgoing connections.
+const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
+const OPEN_AUDITOR_EVERY: u16 = 5;
+const KINDS: [&str; 4] = ["ledger", "prover", "relay", "auditor"];
+
+/// The shape of a new cluster. Its fields are the flags of `rootbook init`.
+#[derive(Args, Clone)]
+pub struct Plan {
+    /// Ledger nodes: 3 or 5, or 1 for a trial
+    #[arg(long, value_name = "N", default_value_t = Self::default().ledgers)]
+    pub ledgers: u16,
+    /// Proof servers
+    #[arg(long, value_name = "N", default_value_t = Self::default().provers)]
+    pub provers: u16,
+    /// Relays, which carry deltas to auditors and proof servers
+    #[arg(long, value_name = "N", default_value_t = Self::default().relays)]
+    pub relays: u16,
+    /// Auditors with trial keys. Every fifth, from auditor-1, is open
+    #[arg(long, value_name = "N", default_value_t = Self::default().auditors)]
+    pub auditors: u16,
+    /// The first of the consecutive ports that nodes listen on [default: a free range]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    pub base_port: Option<u16>,
+    /// Machines that nodes are dealt to in turn, each as HOST or, for one role only, as ROLE=HOST
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    pub hosts: Vec<String>,
+    /// Serve users plain HTTP on every host, because a proxy in front ends TLS
+    #[arg(long)]
+    pub behind_proxy: bool,
+    /// The most rows in one batch
+    #[arg(long, value_name = "N", default_value_t = Self::default().max_rows)]
+    pub max_rows: u32,
+    /// The exchange's id for the last batch that genesis includes
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub genesis_id: u64,
+    /// Cut the tree into 2^N slices
+    #[arg(long, value_name = "N", default_value_t = Self::default().slice_bits)]
+    pub slice_bits: u8,
+    /// Hashing threads on each node [default: by its share of its machine]
+    #[arg(long, value_name = "N")]
+    pub compute_threads: Option<usize>,
+    /// Write no data/ folders. `rootbook genesis` then makes each on its own machine
+    #[arg(long)]
+    pub no_data: bool,
+    /// A new one is made if there is none.
+    #[arg(skip)]
+    pub secret: Option<Secret>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self {
+            ledgers: 3,
+            provers: 2,
+            relays: 4,
+            auditors: 30,
+            base_port: None,
+            hosts: Vec::new(),
+            behind_proxy: false,
+            max_rows: 100_000,
+            genesis_id: 0,
+            slice_bits: 6,
+            compute_threads: None,
+            no_data: false,
+            secret: None,
+        }
+    }
+}
+
+/// Leaves the secret out.
+impl std::fmt::Debug for Plan {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { ledgers, provers, relays, auditors, .. } = self;
+        write!(
+            formatter,
+            "{ledgers} ledgers, {provers} provers, {relays} relays, {auditors} auditors"
+        )
+    }
+}
+
+/// One node's place in a plan.
+pub(crate) struct Seat {
+    pub name: String,
+    pub role: Role,
+    pub host: String,
+    pub port: Option<u16>,
+    pub public_port: Option<u16>,
+    /// The node's part of its machine, from 0 to 1.
+    pub share: f64,
+}
+
+impl Plan {
+    pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
+        self.check()?;
+        let mut ports = self.first_port()?..=u16::MAX;
+        let mut shared_hosts = self.hosts_for(None).into_iter().cycle();
+        let mut seats = Vec::new();
+        let counts = [self.ledgers, self.provers, self.relays, self.auditors];
+        for (kind, count) in KINDS.into_iter().zip(counts) {
+            let mut own_hosts = self.hosts_for(Some(kind)).into_iter().cycle();
+            for index in 0..count {
+                let role = match kind {
+                    "ledger" => Role::Ledger,
+                    "prover" => Role::Prover,
+                    "relay" => Role::Relay,
+                    _ if index % OPEN_AUDITOR_EVERY == 0 => Role::OpenAuditor,
+                    _ => Role::BlindAuditor,
+                };
+                let host = own_hosts.next().or_else(|| shared_hosts.next());
+                let Some(host) = host.or(self.hosts.is_empty().then_some(LOOPBACK)) else {
+                    bail!("--hosts names no machine for the {kind} nodes");
+                };
+                let mut port_if = |wanted: bool| if wanted { ports.next() } else { None };
+                seats.push(Seat {
+                    name: format!("{kind}-{}", index + 1),
+                    role,
+                    host: host.to_owned(),
+                    port: port_if(!role.is_auditor()),
+                    public_port: port_if(role == Role::Prover),
+                    share: 1.0,
+                });
+            }
+        }
+        for index in 0..seats.len() {
+            let neighbours = seats.iter().filter(|seat| seat.host == seats[index].host);
+            let total: f64 = neighbours.map(|seat| weight(seat.role)).sum();
+            seats[index].share = (weight(seats[index].role) / total * 1e4).round().max(1.0) / 1e4;
+        }
+        Ok(seats)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            matches!(self.ledgers, 1 | 3 | 5 | 7),
+            "--ledgers must be 1, 3, 5 or 7: an even number survives no more failures than one fewer"
+        );
+        ensure!(self.provers <= 200, "--provers must be at most 200");
+        ensure!(self.relays <= 64, "--relays must be at most 64");
+        ensure!(self.auditors <= 500, "--auditors must be at most 500");
+        ensure!((1..=1_000_000).contains(&self.max_rows), "--max-rows must be 1 to 1000000");
+        ensure!(self.slice_bits <= 8, "--slice-bits must be 0 to 8");
+        for entry in &self.hosts {
+            let (kind, host) = entry.split_once('=').unwrap_or((KINDS[0], entry));
+            ensure!(KINDS.contains(&kind), "--hosts: {kind:?} is not one of {}", KINDS.join(", "));
+            check_host(host).context("--hosts")?;
+        }
+        Ok(())
+    }
+
+    fn hosts_for(&self, kind: Option<&str>) -> Vec<&str> {
+        let entries = self.hosts.iter().map(|entry| match entry.split_once('=') {
+            Some((kind, host)) => (Some(kind), host),
+            None => (None, entry.as_str()),
+        });
+        entries.filter(|entry| entry.0 == kind).map(|entry| entry.1).collect()
+    }
+
+    fn first_port(&self) -> Result<u16> {
+        let count = self.ledgers + self.relays + 2 * self.provers;
+        if let Some(first) = self.base_port {
+            ensure!(
+                first.checked_add(count - 1).is_some(),
+                "--base-port leaves no room for {count} ports"
+            );
+            return Ok(first);
+        }
+        // At random, because another cluster's folder may exist whose nodes are not running now.
+        let choices = DEFAULT_PORTS.len() as u64 - u64::from(count);
+        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        (0..100)
+            .map(|_| DEFAULT_PORTS.start + (SystemEntropy.next_u64() % choices) as u16)
+            .find(|&first| (first..first + count).all(is_free))
+            .context("found no free range of ports; give --base-port")
+    }
+}
+
+/// Every batch waits for the ledger nodes and users wait for proof servers, so they get the most.
+fn weight(role: Role) -> f64 {
+    match role {
+        Role::Ledger => 8.0,
+        Role::Prover => 4.0,
+        _ => 1.0,
+    }
+}
+
+pub(crate) fn check_host(host: &str) -> Result<()> {
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    let is_host = host.parse::<IpAddr>().is_ok() || host.split('.').all(is_label);
+    ensure!(is_host, "{host:?} is not a host name or an IP address");
+    Ok(())
+}
+
+pub(crate) fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}
+
+pub(crate) fn address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seats(hosts: &str) -> Result<Vec<Seat>> {
+        let hosts = hosts.split_terminator(',').map(String::from).collect();
+        Plan { auditors: 6, relays: 1, base_port: Some(7000), hosts, ..Plan::default() }.seats()
+    }
+
+    #[test]
+    fn every_fifth_auditor_is_open_and_one_machine_is_shared_out() {
+        let seats = seats("").unwrap();
+        let open = seats.iter().filter(|seat| seat.role == Role::OpenAuditor);
+        assert_eq!(open.map(|seat| &seat.name).collect::<Vec<_>>(), ["auditor-1", "auditor-6"]);
+        let ports = seats.iter().flat_map(|seat| [seat.port, seat.public_port]).flatten();
+        assert!(ports.eq(7000..7008));
+        assert!((seats.iter().map(|seat| seat.share).sum::<f64>() - 1.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn a_role_with_hosts_of_its_own_keeps_to_them() {
+        let seats = seats("ledger=a,ledger=b,ledger=c,x,y").unwrap();
+        let hosts: String = seats.iter().map(|seat| seat.host.as_str()).collect();
+        assert_eq!(hosts, "abcxyxyxyxyx");
+        assert_eq!(seats[0].share, 1.0);
+    }
+
+    #[test]
+    fn unusable_hosts_are_refused() {
+        for hosts in ["ledger=a", "judge=a", "a:7000", "a,,b"] {
+            assert!(seats(hosts).is_err(), "{hosts}");
+        }
+    }
+}
