@@ -1,0 +1,179 @@
+//! The proof client against mock servers that are down, stale, short of cosignatures or lying.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, Proven};
+use rootbook_host::Tcp;
+use rootbook_protocol::*;
+use rootbook_wire::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
+use tokio_util::sync::CancellationToken;
+
+const LEDGER: LedgerId = LedgerId([1; 32]);
+const SECRET: Secret = Secret([2; 32]);
+const BATCH: u64 = 7;
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+fn account() -> Account {
+    "1001".parse().unwrap()
+}
+
+/// Needs two of three auditors, and the last of them, which is the only open one.
+fn trust() -> Trust {
+    let auditor = |seed: u8| Auditor {
+        name: format!("auditor-{seed}"),
+        key: key(seed).public(),
+        form: form_of(seed),
+        groups: Vec::new(),
+        last_batch: None,
+    };
+    Trust::new(LEDGER, key(0).public(), (1..=3).map(auditor).collect())
+}
+
+fn form_of(auditor: u8) -> Form {
+    if auditor == 3 { Form::Open } else { Form::Blind }
+}
+
+/// A server for a ledger whose one entry is a bitcoin.
+#[derive(Clone, Copy)]
+struct Mock {
+    refusal: Option<fn(&'static str) -> Refusal>,
+    stale: bool,
+    claimed: Amount,
+    ledger_key: u8,
+    /// It hears from one more auditor each time that it is asked, up to this many.
+    cosigners: usize,
+}
+
+const HONEST: Mock =
+    Mock { refusal: None, stale: false, claimed: Amount::ONE, ledger_key: 0, cosigners: 3 };
+
+impl Mock {
+    async fn start(self) -> ProofServer {
+        let server =
+            PublicServer::listen(&Tcp, "127.0.0.1:0", &Exposure::Loopback, Limits::default());
+        let server = server.await.unwrap();
+        let url = format!("http://127.0.0.1:{}", server.port().unwrap());
+        let heard = Arc::new(AtomicUsize::new(0));
+        let handler = move |request| {
+            let heard = heard.clone();
+            async move { self.answer(request, &heard).await.map(reply::bytes) }
+        };
+        tokio::spawn(server.serve(handler, CancellationToken::new()));
+        ProofServer::new(Arc::new(Tcp), &url, None).unwrap().with_timeout(Duration::from_secs(60))
+    }
+
+    async fn answer(self, request: Request, heard: &AtomicUsize) -> Result<Vec<u8>, Refusal> {
+        if let Some(refusal) = self.refusal {
+            return Err(refusal("no"));
+        }
+        let asset = "BTC".parse().unwrap();
+        let tag = SECRET.tag(&account(), &asset);
+        let leaf = Leaf { path: tag.path(), value_hash: value_hash(&tag, Amount::ONE, &asset) };
+        let root = Subtree::of(&[leaf], 0).root();
+        if query::<usize>(request.uri(), "cosigners")?.is_some() {
+            let heard = (heard.fetch_add(1, Ordering::Relaxed) + 1).min(self.cosigners);
+            return Ok(self.attested(root, heard as u8).encode());
+        }
+        let asked = ProofRequest::decode(&read_body(request, 100).await?).unwrap().tags[0];
+        let walk = PathProof { siblings: Vec::new(), end: Some(leaf) };
+        let balances = vec![if asked == tag { self.claimed } else { Amount::ZERO }];
+        let proof = Proof::join(&[(asked.path(), walk)]);
+        Ok(ProofAnswer { batch: BATCH, root, stale: self.stale, balances, proof }.encode())
+    }
+
+    fn attested(self, post_root: Root, cosigners: u8) -> Attested {
+        let ledger_key = key(self.ledger_key);
+        let header = Header {
+            ledger: LEDGER,
+            batch: BATCH,
+            id: BATCH,
+            time_ms: 0,
+            previous: HeaderHash::ZERO,
+            pre_root: Root::ZERO,
+            post_root,
+            slicing: Slicing::DEFAULT,
+            table: Digest::ZERO,
+            asset_count: 1,
+            assets: Digest::ZERO,
+            rows_mark: Digest::ZERO,
+            key_id: ledger_key.public().id(),
+            next_key: ledger_key.public(),
+        };
+        let cosign =
+            |seed| Cosignature::new(&header, form_of(seed), header.slicing.all(), 0, &key(seed));
+        let cosignatures = (1..=cosigners).map(cosign).collect();
+        Attested { header: header.sign(&ledger_key), handovers: Vec::new(), cosignatures }
+    }
+}
+
+async fn client(mocks: &[Mock]) -> ProofClient {
+    let servers = futures::future::join_all(mocks.iter().map(|mock| mock.start())).await;
+    ProofClient::new(servers, trust()).with_patience(Duration::from_secs(60))
+}
+
+async fn prove(client: ProofClient, asset: &str, batch: Option<u64>) -> Result<Proven, ProveError> {
+    let credential = Credential::issue(LEDGER, &SECRET, account(), &key(0));
+    client.prove(&credential, asset.parse().unwrap(), batch).await
+}
+
+#[tokio::test]
+async fn it_waits_for_the_kinds_of_cosignature_that_the_trust_file_demands() {
+    let present = prove(client(&[HONEST]).await, "BTC", None).await.unwrap();
+    assert_eq!(present.statement.holding, Holding::Present(Amount::ONE));
+    assert_eq!(present.statement.cosigners, 3);
+    let absent = prove(client(&[HONEST]).await, "ETH", Some(BATCH)).await.unwrap();
+    assert_eq!(absent.receipt.verify(&trust()).unwrap().holding, Holding::Absent);
+}
+
+#[tokio::test]
+async fn without_the_open_auditor_there_is_no_receipt() {
+    let client = client(&[Mock { cosigners: 2, ..HONEST }]).await;
+    let error = prove(client.with_patience(Duration::from_millis(300)), "BTC", None).await;
+    assert!(matches!(error, Err(ProveError::NotCosigned { batch: BATCH, .. })));
+}
+
+#[tokio::test]
+async fn it_passes_over_servers_that_refuse_lie_or_are_stale() {
+    let mocks = [
+        Mock { refusal: Some(Refusal::unavailable), ..HONEST },
+        Mock { claimed: Amount::MAX, ..HONEST },
+        Mock { cosigners: 0, ..HONEST },
+        Mock { stale: true, ..HONEST },
+        HONEST,
+    ];
+    let Proven { receipt, .. } = prove(client(&mocks).await, "BTC", None).await.unwrap();
+    assert_eq!((receipt.balance, receipt.stale), (Some(Amount::ONE), false));
+}
+
+#[tokio::test]
+async fn a_stale_receipt_is_the_last_resort_and_says_so() {
+    let mocks =
+        [Mock { stale: true, ..HONEST }, Mock { refusal: Some(Refusal::unavailable), ..HONEST }];
+    assert!(prove(client(&mocks).await, "BTC", None).await.unwrap().receipt.stale);
+}
+
+#[tokio::test]
+async fn a_lie_is_never_a_receipt() {
+    for (mock, batch) in [
+        (Mock { claimed: Amount::MAX, ..HONEST }, None),
+        (Mock { claimed: Amount::ZERO, ..HONEST }, None),
+        (Mock { ledger_key: 9, ..HONEST }, None),
+        (HONEST, Some(BATCH + 1)),
+    ] {
+        let error = prove(client(&[mock]).await, "BTC", batch).await;
+        assert!(matches!(error, Err(ProveError::Invalid { .. })), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_too_old_is_not_waited_for() {
+    let client = client(&[Mock { refusal: Some(Refusal::gone), ..HONEST }]).await;
+    let forever = client.with_patience(Duration::from_secs(86_400));
+    let error = prove(forever, "BTC", Some(1)).await;
+    assert!(matches!(error, Err(ProveError::Fetch { error: FetchError::TooOld(_), .. })));
+}
