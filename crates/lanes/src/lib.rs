@@ -7,6 +7,7 @@
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod avx512;
+mod entries;
 mod messages;
 mod portable;
 #[cfg(target_arch = "x86_64")]
@@ -15,6 +16,7 @@ mod sha_ni;
 mod state;
 mod tags;
 
+pub use entries::{Hashable, UnknownAsset};
 pub use messages::{HmacKey, Message};
 use state::State;
 

@@ -25,6 +25,14 @@ impl Message<'_> {
         self.length += bytes.len();
         self
     }
+
+    /// Pushes the first `length` bytes of `padded`, whose others are zeros. A copy of fixed size
+    /// is far cheaper than one whose size varies.
+    #[inline]
+    pub(crate) fn push_padded<const N: usize>(&mut self, padded: &[u8; N], length: usize) -> &mut Self {
+        self.push(padded).length -= N - length;
+        self
+    }
 }
 
 /// An HMAC-SHA256 key, with the two blocks that depend on it alone already hashed.

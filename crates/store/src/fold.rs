@@ -1,0 +1,236 @@
+//! Rewriting segments in the background, so that the overlay and a restart's replay stay short.
+//!
+//! Slices take turns, oldest segment first, at an even pace. The pace is a share of one cycle over
+//! all of them for each batch and for each change, whichever is more.
+
+use std::sync::Arc;
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::Path;
+
+use crate::fetch::Entries;
+use crate::overlay::{Link, Overlay};
+use crate::prefix::{Rising, compare, leading_word};
+use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment};
+use crate::shared::{Shared, Window};
+use crate::tree::dangling;
+use crate::{Damage, Error, Reader};
+
+/// What one call did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Folded {
+    /// Segments that were finished and made durable.
+    pub segments: usize,
+    pub bytes_written: u64,
+}
+
+/// Folds the slices of one store. There is one for each store, on a background thread.
+pub struct Folder<R> {
+    /// The newest batch and the changes published, at the last step.
+    seen: Option<(u64, u64)>,
+    /// How many slices' worth of rewriting is due.
+    due: f64,
+    under_way: Option<Fold<R>>,
+    /// Replaced segments. Freeing a large file is slow, so it must fall to this thread and not to
+    /// whichever reader lets go last.
+    replaced: Vec<Arc<Segment<R>>>,
+}
+
+impl<R> Default for Folder<R> {
+    fn default() -> Self {
+        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new() }
+    }
+}
+
+impl<R: Hashable> Folder<R> {
+    /// Does the folding that has come due since the last call. Call it about once a batch.
+    ///
+    /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
+    /// names its slice. After one the fold under way is dropped, and a later call starts it again.
+    pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+        self.accrue(slices);
+        self.work(slices, limit)
+    }
+
+    /// Folds every slice as far as it may go, at full speed.
+    pub fn fold_all(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+        (self.under_way, self.due) = (None, slices.len() as f64);
+        self.work(slices, limit)
+    }
+
+    fn accrue(&mut self, slices: &[Reader<R>]) {
+        let Some(first) = slices.first() else { return };
+        let (mut batch, mut changes, mut entries) = (0, 0, 0);
+        for window in slices.iter().map(|slice| slice.shared.window.load()) {
+            batch = batch.max(window.newest().batch);
+            changes += window.changes;
+            entries += window.newest().subtree.count;
+        }
+        let (last_batch, last_changes) = self.seen.replace((batch, changes)).unwrap_or((batch, changes));
+        let settings = &first.shared.store.settings;
+        let cycle_changes = settings.changes_in_a_cycle(entries, Overlay::<R>::CHANGE_BYTES);
+        let share = f64::max(
+            batch.saturating_sub(last_batch) as f64 / settings.fold_cycle_batches.max(1) as f64,
+            changes.saturating_sub(last_changes) as f64 / cycle_changes as f64,
+        );
+        self.due = (self.due + share * slices.len() as f64).min(slices.len() as f64);
+    }
+
+    fn work(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+        // A slice that was opened afresh is another slice, though it has the same file.
+        let is_held = |fold: &mut Fold<R>| slices.iter().any(|s| Arc::ptr_eq(&s.shared, &fold.shared));
+        self.under_way.take_if(|fold| !is_held(fold));
+        let mut folded = Folded::default();
+        while self.due > 0.0 {
+            let fold = match self.under_way.take() {
+                Some(fold) => fold,
+                None => match Fold::start_next(slices, limit)? {
+                    Some(fold) => fold,
+                    None => {
+                        // Time with nothing to fold must not come due later, all at once.
+                        self.due = 0.0;
+                        break;
+                    }
+                },
+            };
+            let slice = fold.shared.slice;
+            self.advance(fold, &mut folded).map_err(|error| (slice, error))?;
+        }
+        self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
+        Ok(folded)
+    }
+
+    fn advance(&mut self, mut fold: Fold<R>, folded: &mut Folded) -> Result<(), Error> {
+        let blocks = fold.base.piece.count().div_ceil(BLOCK_RECORDS as u64).max(1);
+        let affordable = (self.due * blocks as f64).ceil() as u64;
+        let now = fold.next_block..blocks.min(fold.next_block + affordable);
+        self.due -= (now.end - now.start) as f64 / blocks as f64;
+        for block in now.clone() {
+            folded.bytes_written += fold.merge_block(block, block + 1 == blocks)?;
+        }
+        fold.next_block = now.end;
+        if now.end < blocks {
+            self.under_way = Some(fold);
+        } else {
+            self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
+            self.replaced.push(fold.finish()?);
+            folded.segments += 1;
+        }
+        Ok(())
+    }
+}
+
+/// One slice's segment and changes, part-way through being merged into its next segment.
+struct Fold<R> {
+    shared: Arc<Shared<R>>,
+    base: Arc<Segment<R>>,
+    next_block: u64,
+    /// The last change to each path, in path order.
+    changes: std::iter::Peekable<std::vec::IntoIter<(Path, R)>>,
+    expected_count: u64,
+    draft: Draft,
+    index: Index,
+    rising: Rising,
+}
+
+impl<R: Hashable> Fold<R> {
+    /// Starts on the slice with the oldest segment, if any can move forward.
+    fn start_next(slices: &[Reader<R>], limit: u64) -> Result<Option<Self>, (usize, Error)> {
+        let target = |slice: &Reader<R>| limit.min(*slice.retained().start());
+        let behind = slices.iter().filter(|slice| slice.segment_batch() < target(slice));
+        let Some(slice) = behind.min_by_key(|slice| slice.segment_batch()) else { return Ok(None) };
+        Self::start(&slice.shared, target(slice)).map(Some).map_err(|error| (slice.slice(), error))
+    }
+
+    fn start(shared: &Arc<Shared<R>>, batch: u64) -> Result<Self, Error> {
+        // The window keeps the overlay's slots from reuse, and is dropped after the runs.
+        let window = shared.window.load_full();
+        let base = window.segment.clone();
+        let unfolded = base.piece.batch() + 1..=batch;
+        let history = shared.history.lock();
+        let runs: Vec<_> =
+            history.runs.iter().filter(|run| unfolded.contains(&run.batch)).cloned().collect();
+        drop(history);
+
+        let mut records = Vec::with_capacity(runs.iter().map(|run| run.changes.len()).sum());
+        for run in &runs {
+            for &slot in &run.changes {
+                let change = shared.overlay.read(Link { batch: run.batch, slot });
+                records.push(change.ok_or_else(|| dangling(shared.prefix))?.0);
+            }
+        }
+        let expected_count = runs.last().expect("every published batch has a run").count;
+        drop((runs, window));
+
+        let store = &shared.store;
+        let label = Label { form: R::FORM, slicing: store.slicing, slice: shared.slice, batch };
+        let capacity = store.capacity_for(expected_count);
+        Ok(Self {
+            shared: shared.clone(),
+            base,
+            next_block: 0,
+            changes: last_changes(&R::paths(store.lanes, &records), &records).into_iter().peekable(),
+            expected_count,
+            draft: Draft::create(&store.disk, label, "folding")?,
+            index: Index::new(shared.prefix.depth, expected_count, capacity),
+            rising: Rising::within(shared.prefix),
+        })
+    }
+
+    /// Writes one block of the old segment, with the changes up to its end. Returns their size.
+    fn merge_block(&mut self, block: u64, is_last: bool) -> Result<u64, Error> {
+        let records = self.base.piece.records(block * BLOCK_RECORDS as u64, BLOCK_RECORDS)?;
+        let mut merged = Entries::with_capacity(2 * BLOCK_RECORDS);
+        let mut keep = |(path, record): &(Path, R)| {
+            if !record.is_delete() {
+                merged.push(path, record);
+            }
+        };
+        for old in R::paths(self.shared.store.lanes, &records).into_iter().zip(records) {
+            let mut is_replaced = false;
+            while let Some(change) = self.changes.next_if(|(path, _)| compare(path, &old.0).is_le()) {
+                is_replaced = change.0 == old.0;
+                keep(&change);
+            }
+            if !is_replaced {
+                keep(&old);
+            }
+        }
+        if is_last {
+            self.changes.by_ref().for_each(|change| keep(&change));
+        }
+        self.rising.check(&merged.paths).map_err(|_| self.damaged_overlay())?;
+        self.index.extend(&merged.records, &merged.paths);
+        self.draft.push(&merged.records)?;
+        Ok((merged.len() * R::BYTES) as u64)
+    }
+
+    /// Makes the new segment durable, then shows it to readers. Returns the old one.
+    fn finish(self) -> Result<Arc<Segment<R>>, Error> {
+        if self.rising.count() != self.expected_count {
+            return Err(self.damaged_overlay().into());
+        }
+        let (piece, file) = self.draft.finish()?;
+        file.install()?;
+        let segment = Arc::new(Segment::new(&self.shared.store, piece, self.index));
+        self.shared.move_window(&mut self.shared.history.lock(), |window| {
+            assert!(Arc::ptr_eq(&window.segment, &self.base), "a store has one folder");
+            Window { segment, versions: window.versions.clone(), changes: window.changes }
+        });
+        Ok(self.base)
+    }
+
+    fn damaged_overlay(&self) -> Damage {
+        Damage::in_memory(self.shared.prefix, "the changes do not fit the segment")
+    }
+}
+
+/// Sorts changes, given oldest first, by path, and keeps the newest for each.
+fn last_changes<R: Copy>(paths: &[Path], records: &[R]) -> Vec<(Path, R)> {
+    let mut order: Vec<_> = paths.iter().map(leading_word).zip(0..).collect();
+    order.sort_unstable_by(|&(left_word, left), &(right_word, right): &(u64, usize)| {
+        left_word.cmp(&right_word).then_with(|| (&paths[left], right).cmp(&(&paths[right], left)))
+    });
+    order.dedup_by(|older, newer| older.0 == newer.0 && paths[older.1] == paths[newer.1]);
+    order.into_iter().map(|(_, at)| (paths[at], records[at])).collect()
+}

@@ -1,0 +1,114 @@
+//! Subtrees, named by the leading bits that their paths share.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use rootbook_protocol::{Path, Slicing};
+
+use crate::{Error, Flaw};
+
+pub const PATH_BITS: u32 = 256;
+
+/// The first `depth` bits of `start`. The rest are zeros, so `start` is also its lowest path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Prefix {
+    pub start: Path,
+    pub depth: u32,
+}
+
+impl Prefix {
+    pub fn of_slice(slicing: Slicing, slice: usize) -> Self {
+        Self { start: slicing.first_path(slice), depth: slicing.bits() as u32 }
+    }
+
+    #[inline]
+    pub fn of(path: &Path, depth: u32) -> Self {
+        let mut start = *path;
+        for (i, word) in (0..).zip(start.0.as_chunks_mut::<8>().0) {
+            let kept = depth.saturating_sub(64 * i).min(64);
+            let mask = !u64::MAX.checked_shr(kept).unwrap_or(0);
+            *word = (u64::from_be_bytes(*word) & mask).to_be_bytes();
+        }
+        Self { start, depth }
+    }
+
+    /// This prefix followed by `value`, written in `width` bits.
+    pub fn child(mut self, value: usize, width: u32) -> Self {
+        for place in (0..width).rev() {
+            let set = (value >> place & 1) as u8;
+            self.start.0[self.depth as usize / 8] |= set << (7 - self.depth % 8);
+            self.depth += 1;
+        }
+        self
+    }
+
+    #[inline]
+    pub fn contains(&self, path: &Path) -> bool {
+        Self::of(path, self.depth).start == self.start
+    }
+
+    /// Whether every path in here is below `path`.
+    pub fn is_before(&self, path: &Path) -> bool {
+        self.start < *path && !self.contains(path)
+    }
+}
+
+impl fmt::Display for Prefix {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let bytes = &self.start.0[..self.depth.div_ceil(8).max(1) as usize];
+        bytes.iter().try_for_each(|byte| write!(out, "{byte:02x}"))?;
+        write!(out, "/{}", self.depth)
+    }
+}
+
+/// The `width` bits of `path` from `depth` on, for a `width` of at most 8.
+#[inline]
+pub fn digit(path: &Path, depth: u32, width: u32) -> usize {
+    let byte = |index: u32| usize::from(*path.0.get(index as usize).unwrap_or(&0));
+    let window = byte(depth / 8) << 8 | byte(depth / 8 + 1);
+    window >> (16 - depth % 8 - width) & ((1 << width) - 1)
+}
+
+#[inline]
+pub fn leading_word(path: &Path) -> u64 {
+    u64::from_be_bytes(path.0.as_chunks().0[0])
+}
+
+/// The order of paths, nearly always settled by one word without a call to `memcmp`.
+#[inline]
+pub fn compare(left: &Path, right: &Path) -> Ordering {
+    leading_word(left).cmp(&leading_word(right)).then_with(|| left.0.cmp(&right.0))
+}
+
+/// Checks, across any number of calls, that paths rise strictly and stay in one slice.
+pub struct Rising {
+    slice: Prefix,
+    last: Option<Path>,
+    count: u64,
+}
+
+impl Rising {
+    pub fn within(slice: Prefix) -> Self {
+        Self { slice, last: None, count: 0 }
+    }
+
+    pub fn check(&mut self, paths: &[Path]) -> Result<(), Error> {
+        let slice = digit(&self.slice.start, 0, self.slice.depth);
+        for path in paths {
+            if digit(path, 0, self.slice.depth) != slice {
+                return Err(Error::BadRecord { index: self.count, flaw: Flaw::OutsideSlice });
+            }
+            if self.last.is_some_and(|last| compare(&last, path).is_ge()) {
+                return Err(Error::BadRecord { index: self.count, flaw: Flaw::Unsorted });
+            }
+            self.last = Some(*path);
+            self.count += 1;
+        }
+        Ok(())
+    }
+
+    /// How many paths have passed.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+}

@@ -1,0 +1,86 @@
+//! One path's walk down the binary tree, recovered from wide nodes and a bucket.
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof};
+
+use crate::fetch::Place;
+use crate::prefix::{Prefix, digit};
+use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Part, Plan, dangling};
+use crate::{Damage, Error, Pinned};
+
+/// Part of an inner node that the walk passes by: a power of two of its children.
+struct Passed {
+    children: [NodeRef; FAN_OUT / 2],
+    count: usize,
+    depth: u32,
+}
+
+pub fn prove<R: Hashable>(
+    pinned: &Pinned<R>,
+    path: &Path,
+    assets: &AssetList,
+) -> Result<(PathProof, Option<R>), Error> {
+    let lanes = pinned.shared.store.lanes;
+    let mut passed = Vec::with_capacity(32);
+    let bucket = descend(pinned, path, &mut passed)?;
+    let entries = pinned.fetch(&[bucket])?.entries();
+    let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
+
+    // The missing hashes along the way do not depend on one another, so all share the lanes.
+    let mut plan = Plan::new(Some(&pinned.shared.nodes), &lanes.leaves(&entries.paths, &value_hashes));
+    let mut siblings = Vec::with_capacity(passed.len() + 8);
+    for Passed { children, count, depth } in passed {
+        siblings.push(plan.join_all(&mut children.map(Part::stored)[..count], depth));
+    }
+    let (mut left, mut depth) = (0..entries.len(), bucket.prefix.depth);
+    while left.len() > 1 {
+        let zeros = entries.paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
+        let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
+        let taken = digit(path, depth, 1);
+        let other = halves[1 - taken].clone();
+        depth += 1;
+        siblings.push(plan.subtree(&entries.paths[other.clone()], other.start, depth));
+        left = halves[taken].clone();
+    }
+    plan.run(lanes);
+
+    let siblings = siblings.into_iter().map(|part| Hash(plan.hash(part))).collect();
+    let end = left.next();
+    let record = end.filter(|&at| entries.paths[at] == *path).map(|at| entries.records[at]);
+    let end = end.map(|at| Leaf { path: entries.paths[at], value_hash: value_hashes[at] });
+    Ok((PathProof { siblings, end }, record))
+}
+
+/// Walks to the bucket where the proof ends. That is the path's own, unless the walk meets a lone
+/// leaf that was lifted out of a neighbouring one.
+fn descend<R: Hashable>(
+    pinned: &Pinned<R>,
+    path: &Path,
+    passed: &mut Vec<Passed>,
+) -> Result<Place, Damage> {
+    let nodes = &pinned.shared.nodes;
+    let (mut node, mut depth) = (pinned.version.root, pinned.shared.prefix.depth);
+    while node.kind() == Kind::Inner {
+        let children = nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
+        children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
+        let own = digit(path, depth, DIGIT_BITS);
+        for level in 1..=DIGIT_BITS {
+            let count = FAN_OUT >> level;
+            let first = own / count * count;
+            let mut other = [NodeRef::EMPTY; FAN_OUT / 2];
+            other[..count].copy_from_slice(&children[first ^ count..][..count]);
+            passed.push(Passed { children: other, count, depth: depth + level });
+
+            let mut held = (first..first + count).filter(|&i| children[i] != NodeRef::EMPTY);
+            let end = match (held.next(), held.next()) {
+                (None, _) => own,
+                (Some(only), None) if children[only].kind() == Kind::Lone => only,
+                _ => continue,
+            };
+            let prefix = Prefix::of(path, depth).child(end, DIGIT_BITS);
+            return Ok(Place { node: children[end], prefix });
+        }
+        (node, depth) = (children[own], depth + DIGIT_BITS);
+    }
+    Ok(Place { node, prefix: Prefix::of(path, depth) })
+}

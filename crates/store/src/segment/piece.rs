@@ -1,0 +1,123 @@
+//! Reading a segment file from end to end.
+
+use std::io;
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_host::{Disk, File};
+use rootbook_protocol::{Record, Slicing};
+
+use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};
+use crate::{Damage, Error};
+
+/// A slice's records at one batch. It stays readable for as long as it is held, even once folding
+/// has replaced the file, and it holds back no memory.
+#[derive(Clone)]
+pub struct Piece<R> {
+    _file: Arc<dyn File>,
+    bytes: Bytes,
+    layout: Layout,
+    record: PhantomData<R>,
+}
+
+impl<R: Record> Piece<R> {
+    pub(crate) fn open(file: Arc<dyn File>, slicing: Slicing, slice: usize) -> Result<Self, Error> {
+        let bytes = file.map()?;
+        let layout = Layout::read(&bytes).map_err(|fault| damage(slice, fault))?;
+        if layout.label != (Label { form: R::FORM, slicing, slice, ..layout.label }) {
+            return Err(damage(slice, misplaced()).into());
+        }
+        Ok(Self { _file: file, bytes, layout, record: PhantomData })
+    }
+
+    pub fn slice(&self) -> usize {
+        self.layout.label.slice
+    }
+
+    pub fn batch(&self) -> u64 {
+        self.layout.label.batch
+    }
+
+    pub fn count(&self) -> u64 {
+        self.layout.count as u64
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// Up to `limit` records from the `first` on, checked. Multiples of 1,024 cost least.
+    pub fn records(&self, first: u64, limit: usize) -> Result<Vec<R>, Damage> {
+        self.read_range(self.clamp(first, limit))
+    }
+
+    /// The same records in the delta's encoding, without a copy.
+    pub fn encoded(&self, first: u64, limit: usize) -> Result<Bytes, Damage> {
+        Ok(self.bytes.slice_ref(self.checked(self.clamp(first, limit))?))
+    }
+
+    /// Reads again the head and tail that were checked at opening.
+    pub(crate) fn check_framing(&self) -> Result<(), Damage> {
+        Layout::read(&self.bytes).map(drop).map_err(|fault| damage(self.slice(), fault))
+    }
+
+    fn clamp(&self, first: u64, limit: usize) -> Range<usize> {
+        let first = first.min(self.count()) as usize;
+        first..first.saturating_add(limit).min(self.layout.count)
+    }
+
+    pub(crate) fn read_range(&self, records: Range<usize>) -> Result<Vec<R>, Damage> {
+        Ok(self.checked(records)?.chunks_exact(R::BYTES).map(R::read).collect())
+    }
+
+    fn checked(&self, records: Range<usize>) -> Result<&[u8], Damage> {
+        let bytes = self.unchecked(records.clone());
+        let bytes = bytes.ok_or_else(|| self.damage(records.clone(), "the index points outside"))?;
+        for block in records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS) {
+            let checked = self.layout.check_block(&self.bytes, block);
+            checked.map_err(|fault| damage(self.slice(), fault))?;
+        }
+        Ok(bytes)
+    }
+
+    #[inline]
+    pub(crate) fn unchecked(&self, records: Range<usize>) -> Option<&[u8]> {
+        let all = &self.bytes[HEAD_BYTES..][..self.layout.count * R::BYTES];
+        all.get(records.start * R::BYTES..records.end * R::BYTES)
+    }
+
+    #[cold]
+    pub(crate) fn damage(&self, records: Range<usize>, cause: &'static str) -> Damage {
+        let bytes = self.layout.offset_of(records.start)..self.layout.offset_of(records.end);
+        damage(self.slice(), Fault { bytes, cause })
+    }
+}
+
+fn misplaced() -> Fault {
+    Fault { bytes: 0..HEAD_BYTES, cause: "the file holds another slice or form" }
+}
+
+fn damage(slice: usize, Fault { bytes, cause }: Fault) -> Damage {
+    let (offset, length) = (bytes.start as u64, bytes.len() as u64);
+    Damage::Segment { file: file_name(slice), offset, length, cause }
+}
+
+/// Checks every byte of every segment in a store's folder, and names each damaged spot.
+pub fn check(disk: &dyn Disk) -> io::Result<Vec<Damage>> {
+    let mut found = Vec::new();
+    for name in disk.list()? {
+        let Some(slice) = slice_named(&name) else { continue };
+        let file = disk.open(&name)?.map()?;
+        let faults = match Layout::read(&file) {
+            Err(fault) => vec![fault],
+            Ok(layout) if layout.label.slice != slice => vec![misplaced()],
+            Ok(layout) => {
+                (0..layout.blocks()).filter_map(|at| layout.check_block(&file, at).err()).collect()
+            }
+        };
+        found.extend(faults.into_iter().map(|fault| damage(slice, fault)));
+    }
+    Ok(found)
+}

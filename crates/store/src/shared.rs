@@ -1,0 +1,106 @@
+//! What a slice's writer, readers and folder have in common, and when memory may be reused.
+//!
+//! Readers see an immutable [`Window`]: a segment and the retained versions. Publishing or folding
+//! swaps in a new one. Holding a window is the only kind of pin, so the oldest window still held
+//! says exactly which nodes and changes nobody can reach any more.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{Ordering, fence};
+use std::sync::{Arc, Weak};
+
+use arc_swap::ArcSwap;
+use parking_lot::{Mutex, MutexGuard};
+use rootbook_lanes::Hashable;
+use rootbook_protocol::Subtree;
+
+use crate::overlay::{Overlay, Run};
+use crate::prefix::Prefix;
+use crate::segment::Segment;
+use crate::tree::{NodeRef, Nodes};
+use crate::{Error, Store};
+
+#[derive(Clone, Copy)]
+pub struct Version {
+    pub batch: u64,
+    pub root: NodeRef,
+    pub subtree: Subtree,
+}
+
+pub struct Window<R> {
+    /// At or before the oldest version.
+    pub segment: Arc<Segment<R>>,
+    /// Consecutive batches, never none.
+    pub versions: Vec<Version>,
+    /// How many changes have been published since the slice was opened.
+    pub changes: u64,
+}
+
+impl<R: Hashable> Window<R> {
+    pub fn oldest(&self) -> Version {
+        self.versions[0]
+    }
+
+    pub fn newest(&self) -> Version {
+        self.versions[self.versions.len() - 1]
+    }
+
+    pub fn version(&self, batch: u64) -> Result<Version, Error> {
+        let (oldest, newest) = (self.oldest().batch, self.newest().batch);
+        let version = batch.checked_sub(oldest).and_then(|place| self.versions.get(place as usize));
+        version.copied().ok_or(Error::NotRetained { batch, oldest, newest })
+    }
+
+    fn reach(&self) -> Reach {
+        Reach { oldest_version: self.oldest().batch, segment: self.segment.piece.batch() }
+    }
+}
+
+/// How far back, in batches, a window reads.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    pub oldest_version: u64,
+    pub segment: u64,
+}
+
+pub struct Shared<R> {
+    pub store: Store,
+    pub slice: usize,
+    pub prefix: Prefix,
+    pub nodes: Nodes,
+    pub overlay: Overlay<R>,
+    pub window: ArcSwap<Window<R>>,
+    /// Held for microseconds by the writer and the folder, and never by a reader.
+    pub history: Mutex<History<R>>,
+}
+
+pub struct History<R> {
+    /// Published batches, oldest first, back to the oldest segment in use.
+    pub runs: VecDeque<Arc<Run>>,
+    /// Replaced windows that may still be held, oldest first.
+    replaced: VecDeque<(Weak<Window<R>>, Reach)>,
+}
+
+impl<R> Default for History<R> {
+    fn default() -> Self {
+        Self { runs: VecDeque::new(), replaced: VecDeque::new() }
+    }
+}
+
+impl<R: Hashable> Shared<R> {
+    /// Replaces the window, and returns how far back anyone may still be reading.
+    pub fn move_window(
+        &self,
+        history: &mut MutexGuard<History<R>>,
+        next: impl FnOnce(&Window<R>) -> Window<R>,
+    ) -> Reach {
+        let next = next(&self.window.load());
+        let reach = next.reach();
+        let old = self.window.swap(Arc::new(next));
+        history.replaced.push_back((Arc::downgrade(&old), old.reach()));
+        drop(old);
+        history.replaced.retain(|(window, _)| window.strong_count() > 0);
+        // Pairs with the release in the last holder's drop: its reads are over before any reuse.
+        fence(Ordering::Acquire);
+        history.replaced.front().map_or(reach, |&(_, reach)| reach)
+    }
+}

@@ -1,0 +1,156 @@
+//! The one writer of a slice.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::{AssetList, Path, Subtree};
+
+use crate::apply::{Allocators, Staged, apply};
+use crate::overlay::Overlay;
+use crate::shared::{Shared, Version, Window};
+use crate::slab::Slot;
+use crate::tree::NODE_BYTES;
+use crate::{Applied, ApplyError, Error, Reader};
+
+/// One slice's versions: the published ones, which readers see, and any staged on top of them.
+pub struct Slice<R> {
+    shared: Arc<Shared<R>>,
+    allocators: Allocators,
+    published: Version,
+    staged: VecDeque<Staged>,
+    /// For each published batch, the nodes that only older versions use.
+    replaced_nodes: VecDeque<(u64, Vec<Slot>)>,
+}
+
+/// What a slice takes, in bytes. Memory that was freed is kept for reuse, and is counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub tree: u64,
+    pub overlay: u64,
+    pub index: u64,
+    pub disk: u64,
+}
+
+impl<R: Hashable> Slice<R> {
+    pub(crate) fn new(shared: Shared<R>, allocators: Allocators) -> Self {
+        let published = shared.window.load().newest();
+        let (staged, replaced_nodes) = Default::default();
+        Self { shared: Arc::new(shared), allocators, published, staged, replaced_nodes }
+    }
+
+    pub fn reader(&self) -> Reader<R> {
+        Reader { shared: self.shared.clone() }
+    }
+
+    /// The newest batch, staged or published.
+    pub fn batch(&self) -> u64 {
+        self.tip().batch
+    }
+
+    /// The subtree at [`Self::batch`].
+    pub fn subtree(&self) -> Subtree {
+        self.tip().subtree
+    }
+
+    pub fn published_batch(&self) -> u64 {
+        self.published.batch
+    }
+
+    fn tip(&self) -> Version {
+        self.staged.back().map_or(self.published, |staged| staged.version)
+    }
+
+    /// Stages `batch` on top of the newest version. Every batch must be applied, even an empty one.
+    ///
+    /// `paths` rise strictly. For each in turn, `resolver` gets its index and the record there now,
+    /// and gives the new record, which must have that path. `None` or a delete removes the entry.
+    pub fn apply<E>(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        paths: &[Path],
+        resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<Applied<R>, ApplyError<E>> {
+        let parent = self.tip();
+        if batch.checked_sub(1) != Some(parent.batch) {
+            return Err(Error::OutOfTurn { expected: parent.batch + 1, received: batch }.into());
+        }
+        let (staged, applied) =
+            apply(&self.shared, &mut self.allocators, parent, assets, paths, resolver)?;
+        self.staged.push_back(staged);
+        Ok(applied)
+    }
+
+    /// Stages a batch of new values, in path order. Those that change nothing are dropped.
+    pub fn apply_records(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        records: &[R],
+    ) -> Result<Applied<R>, Error> {
+        let paths = R::paths(self.shared.store.lanes, records);
+        let set = |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
+        self.apply(batch, assets, &paths, set).map_err(|ApplyError::Store(error)| error)
+    }
+
+    /// Forgets every staged version after `batch`. Published ones stay.
+    pub fn discard_after(&mut self, batch: u64) {
+        while let Some(staged) = self.staged.pop_back_if(|staged| staged.version.batch > batch) {
+            self.allocators.nodes.free(staged.new_nodes);
+            self.allocators.overlay.free(staged.run.changes);
+            self.allocators.overlay.free(staged.run.copies);
+        }
+    }
+
+    /// Shows readers every staged version up to `batch`, and lets the oldest leave the window.
+    ///
+    /// Pruning is only the handing back of a few lists, so this takes microseconds.
+    pub fn publish(&mut self, batch: u64) -> Result<(), Error> {
+        if batch > self.batch() {
+            return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
+        }
+        while let Some(staged) = self.staged.pop_front_if(|staged| staged.version.batch <= batch) {
+            self.publish_one(staged);
+        }
+        Ok(())
+    }
+
+    fn publish_one(&mut self, Staged { version, run, replaced_nodes, .. }: Staged) {
+        self.published = version;
+        self.replaced_nodes.push_back((version.batch, replaced_nodes));
+        let older = self.shared.store.settings.retained_versions.saturating_sub(1);
+
+        let mut history = self.shared.history.lock();
+        let reach = self.shared.move_window(&mut history, |window| {
+            let kept = &window.versions[window.versions.len().saturating_sub(older)..];
+            Window {
+                segment: window.segment.clone(),
+                versions: [kept, &[version]].concat(),
+                changes: window.changes + run.changes.len() as u64,
+            }
+        });
+        history.runs.push_back(Arc::new(run));
+        while let Some(run) = history.runs.pop_front_if(|run| run.batch <= reach.segment) {
+            let run = Arc::into_inner(run).expect("a fold holds a window while it holds runs");
+            self.allocators.overlay.free(run.changes);
+            self.allocators.overlay.free(run.copies);
+        }
+        drop(history);
+
+        let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= reach.oldest_version;
+        while let Some((_, nodes)) = self.replaced_nodes.pop_front_if(is_unreachable) {
+            self.allocators.nodes.free(nodes);
+        }
+    }
+
+    pub fn usage(&self) -> Usage {
+        let window = self.shared.window.load();
+        Usage {
+            tree: self.allocators.nodes.peak() * NODE_BYTES,
+            overlay: self.allocators.overlay.peak() * Overlay::<R>::CHANGE_BYTES,
+            index: window.segment.index.bytes(),
+            disk: window.segment.piece.file_bytes(),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The folder of segments, from which slices are opened.
+
+use std::io;
+use std::sync::Arc;
+
+use rootbook_host::Disk;
+use rootbook_lanes::{Hashable, Lanes};
+use rootbook_protocol::{AssetList, SliceRange, Slicing};
+
+use crate::prefix::Prefix;
+use crate::segment::{Draft, Label, Piece, file_name};
+use crate::{Error, Loader, Settings, Slice, load};
+
+/// Cheap to make and to clone. It holds no slice itself.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) slicing: Slicing,
+    /// How many slices share the memory.
+    pub(crate) slices_held: u64,
+    pub(crate) settings: Settings,
+    pub(crate) lanes: Lanes,
+}
+
+impl Store {
+    /// A store in a folder of its own, for a node that holds the slices `held`.
+    pub fn new(disk: Arc<dyn Disk>, slicing: Slicing, held: SliceRange, settings: Settings) -> Self {
+        let slices_held = held.slices().count() as u64;
+        Self { disk, slicing, slices_held, settings, lanes: Lanes::fastest() }
+    }
+
+    /// The same store on another hashing back end.
+    pub fn with_lanes(self, lanes: Lanes) -> Self {
+        Self { lanes, ..self }
+    }
+
+    /// A slice's segment, with only its framing read so far. It tells the batch at which
+    /// [`Self::open`] would land, and reads records without building a tree.
+    pub fn piece<R: Hashable>(&self, slice: usize) -> Result<Piece<R>, Error> {
+        let file = self.disk.open(&file_name(slice)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NoSegment { slice },
+            _ => Error::Io(error),
+        })?;
+        Piece::open(file, self.slicing, slice)
+    }
+
+    /// Reads a slice's whole segment and builds its tree, at the segment's batch. The caller then
+    /// checks the slice's subtree against that batch's header.
+    ///
+    /// `inspect` sees every record once, in order, so that totals need no second pass.
+    pub fn open<R: Hashable>(
+        &self,
+        slice: usize,
+        assets: &AssetList,
+        inspect: impl FnMut(&[R]),
+    ) -> Result<Slice<R>, Error> {
+        load::open(self, self.piece(slice)?, assets, inspect)
+    }
+
+    /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
+    pub fn load<R: Hashable>(&self, slice: usize, batch: u64) -> Result<Loader<R>, Error> {
+        let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
+        Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, "loading")?))
+    }
+
+    pub(crate) fn prefix(&self, slice: usize) -> Prefix {
+        Prefix::of_slice(self.slicing, slice)
+    }
+
+    /// The bucket capacity for a slice of `count` entries, taking the others to be as large.
+    pub(crate) fn capacity_for(&self, count: u64) -> usize {
+        self.settings.capacity_for(count.saturating_mul(self.slices_held))
+    }
+}

@@ -1,0 +1,47 @@
+//! Visiting a version's nodes in path order, a stretch at a time.
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::Path;
+
+use crate::fetch::Place;
+use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Nodes, dangling};
+use crate::{Damage, Pinned};
+
+#[derive(Default)]
+pub struct Walk {
+    pub buckets: Vec<Place>,
+    /// The inner nodes above those buckets, with their children.
+    pub inner: Vec<(Place, [NodeRef; FAN_OUT])>,
+    /// Where the next stretch begins, if there is one.
+    pub next: Option<Path>,
+}
+
+impl Walk {
+    /// Up to `limit` buckets, from the one that covers `start`.
+    pub fn from<R: Hashable>(pinned: &Pinned<R>, start: Path, limit: usize) -> Result<Self, Damage> {
+        let mut walk = Self::default();
+        walk.visit(&pinned.shared.nodes, pinned.root(), &start, limit.max(1))?;
+        Ok(walk)
+    }
+
+    fn visit(&mut self, nodes: &Nodes, at: Place, start: &Path, limit: usize) -> Result<(), Damage> {
+        if self.next.is_some() || at.node.kind() == Kind::Empty || at.prefix.is_before(start) {
+            return Ok(());
+        }
+        if self.buckets.len() == limit {
+            self.next = Some(at.prefix.start);
+        } else if at.node.kind() == Kind::Inner {
+            let children = nodes.children(at.node, at.prefix.depth);
+            let children = children.ok_or_else(|| dangling(at.prefix))?;
+            children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
+            self.inner.push((at, children));
+            for (child, node) in children.into_iter().enumerate() {
+                let prefix = at.prefix.child(child, DIGIT_BITS);
+                self.visit(nodes, Place { node, prefix }, start, limit)?;
+            }
+        } else {
+            self.buckets.push(at);
+        }
+        Ok(())
+    }
+}
