@@ -105,7 +105,8 @@ impl Lanes {
         records: &[R],
         assets: &AssetList,
     ) -> Result<Vec<BlindRecord>, UnknownAsset> {
-        let pairs = R::paths(self, records).into_iter().zip(R::value_hashes(self, records, assets)?);
+        let pairs =
+            R::paths(self, records).into_iter().zip(R::value_hashes(self, records, assets)?);
         Ok(pairs.map(|(path, value_hash)| BlindRecord { path, value_hash }).collect())
     }
 

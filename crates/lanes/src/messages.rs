@@ -29,7 +29,11 @@ impl Message<'_> {
     /// Pushes the first `length` bytes of `padded`, whose others are zeros. A copy of fixed size
     /// is far cheaper than one whose size varies.
     #[inline]
-    pub(crate) fn push_padded<const N: usize>(&mut self, padded: &[u8; N], length: usize) -> &mut Self {
+    pub(crate) fn push_padded<const N: usize>(
+        &mut self,
+        padded: &[u8; N],
+        length: usize,
+    ) -> &mut Self {
         self.push(padded).length -= N - length;
         self
     }

@@ -7,8 +7,10 @@ use rootbook_protocol::{Account, Amount, Asset, AssetList, OpenRecord, Secret};
 fn bulk_hashes_match_the_definitions_for_every_length_of_name() {
     let secret = Secret(std::array::from_fn(|i| i as u8));
     let names = |account| (1..=20).map(move |asset| ("7".repeat(account), "X".repeat(asset)));
-    let rows: Vec<(String, Asset)> =
-        (1..=128).flat_map(names).map(|(account, asset)| (account, asset.parse().unwrap())).collect();
+    let rows: Vec<(String, Asset)> = (1..=128)
+        .flat_map(names)
+        .map(|(account, asset)| (account, asset.parse().unwrap()))
+        .collect();
     let mut assets = AssetList::default();
     let records: Vec<_> = (0u128..)
         .zip(&rows)

@@ -100,9 +100,15 @@ enum Fate {
     Unchanged,
     Inner,
     /// Still one bucket, whose chain gains its changes.
-    Extended { entries: Range<u32>, changes: Range<u32>, chain: Link },
+    Extended {
+        entries: Range<u32>,
+        changes: Range<u32>,
+        chain: Link,
+    },
     /// Becomes one bucket or several, on new chains that hold every record.
-    Rewritten { entries: Range<u32> },
+    Rewritten {
+        entries: Range<u32>,
+    },
 }
 
 impl Visit {
@@ -145,7 +151,11 @@ impl<R: Hashable> Job<'_, R> {
         let nodes = &self.shared.nodes;
         let mut starting_at = vec![usize::MAX; self.paths.len()];
         if !self.paths.is_empty() {
-            self.visits.push(Visit::new(root, self.shared.prefix.depth, 0..self.paths.len() as u32));
+            self.visits.push(Visit::new(
+                root,
+                self.shared.prefix.depth,
+                0..self.paths.len() as u32,
+            ));
         }
         let mut at = 0;
         while let Some(&Visit { node, depth, updates: Range { mut start, end }, .. }) =
@@ -156,7 +166,7 @@ impl<R: Hashable> Job<'_, R> {
                 let children = children.ok_or_else(|| dangling(self.place(at).prefix))?;
                 let (first_child, mut visited) = (self.visits.len() as u32, 0);
                 while start < end {
-                    let child_of = |path| digit(path, depth, DIGIT_BITS);
+                    let child_of = |path: &Path| digit(path, depth, DIGIT_BITS);
                     let child = child_of(&self.paths[start as usize]);
                     let others = &self.paths[start as usize + 1..end as usize];
                     let count = 1 + others.partition_point(|path| child_of(path) == child) as u32;
@@ -167,7 +177,8 @@ impl<R: Hashable> Job<'_, R> {
                     start += count;
                 }
                 let visit = &mut self.visits[at];
-                (visit.children, visit.visited, visit.first_child) = (children, visited, first_child);
+                (visit.children, visit.visited, visit.first_child) =
+                    (children, visited, first_child);
             } else {
                 starting_at[start as usize] = at;
             }
@@ -237,7 +248,8 @@ impl<R: Hashable> Job<'_, R> {
             let Visit { node, visited, first_child, .. } = self.visits[at];
             let below = &self.visits[first_child as usize..][..visited.count_ones() as usize];
             if below.iter().any(|child| !matches!(child.fate, Fate::Unchanged)) {
-                self.visits[at].fate = if self.has_shrunk(at) { self.merge(at)? } else { Fate::Inner };
+                self.visits[at].fate =
+                    if self.has_shrunk(at) { self.merge(at)? } else { Fate::Inner };
             }
             if node != NodeRef::EMPTY && !matches!(self.visits[at].fate, Fate::Unchanged) {
                 self.replaced.push(node.slot());
@@ -317,7 +329,8 @@ impl<R: Hashable> Job<'_, R> {
 
         let run = Run { batch, count, ..Run::default() };
         let mut log = Log::new(&shared.overlay, &mut allocators.overlay, run, self.changes.len());
-        let mut growth = Growth::new(&shared.nodes, &mut allocators.nodes, &self.next.paths, &leaves);
+        let mut growth =
+            Growth::new(&shared.nodes, &mut allocators.nodes, &self.next.paths, &leaves);
         let root = if self.visits.is_empty() {
             parent.root.into()
         } else {
@@ -341,7 +354,8 @@ impl<R: Hashable> Job<'_, R> {
                 let mut children = visit.children.map(Child::from);
                 let (mut unvisited, mut below) = (visit.visited, visit.first_child as usize);
                 while unvisited != 0 {
-                    children[unvisited.trailing_zeros() as usize] = self.rebuild(below, growth, log);
+                    children[unvisited.trailing_zeros() as usize] =
+                        self.rebuild(below, growth, log);
                     (unvisited, below) = (unvisited & (unvisited - 1), below + 1);
                 }
                 growth.inner(children, visit.depth)
@@ -368,7 +382,12 @@ struct Log<'a, R> {
 }
 
 impl<'a, R: Hashable> Log<'a, R> {
-    fn new(overlay: &'a Overlay<R>, allocator: &'a mut Allocator, mut run: Run, changes: usize) -> Self {
+    fn new(
+        overlay: &'a Overlay<R>,
+        allocator: &'a mut Allocator,
+        mut run: Run,
+        changes: usize,
+    ) -> Self {
         run.changes = (0..changes).map(|_| allocator.allocate(&overlay.slab)).collect();
         let onward = vec![Link::end(run.batch); changes];
         Self { overlay, allocator, run, onward, scratch: Vec::new() }
@@ -386,7 +405,8 @@ impl<'a, R: Hashable> Log<'a, R> {
     /// A chain that holds a whole bucket.
     fn copy(&mut self, records: &[R]) -> Link {
         records.iter().fold(Link::end(self.run.batch), |chain, record| {
-            let at = Link { batch: self.run.batch, slot: self.allocator.allocate(&self.overlay.slab) };
+            let at =
+                Link { batch: self.run.batch, slot: self.allocator.allocate(&self.overlay.slab) };
             self.overlay.write(at, record, chain, &mut self.scratch);
             self.run.copies.push(at.slot);
             at

@@ -66,7 +66,8 @@ impl<R: Hashable> Folder<R> {
             changes += window.changes;
             entries += window.newest().subtree.count;
         }
-        let (last_batch, last_changes) = self.seen.replace((batch, changes)).unwrap_or((batch, changes));
+        let (last_batch, last_changes) =
+            self.seen.replace((batch, changes)).unwrap_or((batch, changes));
         let settings = &first.shared.store.settings;
         let cycle_changes = settings.changes_in_a_cycle(entries, Overlay::<R>::CHANGE_BYTES);
         let share = f64::max(
@@ -78,7 +79,8 @@ impl<R: Hashable> Folder<R> {
 
     fn work(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         // A slice that was opened afresh is another slice, though it has the same file.
-        let is_held = |fold: &mut Fold<R>| slices.iter().any(|s| Arc::ptr_eq(&s.shared, &fold.shared));
+        let is_held =
+            |fold: &mut Fold<R>| slices.iter().any(|s| Arc::ptr_eq(&s.shared, &fold.shared));
         self.under_way.take_if(|fold| !is_held(fold));
         let mut folded = Folded::default();
         while self.due > 0.0 {
@@ -169,7 +171,9 @@ impl<R: Hashable> Fold<R> {
             shared: shared.clone(),
             base,
             next_block: 0,
-            changes: last_changes(&R::paths(store.lanes, &records), &records).into_iter().peekable(),
+            changes: last_changes(&R::paths(store.lanes, &records), &records)
+                .into_iter()
+                .peekable(),
             expected_count,
             draft: Draft::create(&store.disk, label, "folding")?,
             index: Index::new(shared.prefix.depth, expected_count, capacity),
@@ -188,7 +192,8 @@ impl<R: Hashable> Fold<R> {
         };
         for old in R::paths(self.shared.store.lanes, &records).into_iter().zip(records) {
             let mut is_replaced = false;
-            while let Some(change) = self.changes.next_if(|(path, _)| compare(path, &old.0).is_le()) {
+            while let Some(change) = self.changes.next_if(|(path, _)| compare(path, &old.0).is_le())
+            {
                 is_replaced = change.0 == old.0;
                 keep(&change);
             }

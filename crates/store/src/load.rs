@@ -38,7 +38,11 @@ impl<A: Assemble> Intake<A> {
 }
 
 /// The paths of records that may come next in a snapshot.
-fn admit<R: Hashable>(lanes: Lanes, rising: &mut Rising, records: &[R]) -> Result<Vec<Path>, Error> {
+fn admit<R: Hashable>(
+    lanes: Lanes,
+    rising: &mut Rising,
+    records: &[R],
+) -> Result<Vec<Path>, Error> {
     if let Some(at) = records.iter().position(R::is_delete) {
         return Err(Error::BadRecord { index: rising.count() + at as u64, flaw: Flaw::Delete });
     }

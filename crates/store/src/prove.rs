@@ -27,7 +27,8 @@ pub fn prove<R: Hashable>(
     let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
 
     // The missing hashes along the way do not depend on one another, so all share the lanes.
-    let mut plan = Plan::new(Some(&pinned.shared.nodes), &lanes.leaves(&entries.paths, &value_hashes));
+    let mut plan =
+        Plan::new(Some(&pinned.shared.nodes), &lanes.leaves(&entries.paths, &value_hashes));
     let mut siblings = Vec::with_capacity(passed.len() + 8);
     for Passed { children, count, depth } in passed {
         siblings.push(plan.join_all(&mut children.map(Part::stored)[..count], depth));
@@ -61,7 +62,8 @@ fn descend<R: Hashable>(
     let nodes = &pinned.shared.nodes;
     let (mut node, mut depth) = (pinned.version.root, pinned.shared.prefix.depth);
     while node.kind() == Kind::Inner {
-        let children = nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
+        let children =
+            nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
         children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
         let own = digit(path, depth, DIGIT_BITS);
         for level in 1..=DIGIT_BITS {

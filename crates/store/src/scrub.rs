@@ -37,7 +37,8 @@ impl Scrubber {
             let stretch = self.check_stretch(slice, assets);
             if !matches!(stretch, Ok((_, true))) {
                 let position = (self.position + 1) % slices.len();
-                *self = Self { position, rounds: round + u64::from(position == 0), ..Self::default() };
+                *self =
+                    Self { position, rounds: round + u64::from(position == 0), ..Self::default() };
             }
             checked += stretch.map_err(|error| (slice.slice(), error))?.0;
         }
@@ -72,7 +73,11 @@ impl Scrubber {
 }
 
 /// Rehashes each bucket from its records and each inner node from its children.
-fn check_nodes<R: Hashable>(pinned: &Pinned<R>, walk: &Walk, assets: &AssetList) -> Result<usize, Error> {
+fn check_nodes<R: Hashable>(
+    pinned: &Pinned<R>,
+    walk: &Walk,
+    assets: &AssetList,
+) -> Result<usize, Error> {
     let lanes = pinned.shared.store.lanes;
     let fetched = pinned.fetch(&walk.buckets)?;
     let entries = fetched.entries();
@@ -93,7 +98,9 @@ fn check_nodes<R: Hashable>(pinned: &Pinned<R>, walk: &Walk, assets: &AssetList)
     for (place, part) in rehashed {
         let stored = Part::stored(place.node);
         if (plan.hash(part), part.weight) != (plan.hash(stored), stored.weight) {
-            return Err(Damage::in_memory(place.prefix, "a hash does not match what is below it").into());
+            return Err(
+                Damage::in_memory(place.prefix, "a hash does not match what is below it").into()
+            );
         }
     }
     if plan.hash(Part::stored(pinned.version.root)) != pinned.subtree().hash.0 {

@@ -90,7 +90,8 @@ impl<R: Hashable> Slice<R> {
         records: &[R],
     ) -> Result<Applied<R>, Error> {
         let paths = R::paths(self.shared.store.lanes, records);
-        let set = |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
+        let set =
+            |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
         self.apply(batch, assets, &paths, set).map_err(|ApplyError::Store(error)| error)
     }
 

@@ -24,7 +24,12 @@ pub struct Store {
 
 impl Store {
     /// A store in a folder of its own, for a node that holds the slices `held`.
-    pub fn new(disk: Arc<dyn Disk>, slicing: Slicing, held: SliceRange, settings: Settings) -> Self {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        slicing: Slicing,
+        held: SliceRange,
+        settings: Settings,
+    ) -> Self {
         let slices_held = held.slices().count() as u64;
         Self { disk, slicing, slices_held, settings, lanes: Lanes::fastest() }
     }

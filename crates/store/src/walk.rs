@@ -18,13 +18,23 @@ pub struct Walk {
 
 impl Walk {
     /// Up to `limit` buckets, from the one that covers `start`.
-    pub fn from<R: Hashable>(pinned: &Pinned<R>, start: Path, limit: usize) -> Result<Self, Damage> {
+    pub fn from<R: Hashable>(
+        pinned: &Pinned<R>,
+        start: Path,
+        limit: usize,
+    ) -> Result<Self, Damage> {
         let mut walk = Self::default();
         walk.visit(&pinned.shared.nodes, pinned.root(), &start, limit.max(1))?;
         Ok(walk)
     }
 
-    fn visit(&mut self, nodes: &Nodes, at: Place, start: &Path, limit: usize) -> Result<(), Damage> {
+    fn visit(
+        &mut self,
+        nodes: &Nodes,
+        at: Place,
+        start: &Path,
+        limit: usize,
+    ) -> Result<(), Damage> {
         if self.next.is_some() || at.node.kind() == Kind::Empty || at.prefix.is_before(start) {
             return Ok(());
         }

@@ -92,7 +92,10 @@ impl Layout {
         }
         let (tail, checksum) = file[table..].split_at(file.len() - table - 4);
         if u64::from(framing_checksum(head, tail)) != number(checksum) {
-            return Err(fault(table..file.len(), "this tail or the file's head fails its checksum"));
+            return Err(fault(
+                table..file.len(),
+                "this tail or the file's head fails its checksum",
+            ));
         }
         Ok(layout)
     }

@@ -15,9 +15,9 @@ pub use format::{BLOCK_RECORDS, Label, file_name};
 pub use index::{Index, Span};
 pub use piece::{Piece, check};
 
-use crate::{Damage, Store};
 use crate::prefix::Prefix;
 use crate::slab::prefetch;
+use crate::{Damage, Store};
 
 /// Hashed paths never crowd one cell of the index like this. Crafted ones may.
 const CROWD: usize = 256;
@@ -26,6 +26,7 @@ pub struct Segment<R> {
     pub piece: Piece<R>,
     pub index: Index,
     /// Whether reads are expected to reach the disk.
+    #[allow(dead_code)]
     pub is_cold: bool,
 }
 
@@ -76,7 +77,11 @@ impl<R: Hashable> Segment<R> {
             while start < end {
                 let middle = start.midpoint(end);
                 let record = self.piece.read_range(middle..middle + 1)?;
-                if is_past(&R::paths(lanes, &record)[0]) { end = middle } else { start = middle + 1 }
+                if is_past(&R::paths(lanes, &record)[0]) {
+                    end = middle
+                } else {
+                    start = middle + 1
+                }
             }
             Ok::<_, Damage>(start)
         };

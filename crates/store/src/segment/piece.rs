@@ -74,7 +74,8 @@ impl<R: Record> Piece<R> {
 
     fn checked(&self, records: Range<usize>) -> Result<&[u8], Damage> {
         let bytes = self.unchecked(records.clone());
-        let bytes = bytes.ok_or_else(|| self.damage(records.clone(), "the index points outside"))?;
+        let bytes =
+            bytes.ok_or_else(|| self.damage(records.clone(), "the index points outside"))?;
         for block in records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS) {
             let checked = self.layout.check_block(&self.bytes, block);
             checked.map_err(|fault| damage(self.slice(), fault))?;
