@@ -2,9 +2,12 @@
 
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
+use rootbook_host::Tcp;
 use rootbook_protocol::{Account, Credential, Secret, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
@@ -21,6 +24,8 @@ pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
 #[serde(deny_unknown_fields)]
 pub(crate) struct Terms {
     pub max_rows: u32,
+    /// Who vouches for proof servers' public ports, if not an authority that the system trusts.
+    pub public_authority: Option<PathBuf>,
 }
 
 /// Each call reads the files afresh, and only those that it needs.
@@ -63,15 +68,13 @@ impl Cluster {
         self.folder(EXCHANGE).secret()
     }
 
-    /// The most rows that the ledger takes in one batch.
-    pub fn max_rows(&self) -> Result<u32> {
-        let path = self.folder(EXCHANGE).file(TERMS);
-        Ok(files::parse(&path, |text| toml::from_str::<Terms>(text))?.max_rows)
+    fn terms(&self) -> Result<Terms> {
+        files::parse(&self.folder(EXCHANGE).file(TERMS), |text| toml::from_str(text))
     }
 
-    /// The certificate of the cluster's own authority, in PEM.
-    pub fn authority_pem(&self) -> Result<String> {
-        files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))
+    /// The most rows that the ledger takes in one batch.
+    pub fn max_rows(&self) -> Result<u32> {
+        Ok(self.terms()?.max_rows)
     }
 
     /// A way in with the exchange's rights.
@@ -88,6 +91,17 @@ impl Cluster {
         let roster = self.roster()?;
         let provers = roster.with_role(Role::Prover).cloned();
         Ok(provers.filter_map(|prover| Some((prover.name, prover.public_url?))).collect())
+    }
+
+    /// Each proof server's name, and a way to it as a user.
+    pub fn proof_servers(&self) -> Result<Vec<(String, ProofServer)>> {
+        let authority = self.terms()?.public_authority;
+        let authority = authority.map(|path| files::read(&self.folder(EXCHANGE).0.join(path)));
+        let authority = authority.transpose()?;
+        let server = |(name, url): (String, String)| {
+            Ok((name, ProofServer::new(Arc::new(Tcp), &url, authority.as_deref())?))
+        };
+        self.proof_urls()?.into_iter().map(server).collect()
     }
 
     /// An account's proof key and certificate, under the newest signing key.

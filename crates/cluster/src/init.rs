@@ -108,7 +108,10 @@ impl<'a> Founding<'a> {
         let folder = self.write_member(EXCHANGE, &[], &self.exchange_key)?;
         self.write_ledger_keys(&folder)?;
         folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
-        let terms = Terms { max_rows: self.plan.max_rows };
+        let mut urls = self.roster.members().iter().flat_map(|member| &member.public_url);
+        let public_authority =
+            urls.any(|url| url.starts_with("https:")).then(|| folder::AUTHORITY.into());
+        let terms = Terms { max_rows: self.plan.max_rows, public_authority };
         folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
     }
 

@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
-use crate::readiness::{Readiness, readiness};
+use crate::readiness::{Probe, Readiness};
 
 /// Set for a supervised node. Its standard input is then a pipe that only the supervisor holds
 /// open, so it learns of the supervisor's end even if that was a SIGKILL.
@@ -175,8 +175,9 @@ impl Supervisor {
     ) -> Result<u64> {
         let mut due = Instant::now() + period;
         let mut working_since = None;
+        let probe = Probe::new(&self.cluster)?;
         loop {
-            let seen = readiness(&self.cluster, &self.running()).await?;
+            let seen = probe.look(&self.running()).await;
             // Looked at second: the answers may have come from processes that hold our ports.
             if let Some((name, status)) = self.ended().pop() {
                 bail!("{name} stopped ({status}). Its log ends:\n{}", self.log_tail(&name));

@@ -1,0 +1,158 @@
+//! Changes to who is in a cluster, and where. Running nodes pick them up from their files.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_protocol::{Auditor, Form, PublicKey, Trust};
+use rootbook_wire::{Authority, NodeKey, Role, Roster};
+
+use crate::Cluster;
+use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
+use crate::config::Config;
+use crate::files::{self, Draft, Readers};
+use crate::folder::{self, Folder};
+use crate::init::{dialling_member, listen_address};
+use crate::plan::{address, check_host};
+
+fn role_of(form: Form) -> Role {
+    match form {
+        Form::Open => Role::OpenAuditor,
+        Form::Blind => Role::BlindAuditor,
+    }
+}
+
+/// Makes an outside auditor's own key and node folder. Only the public key ever leaves it.
+pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
+    let key = NodeKey::generate();
+    Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
+    let draft = Draft::of(path)?;
+    let folder = Folder(draft.path().to_owned());
+    folder.write(folder::KEY, key.to_pem(), Readers::Owner)?;
+    folder.write(folder::CERTIFICATE, key.self_signed(name)?, Readers::Anyone)?;
+    Config::new(name, role_of(form), "localhost").write(&folder)?;
+    draft.finish()?;
+    Ok(PublicKey(key.public()))
+}
+
+impl Cluster {
+    /// Admits an auditor, and returns the folder with the three public files that it needs.
+    ///
+    /// The trust file goes on asking for as many cosigners as before, unless `require` says
+    /// otherwise: asking for more would fail the receipts that users already hold.
+    pub fn enrol(&self, auditor: Auditor, require: Option<usize>) -> Result<PathBuf> {
+        let _alone = self.lock()?;
+        let Auditor { name, key, form, .. } = &auditor;
+        ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
+        let mut trust = self.trust()?;
+        let member = dialling_member(name, role_of(*form), key.0);
+        let mut members = self.roster()?.members().to_vec();
+        // Running the same command again finishes one that was cut short.
+        members.retain(|known| *known != member);
+        trust.auditors.retain(|known| *known != auditor);
+        members.push(member);
+        let roster = Roster::new(members)?;
+        let pack = self.folder(name);
+        trust.auditors.push(auditor);
+        set_requirement(&mut trust, require)?;
+
+        if !pack.0.exists() {
+            files::make_private_folder(&pack.0)?;
+        }
+        let authority = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
+        pack.write(folder::AUTHORITY, authority, Readers::Anyone)?;
+        self.publish(&roster, &trust)?;
+        Ok(pack.0)
+    }
+
+    /// Shuts an auditor out. Its cosignatures up to `last_batch` still count.
+    pub fn revoke(&self, name: &str, last_batch: u64, require: Option<usize>) -> Result<()> {
+        let _alone = self.lock()?;
+        let mut trust = self.trust()?;
+        let mut keys = trust.auditors.iter_mut().filter(|auditor| auditor.name == name).peekable();
+        ensure!(keys.peek().is_some(), "there is no auditor named {name}");
+        for key in keys {
+            key.last_batch = Some(key.last_batch.map_or(last_batch, |set| set.min(last_batch)));
+        }
+        set_requirement(&mut trust, require)?;
+        let mut members = self.roster()?.members().to_vec();
+        members.retain(|member| member.name != name || !member.role.is_auditor());
+        self.publish(&Roster::new(members)?, &trust)
+    }
+
+    /// Gives a ledger node or relay a new address and a new key. The old machine is then shut out,
+    /// so that one voter can never be in two places.
+    pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
+        let _alone = self.lock()?;
+        let parts = to.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+        let Some((host, port @ 1..)) = parts else { bail!("{to:?} is not HOST:PORT") };
+        let host = host.trim_matches(['[', ']']);
+        check_host(host)?;
+        let mut members = self.roster()?.members().to_vec();
+        let address = Some(address(host, port));
+        if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
+            bail!("{to} is the address of {}", other.name);
+        }
+        let member = members.iter_mut().find(|member| member.name == name);
+        let member = member.filter(|member| matches!(member.role, Role::Ledger | Role::Relay));
+        let member = member.with_context(|| format!("{name} is not a ledger node or a relay"))?;
+        let key = NodeKey::generate();
+        (member.key, member.address) = (key.public(), address);
+
+        let folder = self.folder(name);
+        let mut config = Config::read(&folder)?;
+        (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
+        let authority = Authority::new(self.folder(EXCHANGE).key(AUTHORITY_KEY)?);
+        folder.write_credentials(&authority.issue(name, &[host.to_owned()], &key)?)?;
+        config.write(&folder)?;
+        self.publish(&Roster::new(members)?, &self.trust()?)
+    }
+
+    /// The exchange's own copies go last, so an unfinished change shows as not made.
+    fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        let others = roster.members().iter().filter(|member| member.role != Role::Exchange);
+        for folder in others.map(|member| self.folder(&member.name)) {
+            if folder.0.is_dir() {
+                folder.write_trust(trust)?;
+                folder.write_roster(roster)?;
+            }
+        }
+        self.top().write_trust(trust)?;
+        self.folder(EXCHANGE).write_roster(roster)
+    }
+
+    /// Keeps two changes from each overwriting the other.
+    fn lock(&self) -> Result<File> {
+        let path = self.folder(EXCHANGE).0;
+        let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", path.display()))
+    }
+}
+
+/// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
+fn set_requirement(trust: &mut Trust, at_least: Option<usize>) -> Result<()> {
+    if let Some(at_least) = at_least {
+        let general = trust.require.iter_mut().find(|one| !one.open && one.group.is_none());
+        general.context("the trust file has no general requirement to change")?.at_least = at_least;
+    }
+    trust.validate()?;
+    for requirement in &trust.require {
+        let able = trust.auditors.iter().filter(|auditor| {
+            auditor.last_batch.is_none()
+                && (auditor.form == Form::Open || !requirement.open)
+                && requirement.group.iter().all(|group| auditor.groups.contains(group))
+        });
+        let (able, needed) = (able.count(), requirement.at_least);
+        let (kind, way_out) = match (requirement.open, &requirement.group) {
+            (false, None) => ("", ", or give --require"),
+            (true, _) => ("open ", ""),
+            (false, Some(_)) => ("grouped ", ""),
+        };
+        ensure!(
+            able >= needed,
+            "no proof would verify: the trust file demands {needed} {kind}auditors and there \
+             would be {able}; enrol another first{way_out}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,176 @@
+//! Runs one node from its folder.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_host::Host;
+use rootbook_protocol::{SigningKey, Trust};
+use rootbook_wire::{Role, Transport};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Config;
+use crate::folder::{self, Folder};
+use crate::process::{stop_signal, supervisor_gone};
+
+const RELOAD_PERIOD: Duration = Duration::from_millis(500);
+/// All that a node has promised is on disk already, so a slow stop is simply cut short.
+const STOP_LIMIT: Duration = Duration::from_secs(5);
+/// On a shared machine, auditors give way to the nodes that people are waiting for.
+const AUDITOR_NICENESS: i32 = 5;
+
+pub struct Node {
+    folder: Folder,
+    config: Config,
+    absent_voters: Vec<String>,
+}
+
+impl Node {
+    pub fn open(path: &Path) -> Result<Self> {
+        let folder = Folder(path.to_owned());
+        ensure!(
+            folder.file(folder::CONFIG).exists(),
+            "{} is not a node's folder, such as DIR/ledger-1: it has no {}",
+            path.display(),
+            folder::CONFIG
+        );
+        Ok(Self { config: Config::read(&folder)?, folder, absent_voters: Vec::new() })
+    }
+
+    /// The operator's override: finish this start's roll call without these ledger nodes.
+    pub fn without_voters(self, absent_voters: Vec<String>) -> Result<Self> {
+        let roster = self.folder.roster()?;
+        for name in &absent_voters {
+            ensure!(self.config.role == Role::Ledger, "--absent is for ledger nodes");
+            let is_voter = roster.named(name).is_some_and(|member| member.role == Role::Ledger);
+            ensure!(
+                is_voter && *name != self.config.name,
+                "--absent: {name} is not another ledger node"
+            );
+        }
+        Ok(Self { absent_voters, ..self })
+    }
+
+    /// Runs until SIGTERM or Ctrl-C, or until the node cannot go on.
+    pub fn run(self) -> Result<()> {
+        let Config { role, machine, .. } = &self.config;
+        if role.is_auditor() && machine.share < 1.0 {
+            let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(machine.network_threads(*role))
+            .thread_name("network")
+            .enable_all()
+            .build()?;
+        // Spawned, so that the role runs beside its own tasks and not across a thread from them.
+        let ended = runtime.block_on(runtime.spawn(self.run_until_stopped()));
+        runtime.shutdown_background();
+        ended?
+    }
+
+    async fn run_until_stopped(self) -> Result<()> {
+        let signal = stop_signal()?;
+        let transport = self.transport()?;
+        let data = self.folder.file(folder::DATA);
+        let host = Host::real(&data, self.config.machine.compute_threads())
+            .with_context(|| format!("cannot use {}", data.display()))?;
+        let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
+        tokio::spawn(reload(self.folder.clone(), transport.clone(), trust));
+
+        let shutdown = CancellationToken::new();
+        let overdue = async {
+            tokio::select! {
+                () = signal => tracing::info!("stopping"),
+                () = supervisor_gone() => tracing::warn!("stopping, because the supervisor is gone"),
+            }
+            shutdown.cancel();
+            tokio::time::sleep(STOP_LIMIT).await;
+        };
+        tracing::info!(name = self.config.name, role = %self.config.role, "starting");
+        tokio::select! {
+            ended = self.play_role(host, transport, watched_trust, shutdown.clone()) => ended?,
+            () = overdue => tracing::warn!("some work was still running, and is abandoned"),
+        }
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    fn transport(&self) -> Result<Transport> {
+        let Config { name, role, listen, .. } = &self.config;
+        let roster_path = self.folder.file(folder::ROSTER);
+        ensure!(
+            roster_path.exists() || !role.is_auditor(),
+            "{} is missing: copy in ca.pem, roster.toml and trust.json from the exchange's enrolment",
+            roster_path.display()
+        );
+        let transport = self.folder.transport(name)?;
+        let roster = transport.roster();
+        let member = roster.named(name);
+        let member = member
+            .with_context(|| format!("`name`: {name} is not in {}", roster_path.display()))?;
+        ensure!(member.role == *role, "`role`: {name} is enrolled as {}, not {role}", member.role);
+        let key = self.folder.key(folder::KEY)?.public();
+        ensure!(
+            member.key == key,
+            "{} is not the key that the roster lists for {name}",
+            folder::KEY
+        );
+        Ok(match listen {
+            Some(address) => transport.with_listen_address(address),
+            None => transport,
+        })
+    }
+
+    async fn play_role(
+        &self,
+        host: Host,
+        transport: Transport,
+        trust: watch::Receiver<Arc<Trust>>,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        todo!()
+    }
+}
+
+/// Takes up changes to the roster and the trust file. A faulty file leaves the last good one in force.
+async fn reload(folder: Folder, transport: Transport, trust: watch::Sender<Arc<Trust>>) {
+    let mut seen = None;
+    loop {
+        tokio::time::sleep(RELOAD_PERIOD).await;
+        let (folder, transport, trust) = (folder.clone(), transport.clone(), trust.clone());
+        let look = move || {
+            let files =
+                [folder::ROSTER, folder::TRUST].map(|name| std::fs::read(folder.file(name)).ok());
+            if seen.as_ref() != Some(&files)
+                && let Err(error) = take_up(&folder, &transport, &trust)
+            {
+                tracing::error!("a changed file is ignored: {:?}", format!("{error:#}"));
+            }
+            Some(files)
+        };
+        let Ok(files) = tokio::task::spawn_blocking(look).await else { return };
+        seen = files;
+    }
+}
+
+fn take_up(
+    folder: &Folder,
+    transport: &Transport,
+    trust: &watch::Sender<Arc<Trust>>,
+) -> Result<()> {
+    let roster = folder.roster().map(|roster| {
+        if roster != *transport.roster() {
+            tracing::info!(members = roster.members().len(), "the roster has changed");
+            transport.set_roster(roster);
+        }
+    });
+    let (old, new) = (trust.borrow().clone(), folder.trust()?);
+    ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
+    if new != *old {
+        tracing::info!(auditors = new.auditors.len(), "the trust file has changed");
+        trust.send_replace(Arc::new(new));
+    }
+    roster
+}

@@ -1,0 +1,135 @@
+//! `auditor keygen`, which an auditor runs, and `enrol` and `revoke`, which the exchange runs.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use rootbook_client::status::status;
+use rootbook_protocol::{Form, PublicKey};
+use serde_json::json;
+
+use super::ClusterFlag;
+use crate::output::Output;
+
+const SPREAD_THE_FILES: &str = "Nodes on this machine take this up within a second. \
+    Copy roster.toml and trust.json to the others, and publish trust.json.";
+
+#[derive(Subcommand)]
+pub enum Auditor {
+    /// Make an auditor's own key and node folder, and print the public key
+    Keygen(Keygen),
+    /// Admit an auditor by its public key
+    #[command(alias = "enroll")]
+    Enrol(Enrol),
+    /// Shut an auditor out. Receipts that it has cosigned still hold
+    Revoke(Revoke),
+}
+
+impl Auditor {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Keygen(keygen) => keygen.run(output),
+            Self::Enrol(enrol) => enrol.run(output),
+            Self::Revoke(revoke) => revoke.run(output).await,
+        }
+    }
+}
+
+#[derive(Args)]
+struct Identity {
+    /// The auditor's name in the roster and the trust file: a-z, 0-9 and hyphens
+    #[arg(long)]
+    name: String,
+    /// See amounts and assets, as a regulator does [default: blind]
+    #[arg(long)]
+    open: bool,
+}
+
+impl Identity {
+    fn form(&self) -> Form {
+        if self.open { Form::Open } else { Form::Blind }
+    }
+}
+
+#[derive(Args)]
+pub struct Keygen {
+    /// Where the node's folder goes. It must be missing or empty
+    folder: PathBuf,
+    #[command(flatten)]
+    identity: Identity,
+}
+
+impl Keygen {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        let (name, form) = (&self.identity.name, self.identity.form());
+        let key = rootbook_cluster::make_auditor(&self.folder, name, form)?;
+        let (folder, open) =
+            (self.folder.display(), if self.identity.open { " --open" } else { "" });
+        let text = format!(
+            "Wrote {folder}. Ask the exchange to run:\n  \
+             rootbook auditor enrol -c DIR --name {name}{open} --key {key}\n\
+             Put the three files that it sends back in {folder}, then run: rootbook node {folder}"
+        );
+        output.print(json!({ "name": name, "form": form, "key": key }), text)
+    }
+}
+
+#[derive(Args)]
+pub struct Enrol {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    #[command(flatten)]
+    identity: Identity,
+    /// The public key that `auditor keygen` printed
+    #[arg(long, value_name = "HEX")]
+    key: PublicKey,
+    /// A group that trust files can ask for, such as regulators
+    #[arg(long = "group", value_name = "GROUP")]
+    groups: Vec<String>,
+    /// From now on, ask for this many cosigners [default: as before]
+    #[arg(long, value_name = "N")]
+    require: Option<usize>,
+}
+
+impl Enrol {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        let Self { cluster, identity, key, groups, require } = self;
+        let (form, name) = (identity.form(), identity.name);
+        let auditor =
+            rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
+        let files = cluster.open()?.enrol(auditor, require)?;
+        let files = files.display().to_string();
+        let text =
+            format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
+        output.print(json!({ "name": name, "files": files }), text)
+    }
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    #[arg(long)]
+    name: String,
+    /// The last batch for which its cosignature counts [default: the newest]
+    #[arg(long, value_name = "N")]
+    last_batch: Option<u64>,
+    /// From now on, ask for this many cosigners [default: as before]
+    #[arg(long, value_name = "N")]
+    require: Option<usize>,
+}
+
+impl Revoke {
+    async fn run(self, output: Output) -> Result<ExitCode> {
+        let (cluster, name) = (self.cluster.open()?, &self.name);
+        let last_batch = match self.last_batch {
+            Some(batch) => batch,
+            None => (status(&cluster.transport()?).await.batch)
+                .context("no node tells of the newest batch, so give --last-batch")?,
+        };
+        cluster.revoke(name, last_batch, self.require)?;
+        let text = format!("Revoked {name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
+        output.print(json!({ "name": name, "last_batch": last_batch }), text)
+    }
+}

@@ -1,0 +1,129 @@
+//! The commands that read a dump of the books: `init`, `genesis` and `root`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use rootbook_books::{Commitment, Dump, Loading};
+use rootbook_cluster::{Cluster, Founded, Plan, read_secret, stop_signal};
+use serde_json::json;
+
+use super::{NotationFlag, name_of};
+use crate::output::{Output, counted};
+
+#[derive(Args)]
+pub struct Init {
+    /// Where the cluster folder goes. It must be missing or empty
+    #[arg(value_name = "DIR")]
+    path: PathBuf,
+    /// Every balance, as CSV or JSON Lines; - for standard input
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The ledger secret, as 64 hex digits [default: a new one]
+    #[arg(long, value_name = "F")]
+    secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    plan: Plan,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Init {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        let (path, plan) = (self.path.clone(), Plan { secret, ..self.plan });
+        let input = self.notation.open(&self.genesis)?;
+        let init =
+            move |loading| rootbook_cluster::init_with(&path, &plan, Dump::File(input), loading);
+        let Founded { batch, root, entries } =
+            interruptibly(init).await.map_err(|error| in_file(error, &self.genesis))?;
+
+        let urls = Cluster::open(&self.path)?.proof_urls()?.into_iter().map(|(_, url)| url);
+        let (urls, path): (Vec<_>, _) = (urls.collect(), self.path.display());
+        let text = format!(
+            "Wrote {path}, with {} as batch {batch}.\n  root    {root}\n  proofs  {}\n\
+             Start it with: rootbook up {path}",
+            counted(entries, "entry", "entries"),
+            if urls.is_empty() { "no servers".to_owned() } else { urls.join(" ") },
+        );
+        output
+            .print(json!({ "batch": batch, "root": root, "entries": entries, "urls": urls }), text)
+    }
+}
+
+#[derive(Args)]
+pub struct Genesis {
+    /// A ledger node's folder
+    #[arg(value_name = "DIR/NAME")]
+    node: PathBuf,
+    /// The books that `init` was given, in any order; - for standard input
+    file: PathBuf,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Genesis {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let input = self.notation.open(&self.file)?;
+        let make =
+            move |loading| rootbook_cluster::make_genesis(&self.node, Dump::File(input), loading);
+        print(interruptibly(make).await.map_err(|error| in_file(error, &self.file))?, output)
+    }
+}
+
+#[derive(Args)]
+pub struct Root {
+    /// Every balance, as CSV or JSON Lines; - for standard input
+    file: PathBuf,
+    /// The ledger secret, as 64 hex digits
+    #[arg(long, value_name = "F")]
+    secret_file: PathBuf,
+    /// Where a large dump is sorted, at 56 bytes a row [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Root {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let secret = read_secret(&self.secret_file)?;
+        let mut loading = Loading { show_progress: true, ..Loading::default() };
+        loading.scratch = self.scratch.unwrap_or(loading.scratch);
+        let found =
+            rootbook_books::root(Dump::File(self.notation.open(&self.file)?), &secret, &loading);
+        print(found.map_err(|error| in_file(error.into(), &self.file))?, output)
+    }
+}
+
+fn print(Commitment { root, entries }: Commitment, output: Output) -> Result<ExitCode> {
+    let text = format!("{root}  {}", counted(entries, "entry", "entries"));
+    output.print(json!({ "root": root, "entries": entries }), text)
+}
+
+/// Names the file if the fault lies in it.
+fn in_file(error: anyhow::Error, path: &Path) -> anyhow::Error {
+    use rootbook_books::Error::{Line, Read};
+    let is_its_fault = matches!(error.downcast_ref(), Some(Line { .. } | Read(_)));
+    if is_its_fault { error.context(name_of(path)) } else { error }
+}
+
+/// On Ctrl-C, gives a load the time to clear away its unfinished folder.
+async fn interruptibly<T: Send + 'static>(
+    load: impl FnOnce(Loading) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let loading = Loading { show_progress: true, ..Loading::default() };
+    let (interrupt, signal) = (loading.interrupt.clone(), stop_signal()?);
+    let mut job = tokio::task::spawn_blocking(move || load(loading));
+    tokio::select! {
+        ended = &mut job => return ended?,
+        () = signal => interrupt.store(true, Ordering::Relaxed),
+    }
+    match tokio::time::timeout(Duration::from_secs(10), job).await {
+        Ok(ended) => ended?,
+        Err(_) => bail!("interrupted; a folder named .draft-* may be left, and can be removed"),
+    }
+}

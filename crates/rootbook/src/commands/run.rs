@@ -1,0 +1,123 @@
+//! Running nodes: `up`, `node` and `move`.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use rootbook_cluster::{Cluster, Supervisor, stop_signal};
+use serde_json::json;
+use tracing_subscriber::EnvFilter;
+
+use super::ClusterFlag;
+use crate::output::{Output, counted, note};
+
+#[derive(Args)]
+pub struct Up {
+    /// The cluster folder
+    #[arg(value_name = "DIR")]
+    path: PathBuf,
+}
+
+impl Up {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let signal = stop_signal()?;
+        let cluster = Cluster::open(&self.path)?;
+        let mut supervisor = Supervisor::start(&std::env::current_exe()?, &cluster)?;
+        let ended = tokio::select! {
+            () = signal => Ok(ExitCode::SUCCESS),
+            failed = watch_over(&mut supervisor, &cluster, output) => failed,
+        };
+        supervisor.stop().await;
+        ended
+    }
+}
+
+/// Returns only on failure.
+async fn watch_over(
+    supervisor: &mut Supervisor,
+    cluster: &Cluster,
+    output: Output,
+) -> Result<ExitCode> {
+    let tell = |reason: &str| {
+        note(format_args!("waiting: {reason}"));
+        Ok(())
+    };
+    let batch = supervisor.ready_or_else(Duration::from_secs(10), tell).await?;
+    let nodes = supervisor.running().len() as u64;
+    let urls: Vec<_> = cluster.proof_urls()?.into_iter().map(|(_, url)| url).collect();
+    let proofs =
+        if urls.is_empty() { String::new() } else { format!(", proofs at {}", urls.join(" ")) };
+    let text = format!("ready: {} at batch {batch}{proofs}", counted(nodes, "node", "nodes"));
+    // A cluster that works is not stopped for want of a reader.
+    let _unread =
+        output.print(json!({ "ready": true, "batch": batch, "nodes": nodes, "urls": urls }), text);
+    loop {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        for (name, status) in supervisor.ended() {
+            let (log, folder) = (supervisor.log_path(&name), cluster.path().join(&name));
+            let (log, folder) = (log.display(), folder.display());
+            note(format_args!(
+                "{name} stopped ({status}); see {log}, then run: rootbook node {folder}"
+            ));
+        }
+        ensure!(!supervisor.running().is_empty(), "every node has stopped");
+    }
+}
+
+#[derive(Args)]
+pub struct Node {
+    /// The node's folder
+    #[arg(value_name = "DIR/NAME")]
+    path: PathBuf,
+    /// Finish this start's roll call without these ledger nodes. If this node's disk is old, batches
+    /// that only they hold are lost
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    absent: Vec<String>,
+    /// Which events to log, such as debug or info,rootbook_feed=debug
+    #[arg(long, value_name = "FILTER", env = "ROOTBOOK_LOG", default_value = "info,openraft=off")]
+    log: String,
+}
+
+impl Node {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(&self.log)?)
+            .with_writer(std::io::stderr)
+            .log_internal_errors(false)
+            .with_ansi(std::io::stderr().is_terminal());
+        if output.json {
+            logs.json().init()
+        } else {
+            logs.init()
+        }
+        rootbook_cluster::Node::open(&self.path)?.without_voters(self.absent)?.run()?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+#[derive(Args)]
+pub struct Move {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// A ledger node or relay, such as ledger-2
+    name: String,
+    /// Its new address
+    #[arg(long, value_name = "HOST:PORT")]
+    to: String,
+}
+
+impl Move {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let (cluster, Self { name, to, .. }) = (self.cluster.open()?, &self);
+        cluster.move_node(name, to)?;
+        let text = format!(
+            "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
+             and start it. Copy the new roster.toml to nodes on other machines.",
+            cluster.path().join(name).display()
+        );
+        output.print(json!({ "name": name, "address": to }), text)
+    }
+}

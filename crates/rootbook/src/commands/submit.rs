@@ -1,0 +1,122 @@
+//! `submit` and `outcome`, whose exit codes an exchange acts on.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rootbook_books::{BatchFile, read_batch};
+use rootbook_client::submit::{Batch, Outcome, Reason, Submitter, SubmitterSettings};
+use rootbook_protocol::Root;
+use serde_json::json;
+
+use super::{ClusterFlag, NotationFlag, name_of};
+use crate::output::{Output, note};
+
+#[derive(Args)]
+pub struct Ask {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// The exchange's own increasing number for the batch
+    #[arg(long, value_name = "N")]
+    id: u64,
+    /// How long to keep trying before the answer is "unknown"
+    #[arg(long, value_name = "SECONDS", default_value_t = SubmitterSettings::default().patience.as_secs() as u32)]
+    timeout: u32,
+}
+
+impl Ask {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        // Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
+        let verdict = match self.submitter() {
+            Ok(submitter) => Verdict::of(submitter.outcome(self.id).await, Reason::to_string),
+            Err(error) => Verdict::Unknown(format!("{error:#}")),
+        };
+        Ok(verdict.print(self.id, output))
+    }
+
+    fn submitter(&self) -> Result<Submitter> {
+        let patience = Duration::from_secs(self.timeout.into());
+        let settings = SubmitterSettings { patience, ..SubmitterSettings::default() };
+        Ok(Submitter::new(self.cluster.open()?.transport()?, settings))
+    }
+}
+
+#[derive(Args)]
+pub struct Submit {
+    /// Credits and debits, or new balances, as CSV or JSON Lines; - for standard input
+    file: PathBuf,
+    #[command(flatten)]
+    ask: Ask,
+    /// Save the batch only if M is the last saved id
+    #[arg(long, value_name = "M")]
+    after: Option<u64>,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Submit {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let verdict = match self.prepare() {
+            Ok((submitter, file)) => {
+                let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
+                Verdict::of(submitter.submit(batch).await, |reason| match reason.row() {
+                    Some(_) => format!("{}: {}", name_of(&self.file), file.explain(reason)),
+                    None => reason.to_string(),
+                })
+            }
+            Err(nothing_sent) => Verdict::Rejected(format!("{nothing_sent:#}")),
+        };
+        Ok(verdict.print(self.ask.id, output))
+    }
+
+    fn prepare(&self) -> Result<(Submitter, BatchFile)> {
+        let max_rows = self.ask.cluster.open()?.max_rows()?;
+        let file = read_batch(self.notation.open(&self.file)?, max_rows);
+        Ok((self.ask.submitter()?, file.with_context(|| name_of(&self.file))?))
+    }
+}
+
+enum Verdict {
+    Saved { batch: u64, root: Root },
+    Rejected(String),
+    Unknown(String),
+}
+
+impl Verdict {
+    fn of(outcome: Outcome, explain: impl FnOnce(&Reason) -> String) -> Self {
+        match outcome {
+            Outcome::Saved { batch, root } => Self::Saved { batch, root },
+            Outcome::Rejected(reason) => Self::Rejected(explain(&reason)),
+            Outcome::Unknown { cause } => Self::Unknown(cause),
+        }
+    }
+
+    /// The exit code tells the outcome even if nothing can be printed.
+    fn print(self, id: u64, output: Output) -> ExitCode {
+        let (code, outcome, text) = match &self {
+            Self::Saved { batch, root } => {
+                (0, "saved", format!("id {id} is batch {batch}, root {root}"))
+            }
+            Self::Rejected(reason) => (1, "rejected", reason.clone()),
+            Self::Unknown(cause) => (
+                2,
+                "unknown",
+                format!(
+                    "{cause}\nSubmit the same rows again, or ask `rootbook outcome --id {id}`."
+                ),
+            ),
+        };
+        let (batch, root, reason) = match self {
+            Self::Saved { batch, root } => (Some(batch), Some(root), None),
+            Self::Rejected(reason) | Self::Unknown(reason) => (None, None, Some(reason)),
+        };
+        let fields =
+            json!({ "outcome": outcome, "id": id, "batch": batch, "root": root, "reason": reason });
+        if let Err(error) = output.print(fields, format_args!("{outcome}: {text}")) {
+            note(format_args!("{outcome}, but {error:#}"));
+        }
+        ExitCode::from(code)
+    }
+}

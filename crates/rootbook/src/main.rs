@@ -1,0 +1,135 @@
+//! The `rootbook` command. `docs/commands.md` is its manual.
+
+mod commands;
+mod output;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tokio::runtime::Builder;
+
+use commands::{auditor, books, check, explain, prove, run, status, submit};
+use output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Not the customary 2, which from `submit` means that the outcome is unknown.
+const USAGE_ERROR: u8 = 64;
+
+/// A verifiable ledger store: each batch of changes becomes one root that auditors reproduce and
+/// users check their balances against.
+#[derive(Parser)]
+#[command(version, max_term_width = 100)]
+struct Arguments {
+    /// Print JSON, and nothing else, on standard output
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run the main job on made-up data, with a live view
+    Demo(rootbook_load::Demo),
+    /// Write a new cluster's folder, with a dump of the books as batch 0
+    Init(books::Init),
+    /// Start every node of a cluster, and stop them on Ctrl-C
+    Up(run::Up),
+    /// Run one node in the foreground
+    Node(run::Node),
+    /// Submit a batch. Exits 0 if saved, 1 if rejected, 2 if not yet known
+    Submit(submit::Submit),
+    /// Say for certain what became of a batch
+    Outcome(submit::Ask),
+    /// Show every node's position
+    Status(status::Status),
+    /// Issue an account's proof key and certificate
+    Key(prove::Key),
+    /// Fetch and check a proof, and print its receipt
+    Prove(prove::Prove),
+    /// Check a receipt offline
+    Verify(prove::Verify),
+    /// Compute the root of a dump, with no cluster
+    Root(books::Root),
+    /// Make an outside auditor's key, or enrol or revoke an auditor
+    #[command(subcommand)]
+    Auditor(auditor::Auditor),
+    /// Give a ledger node or relay a new address
+    Move(run::Move),
+    /// Make a ledger node's data on its own machine, after `init --no-data`
+    Genesis(books::Genesis),
+    /// Look for damage in a stopped node's data
+    Check(check::Check),
+    /// Run an auditor's evidence again, and say who is wrong and where
+    Explain(explain::Explain),
+    /// Measure a cluster under load
+    #[command(subcommand)]
+    Bench(rootbook_load::Bench),
+}
+
+impl Command {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Demo(demo) => on_every_core(demo.run()),
+            Self::Init(init) => on_this_thread(init.run(output)),
+            Self::Up(up) => on_this_thread(up.run(output)),
+            Self::Node(node) => node.run(output),
+            Self::Submit(submit) => on_this_thread(submit.run(output)),
+            Self::Outcome(ask) => on_this_thread(ask.run(output)),
+            Self::Status(status) => on_this_thread(status.run(output)),
+            Self::Key(key) => key.run(output),
+            Self::Prove(prove) => on_this_thread(prove.run(output)),
+            Self::Verify(verify) => verify.run(output),
+            Self::Root(root) => root.run(output),
+            Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
+            Self::Move(moving) => moving.run(output),
+            Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
+            Self::Check(check) => check.run(output),
+            Self::Explain(explain) => explain.run(output),
+            Self::Bench(bench) => on_every_core(bench.run(output.json)),
+        }
+    }
+}
+
+fn on_this_thread(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    block_on(Builder::new_current_thread(), command)
+}
+
+fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    block_on(Builder::new_multi_thread(), command)
+}
+
+fn block_on(
+    mut builder: Builder,
+    command: impl Future<Output = Result<ExitCode>>,
+) -> Result<ExitCode> {
+    let runtime = builder.enable_all().build()?;
+    let ended = runtime.block_on(command);
+    // A name lookup that timed out may still be running, and must not hold up the exit.
+    runtime.shutdown_background();
+    ended
+}
+
+fn main() -> ExitCode {
+    let Arguments { json, command } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => {
+            let json = std::env::args_os().any(|argument| argument == "--json");
+            Output { json }.error_in_json(error.to_string().trim());
+            let _nowhere_to_complain = error.print();
+            return ExitCode::from(USAGE_ERROR);
+        }
+        Err(help) => help.exit(),
+    };
+    rootbook_cluster::raise_file_limit();
+    let output = Output { json };
+    command.run(output).unwrap_or_else(|error| {
+        let message = format!("{error:#}");
+        output.error_in_json(&message);
+        output::note(format_args!("error: {message}"));
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,55 @@
+//! Results go to standard output, as JSON or for people. All else goes to standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints a result in one form or the other. A result that cannot be written is a failure.
+    pub fn print(self, fields: impl Serialize, text: impl Display) -> Result<ExitCode> {
+        let line = if self.json { serde_json::to_string(&fields)? } else { text.to_string() };
+        writeln!(io::stdout(), "{line}").context("cannot write the result")?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    pub fn error_in_json(self, message: &str) {
+        if self.json {
+            let _said_on_standard_error_too =
+                self.print(serde_json::json!({ "error": message }), "");
+        }
+    }
+}
+
+pub fn note(text: impl Display) {
+    let _nowhere_to_complain = writeln!(io::stderr(), "{text}");
+}
+
+/// Such as `1 entry` or `20,000 entries`.
+pub fn counted(count: u64, one: &str, many: &str) -> String {
+    format!("{} {}", indicatif::HumanCount(count), if count == 1 { one } else { many })
+}
+
+pub fn time(unix_ms: u64) -> String {
+    const END_OF_YEAR_9999: u64 = 253_402_300_800_000;
+    if unix_ms >= END_OF_YEAR_9999 {
+        return format!("{unix_ms} ms after 1970");
+    }
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
+}
+
+/// Text from another machine, with anything that could steer a terminal escaped.
+pub fn harmless(text: &str) -> String {
+    let escaped = |char: char| {
+        if char.is_control() { char.escape_debug().collect() } else { char.to_string() }
+    };
+    text.chars().map(escaped).collect()
+}
