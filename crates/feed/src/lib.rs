@@ -1,1 +1,36 @@
-//! Keeps, serves and relays headers, deltas and cosignatures.
+//! Keeps, serves, fetches and relays headers, deltas and cosignatures.
+//!
+//! A *hub*, which is a ledger node or a [`relay`], holds an [`Archive`] of batches and a [`Board`]
+//! of cosignatures, and mounts a [`FeedServer`] over them. Followers read several hubs through one
+//! [`FeedClient`], which believes none of them. `docs/feed.md` has the limits and the file formats,
+//! and `docs/spec.md` the bytes on the wire.
+
+mod archive;
+mod batch;
+mod board;
+mod client;
+mod damage;
+mod frames;
+pub mod hub;
+pub mod relay;
+mod server;
+mod settings;
+
+use std::sync::Arc;
+
+use rootbook_protocol::Trust;
+use tokio::sync::watch;
+
+pub use archive::{Archive, ReadError, WriteError};
+pub use batch::Batch;
+pub use board::{Board, Unaccepted};
+pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
+pub use damage::{Damage, check};
+pub use server::{Chunks, FeedServer, Pieces, SEEN, seen_header};
+pub use settings::{ArchiveSettings, BoardSettings, ClientSettings, ServerSettings, Settings};
+
+/// The trust file as it is now. For one that never changes, `watch::channel(trust).1` will do.
+pub type LiveTrust = watch::Receiver<Arc<Trust>>;
+
+/// The most headers in one answer.
+pub const MAX_HEADERS: usize = 4096;

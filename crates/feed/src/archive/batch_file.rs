@@ -1,0 +1,123 @@
+//! One file for each batch, named by its number and never changed.
+//!
+//! ```text
+//! "RBd" 0x01 ‖ length of front, u32 ‖ front ‖ CRC-32 of all so far ‖ the open slices, joined
+//! front = Published ‖ AssetList ‖ each slice's length, u32
+//! ```
+//!
+//! The slices need no checksum of their own: the signed table has their digests.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_host::{Disk, File};
+use rootbook_protocol::{AssetList, DecodeError, Digest, Encoded, Published, Reader, SliceRange};
+
+use super::FOLDER;
+use crate::batch::slice_count;
+use crate::{Batch, Damage};
+
+const PREAMBLE: [u8; 4] = *b"RBd\x01";
+const LEAD_BYTES: usize = 8;
+const CHECKSUM_BYTES: usize = 4;
+/// Above the largest table and asset list together.
+const MAX_FRONT_BYTES: usize = 2 << 20;
+
+pub(super) fn name(batch: u64) -> String {
+    format!("{batch:012}.batch")
+}
+
+pub(super) fn draft_name(batch: u64) -> String {
+    format!("{batch:012}.draft")
+}
+
+pub(super) fn number(name: &str) -> Option<u64> {
+    name.strip_suffix(".batch")?.parse().ok()
+}
+
+/// Writes the draft, without syncing it, and gives its size.
+pub(super) fn write_draft(disk: &dyn Disk, batch: &Batch) -> io::Result<(Arc<dyn File>, u64)> {
+    let mut front = batch.published.encode();
+    batch.assets.write(&mut front);
+    front.extend(batch.slices.iter().flat_map(|slice| (slice.len() as u32).to_be_bytes()));
+    let mut start = [&PREAMBLE[..], &(front.len() as u32).to_be_bytes(), &front].concat();
+    start.extend(crc32fast::hash(&start).to_be_bytes());
+
+    let file = disk.create(&draft_name(batch.number()))?;
+    let mut size = 0;
+    for part in [&start[..]].into_iter().chain(batch.slices.iter().map(|slice| &slice[..])) {
+        file.write_at(size, part)?;
+        size += part.len() as u64;
+    }
+    file.start_writeback(0, size);
+    Ok((file, size))
+}
+
+/// Which slices to read along with the front.
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    Front,
+    Range(SliceRange),
+    Whole,
+}
+
+/// Reads and checks. A range that runs past the last slice is cut short.
+pub(super) fn read(disk: &dyn Disk, batch: u64, wanted: Wanted) -> Result<Batch, Damage> {
+    let name = name(batch);
+    let damage = |offset, problem: &dyn ToString| {
+        Damage::new(FOLDER, &name, offset, problem.to_string())
+    };
+    let file = disk.open(&name).map_err(|error| damage(0, &error))?;
+    let (mut read, places) = read_front(&*file).map_err(|error| damage(0, &error))?;
+    if read.number() != batch {
+        return Err(damage(0, &format!("it holds batch {}", read.number())));
+    }
+    match wanted {
+        Wanted::Front => return Ok(read),
+        Wanted::Range(range) => read.range = range,
+        Wanted::Whole => {}
+    }
+    for (slice, place) in places.iter().enumerate().filter(|(slice, _)| read.range.contains(*slice))
+    {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        file.read_at(place.start, &mut bytes).map_err(|error| damage(place.start, &error))?;
+        if Digest::of(&bytes) != read.published.table[slice].open {
+            return Err(damage(place.start, &format!("slice {slice} fails its digest")));
+        }
+        read.slices.push(Bytes::from(bytes));
+    }
+    Ok(read)
+}
+
+/// The batch without its slices, and where they lie.
+fn read_front(file: &dyn File) -> io::Result<(Batch, Vec<Range<u64>>)> {
+    let mut lead = [0; LEAD_BYTES];
+    file.read_at(0, &mut lead)?;
+    let [preamble @ .., a, b, c, d] = lead;
+    let length = u32::from_be_bytes([a, b, c, d]) as usize;
+    if preamble != PREAMBLE || length > MAX_FRONT_BYTES {
+        return Err(io::Error::other("it is not a batch file of a version that this release reads"));
+    }
+    let mut start = vec![0; LEAD_BYTES + length + CHECKSUM_BYTES];
+    file.read_at(0, &mut start)?;
+    let (summed, checksum) = start.split_at(LEAD_BYTES + length);
+    if crc32fast::hash(summed).to_be_bytes() != checksum {
+        return Err(io::Error::other("its header and table fail their checksum"));
+    }
+    decode_front(&summed[LEAD_BYTES..], start.len() as u64).map_err(io::Error::other)
+}
+
+fn decode_front(front: &[u8], mut offset: u64) -> Result<(Batch, Vec<Range<u64>>), DecodeError> {
+    let mut reader = Reader::new(front);
+    let (published, assets) = (Published::read(&mut reader)?, AssetList::read(&mut reader)?);
+    let mut places = Vec::new();
+    for _ in 0..slice_count(published.header()) {
+        let end = offset + u64::from(reader.u32()?);
+        places.push(offset..end);
+        offset = end;
+    }
+    reader.finish()?;
+    Ok((Batch::whole(Arc::new(published), Arc::new(assets), Vec::new()), places))
+}

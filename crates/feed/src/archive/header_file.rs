@@ -1,0 +1,112 @@
+//! Every signed header, each in a slot that its batch number gives.
+//!
+//! A slot is the header, which starts with its own format version, and a CRC-32 of it. A slot of
+//! zeros was never written. So a gap needs no index, and a repair is one write in place.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rootbook_host::{Disk, File};
+use rootbook_protocol::{Encoded, SignedHeader};
+
+use super::FOLDER;
+use crate::Damage;
+
+const SLOT_BYTES: usize = SignedHeader::BYTES + 4;
+/// About nine hours at two batches a second, in 24 MB.
+const SLOTS_PER_FILE: u64 = 1 << 16;
+
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "nearly every slot is filled")]
+pub(super) enum Slot {
+    Filled(SignedHeader),
+    Empty,
+    Damaged(Damage),
+}
+
+impl Slot {
+    pub(super) fn header(&self) -> Option<&SignedHeader> {
+        match self {
+            Self::Filled(signed) => Some(signed),
+            _ => None,
+        }
+    }
+}
+
+fn name(batch: u64) -> String {
+    format!("{:012}.headers", batch - batch % SLOTS_PER_FILE)
+}
+
+fn offset(batch: u64) -> u64 {
+    batch % SLOTS_PER_FILE * SLOT_BYTES as u64
+}
+
+pub(super) fn damage(batch: u64, problem: impl ToString) -> Damage {
+    Damage::new(FOLDER, &name(batch), offset(batch), problem)
+}
+
+pub(super) fn bytes(slots: usize) -> u64 {
+    (slots * SLOT_BYTES) as u64
+}
+
+/// One slot for each of `batches`.
+pub(super) fn read(disk: &dyn Disk, batches: Range<u64>) -> Vec<Slot> {
+    let mut slots = Vec::new();
+    let mut first = batches.start;
+    while first < batches.end {
+        let count = (batches.end - first).min(SLOTS_PER_FILE - first % SLOTS_PER_FILE) as usize;
+        match read_bytes(disk, first, count) {
+            Ok(bytes) => slots.extend((first..).zip(bytes.chunks(SLOT_BYTES)).map(decode)),
+            Err(error) => slots.extend(vec![Slot::Damaged(damage(first, error)); count]),
+        }
+        first += count as u64;
+    }
+    slots
+}
+
+/// Slots in one file, with zeros for those past its end.
+fn read_bytes(disk: &dyn Disk, first: u64, count: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; count * SLOT_BYTES];
+    let file = match disk.open(&name(first)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+        opened => opened?,
+    };
+    let present = file.size()?.saturating_sub(offset(first)).min(bytes.len() as u64) as usize;
+    if present > 0 {
+        file.read_at(offset(first), &mut bytes[..present])?;
+    }
+    Ok(bytes)
+}
+
+fn decode((batch, slot): (u64, &[u8])) -> Slot {
+    if slot.iter().all(|&byte| byte == 0) {
+        return Slot::Empty;
+    }
+    let (encoded, checksum) = slot.split_at(SignedHeader::BYTES);
+    let is_whole = crc32fast::hash(encoded).to_be_bytes() == checksum;
+    match SignedHeader::decode(encoded) {
+        Ok(signed) if is_whole && signed.header.batch == batch => Slot::Filled(signed),
+        _ => Slot::Damaged(damage(batch, format!("the header of batch {batch} is damaged"))),
+    }
+}
+
+/// Writes headers that are in rising order, and gives the files that need a sync.
+pub(super) fn write(disk: &dyn Disk, headers: &[SignedHeader]) -> io::Result<Vec<Arc<dyn File>>> {
+    let file_of = |signed: &SignedHeader| signed.header.batch / SLOTS_PER_FILE;
+    let mut files = Vec::new();
+    for together in headers.chunk_by(|one, next| file_of(one) == file_of(next)) {
+        let name = name(together[0].header.batch);
+        let file = match disk.open(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(&name),
+            opened => opened,
+        }?;
+        for signed in together {
+            let mut slot = signed.encode();
+            slot.extend(crc32fast::hash(&slot).to_be_bytes());
+            file.write_at(offset(signed.header.batch), &slot)?;
+        }
+        files.push(file);
+    }
+    Ok(files)
+}

@@ -1,0 +1,178 @@
+//! Finding damage and gaps in the background, and filling them from peers.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use rootbook_host::Lane;
+use rootbook_protocol::{Form, SignedHeader};
+use tokio::time::sleep;
+
+use super::header_file::{self, Slot};
+use super::{Archive, ReadError, Wanted};
+use crate::{FeedClient, FeedError, MAX_HEADERS};
+
+const RUN: u64 = MAX_HEADERS as u64;
+
+#[derive(Debug, thiserror::Error)]
+enum MendError {
+    #[error(transparent)]
+    Fetch(#[from] FeedError),
+    #[error(transparent)]
+    Write(#[from] super::WriteError),
+    #[error("the peers' headers do not join ours at batch {0}")]
+    Unjoined(u64),
+}
+
+impl Archive {
+    /// Scrubs the files, and fetches from `peers` whatever a read or the scrub finds damaged or
+    /// missing. Drop the future to stop it.
+    pub async fn mend(&self, peers: &FeedClient) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.repair(peers) => never,
+            never = self.scrub() => never,
+        }
+    }
+
+    async fn scrub(&self) -> Infallible {
+        let settings = self.0.settings;
+        let pace = |bytes: u64| {
+            sleep(Duration::from_secs_f64(bytes as f64 / settings.scrub_bytes_per_s.max(1) as f64))
+        };
+        loop {
+            let end = self.until(|state| state.newest()).await + 1;
+            // Newest first, since those are the ones asked for.
+            for first in (0..end.div_ceil(RUN)).rev().map(|run| run * RUN) {
+                let slots = self.slots(Lane::Background, first..end.min(first + RUN)).await;
+                let absent = (first..).zip(&slots).filter(|(_, slot)| slot.header().is_none());
+                if let Some((batch, _)) = absent.last() {
+                    self.0.state.lock().absent_headers.insert(batch);
+                    self.0.to_mend.notify_one();
+                }
+                pace(header_file::bytes(slots.len())).await;
+            }
+            let mut before = end;
+            while let Some((batch, size)) = self.next_to_scrub(before) {
+                let _the_mender_is_told =
+                    self.read_file(Lane::Background, batch, Wanted::Whole).await;
+                pace(size).await;
+                before = batch;
+            }
+            sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
+        }
+    }
+
+    fn next_to_scrub(&self, before: u64) -> Option<(u64, u64)> {
+        let state = self.0.state.lock();
+        state.stored.range(..before).next_back().map(|(&batch, &size)| (batch, size))
+    }
+
+    async fn repair(&self, peers: &FeedClient) -> Infallible {
+        let retry = Duration::from_millis(self.0.settings.retry_ms);
+        let mut failures = 0;
+        loop {
+            let (headers, batches) = self.repairs_due();
+            let mut failure = None;
+            for batch in headers {
+                match self.repair_headers(peers, batch).await {
+                    Ok(()) => _ = self.0.state.lock().absent_headers.remove(&batch),
+                    Err(error) => failure = Some(error),
+                }
+            }
+            for batch in batches {
+                failure = self.repair_batch(peers, batch).await.err().or(failure);
+            }
+            let Some(error) = failure else {
+                failures = 0;
+                self.0.to_mend.notified().await;
+                continue;
+            };
+            if failures == 0 {
+                tracing::warn!(%error, "cannot repair the archive yet");
+            }
+            sleep(retry * (1 << failures.min(4))).await;
+            failures += 1;
+        }
+    }
+
+    /// The absent headers and the batches to fetch, newest first.
+    fn repairs_due(&self) -> (Vec<u64>, Vec<u64>) {
+        let state = self.0.state.lock();
+        let needed = state.floor.unwrap_or(u64::MAX)..state.newest().unwrap_or(0);
+        let is_missing =
+            |batch: &u64| !state.stored.contains_key(batch) && !state.held.contains_key(batch);
+        // A suspect past the head waits for its owner to append it: the head is not ours to move.
+        let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
+        let batches = suspects.copied().chain(needed.rev().filter(is_missing));
+        (state.absent_headers.iter().rev().copied().collect(), batches.collect())
+    }
+
+    async fn repair_batch(&self, peers: &FeedClient, batch: u64) -> Result<(), MendError> {
+        let leave_it = || {
+            self.0.state.lock().suspects.remove(&batch);
+            Ok(())
+        };
+        match self.read_file(Lane::Background, batch, Wanted::Whole).await {
+            Ok(_) => return leave_it(),
+            Err(ReadError::Gone(_)) if Some(batch) < self.0.state.lock().floor => return leave_it(),
+            Err(_) => {}
+        }
+        let whole = match peers.batch(batch, Form::Open, None).await {
+            Err(FeedError::Gone) => {
+                tracing::error!(batch, "no peer keeps a batch that is damaged or missing here");
+                return leave_it();
+            }
+            fetched => fetched?,
+        };
+        self.append(whole).await?;
+        self.flush().await?;
+        tracing::info!(batch, "repaired a batch in the archive");
+        Ok(())
+    }
+
+    /// Fills the absent slots around `batch`, and on downwards for as long as there are any.
+    async fn repair_headers(&self, peers: &FeedClient, batch: u64) -> Result<(), MendError> {
+        let newest = self.until(|state| state.newest()).await;
+        for first in (0..=batch / RUN).rev().map(|run| run * RUN) {
+            let slots = self.slots(Lane::Background, first..(first + RUN).min(newest + 1)).await;
+            let mut start = first;
+            for run in slots.chunk_by(|one, next| one.header().is_some() == next.header().is_some())
+            {
+                let end = start + run.len() as u64;
+                if run[0].header().is_none() {
+                    self.fill_headers(peers, start..end).await?;
+                }
+                start = end;
+            }
+            if slots.first().is_none_or(|slot| slot.header().is_some()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fill_headers(&self, peers: &FeedClient, gap: Range<u64>) -> Result<(), MendError> {
+        let mut run: Vec<SignedHeader> = Vec::new();
+        while let Some(next) = gap.clone().nth(run.len()) {
+            match self.read_file(Lane::Background, next, Wanted::Front).await {
+                Ok(own) => run.push(own.published.signed),
+                Err(_) => run.extend(peers.headers(next, (gap.end - next) as usize).await?),
+            }
+        }
+        let before = self.slots(Lane::Background, gap.start.saturating_sub(1)..gap.start).await;
+        let after = self.slots(Lane::Background, gap.end..gap.end + 1).await;
+        let chain = before.iter().filter_map(Slot::header).chain(&run);
+        let chain: Vec<_> = chain.chain(after.iter().filter_map(Slot::header)).collect();
+        let is_broken = |pair: &&[&SignedHeader]| pair[1].header.check_follows(&pair[0].header).is_err();
+        if let Some(pair) = chain.windows(2).find(is_broken) {
+            return Err(MendError::Unjoined(pair[1].header.batch));
+        }
+
+        self.0.state.lock().unwritten_headers.extend(gap.clone().zip(run));
+        self.0.to_write.notify_one();
+        self.until(|state| (!state.unwritten_headers.contains_key(&gap.start)).then_some(())).await;
+        tracing::info!(first = gap.start, last = gap.end - 1, "filled in headers");
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Checking a stopped node's archive.
+
+use std::io;
+
+use rootbook_host::Disk;
+
+use super::FOLDER;
+use super::batch_file::{self, Wanted};
+use super::header_file::{self, Slot};
+use crate::{Damage, MAX_HEADERS};
+
+/// Drafts, and headers past the newest batch, are what a crash leaves, and not damage.
+pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
+    let disk = &*data.folder(FOLDER)?;
+    let mut batches: Vec<_> = disk.list()?.iter().filter_map(|n| batch_file::number(n)).collect();
+    batches.sort_unstable();
+    let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole));
+    let mut found: Vec<_> = read.filter_map(Result::err).collect();
+    if let Some(newest) = batches.last() {
+        check_headers(disk, newest + 1, &mut found);
+    }
+    Ok(found)
+}
+
+fn check_headers(disk: &dyn Disk, end: u64, found: &mut Vec<Damage>) {
+    let slots = (0..end)
+        .step_by(MAX_HEADERS)
+        .flat_map(|first| header_file::read(disk, first..end.min(first + MAX_HEADERS as u64)));
+    let mut before: Option<Slot> = None;
+    for (batch, slot) in (0..).zip(slots) {
+        match (&before, &slot) {
+            (Some(Slot::Filled(before)), Slot::Filled(signed)) => {
+                if let Err(broken) = signed.header.check_follows(&before.header) {
+                    let problem = format!("the header of batch {batch} breaks the chain: {broken}");
+                    found.push(header_file::damage(batch, problem));
+                }
+            }
+            (_, Slot::Filled(_)) | (Some(Slot::Empty), Slot::Empty) => {}
+            (_, Slot::Empty) => {
+                let problem = format!("headers are missing, starting with batch {batch}");
+                found.push(header_file::damage(batch, problem));
+            }
+            (_, Slot::Damaged(damage)) if found.last() == Some(damage) => {}
+            (_, Slot::Damaged(damage)) => found.push(damage.clone()),
+        }
+        before = Some(slot);
+    }
+}

@@ -1,0 +1,157 @@
+//! Reading the archive: from memory if it is there, and otherwise from disk, checked.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use rootbook_host::{Disk, Lane};
+use rootbook_protocol::{AssetList, Form, Published, SignedHeader, SliceRange};
+
+use super::header_file::{self, Slot};
+use super::{Archive, Held, ReadError, Wanted, batch_file};
+use crate::batch::slice_count;
+use crate::{Batch, MAX_HEADERS};
+
+impl Archive {
+    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, ReadError> {
+        Ok(self.held(batch, Wanted::Front).await?.published.clone())
+    }
+
+    pub async fn slice(&self, batch: u64, form: Form, slice: usize) -> Result<Bytes, ReadError> {
+        let range = u8::try_from(slice).ok().and_then(|slice| SliceRange::new(slice, slice).ok());
+        let range = range.ok_or(ReadError::NoSuchSlice { batch, slice })?;
+        self.held(batch, Wanted::Range(range)).await?.slice(form, slice).await
+    }
+
+    /// With no `range`, every slice.
+    pub async fn batch(
+        &self,
+        batch: u64,
+        form: Form,
+        range: Option<SliceRange>,
+    ) -> Result<Batch, ReadError> {
+        let held = self.held(batch, range.map_or(Wanted::Whole, Wanted::Range)).await?;
+        let (published, header) = (held.published.clone(), held.published.header());
+        let range = range.unwrap_or(header.slicing.all());
+        let slices = range.slices().take(slice_count(header)).map(|slice| held.slice(form, slice));
+        let assets = if form == Form::Open { held.assets.clone() } else { Arc::default() };
+        Ok(Batch { published, assets, form, range, slices: try_join_all(slices).await? })
+    }
+
+    /// The head's list, which reads every older record.
+    pub fn assets(&self) -> Option<Arc<AssetList>> {
+        self.0.state.lock().head.as_ref().map(|head| head.assets.clone())
+    }
+
+    /// The batch, with at least the `wanted` slices.
+    pub(crate) async fn held(&self, batch: u64, wanted: Wanted) -> Result<Arc<Held>, ReadError> {
+        {
+            let state = self.0.state.lock();
+            if let Some(held) = state.held.get(&batch) {
+                return Ok(held.clone());
+            } else if state.newest() < Some(batch) {
+                return Err(ReadError::NotYet(batch));
+            }
+        }
+        let turn = self.0.cold_reads.clone().acquire_owned().await;
+        let read = self.read_file(Lane::Disk, batch, wanted).await?;
+        drop(turn);
+        Ok(Held::new(&read, self.0.workers.clone()))
+    }
+
+    /// Tells the mender of any damage.
+    pub(super) async fn read_file(
+        &self,
+        lane: Lane,
+        batch: u64,
+        wanted: Wanted,
+    ) -> Result<Batch, ReadError> {
+        let is_stored = || self.0.state.lock().stored.contains_key(&batch);
+        if !is_stored() {
+            return Err(ReadError::Gone(batch));
+        }
+        match self.on_disk(lane, move |disk| batch_file::read(disk, batch, wanted)).await {
+            Ok(read) => Ok(read),
+            Err(_) if !is_stored() => Err(ReadError::Gone(batch)),
+            Err(damage) => {
+                if self.0.state.lock().suspects.insert(batch) {
+                    tracing::warn!(%damage, "found damage in the archive");
+                    self.0.to_mend.notify_one();
+                }
+                Err(damage.into())
+            }
+        }
+    }
+
+    pub async fn header(&self, batch: u64) -> Result<SignedHeader, ReadError> {
+        {
+            let state = self.0.state.lock();
+            let head = state.head.as_ref().filter(|head| head.number() >= batch);
+            let head = head.ok_or(ReadError::NotYet(batch))?;
+            if head.number() == batch {
+                return Ok(head.published.signed);
+            } else if let Some(held) = state.held.get(&batch) {
+                return Ok(held.published.signed);
+            }
+        }
+        Ok(self.headers(batch, 1).await?[0])
+    }
+
+    /// At least one header and at most [`MAX_HEADERS`]. They stop early at the head, and before
+    /// any that is missing.
+    pub async fn headers(&self, from: u64, count: usize) -> Result<Vec<SignedHeader>, ReadError> {
+        let newest = self.0.state.lock().newest().filter(|&newest| newest >= from);
+        let end = newest.ok_or(ReadError::NotYet(from))? + 1;
+        let end = end.min(from + count.clamp(1, MAX_HEADERS) as u64);
+        let slots = self.slots(Lane::Disk, from..end).await;
+        let run: Vec<_> = slots.iter().map_while(Slot::header).copied().collect();
+        if run.len() < slots.len() {
+            self.0.state.lock().absent_headers.insert(from + run.len() as u64);
+            self.0.to_mend.notify_one();
+        }
+        match &slots[0] {
+            Slot::Filled(_) => Ok(run),
+            Slot::Empty => Err(ReadError::Gone(from)),
+            Slot::Damaged(damage) => Err(damage.clone().into()),
+        }
+    }
+
+    /// The header that has the exchange's `id`. `None` is certain as far as the head: if a header
+    /// that would settle it is missing, that is an error.
+    pub async fn header_by_id(&self, id: u64) -> Result<Option<SignedHeader>, ReadError> {
+        let head = self.head().ok_or(ReadError::NotYet(0))?;
+        let mut high = head.signed;
+        // Ids rise by at least one a batch, which bounds the search from below. Where they never
+        // skip, the first guess is right.
+        let mut low = head.batch().saturating_sub(head.header().id.saturating_sub(id));
+        let mut guess = low;
+        while high.header.id > id && low < high.header.batch {
+            let signed = self.header(guess).await?;
+            if signed.header.id < id {
+                low = guess + 1;
+            } else {
+                high = signed;
+            }
+            guess = low.midpoint(high.header.batch);
+        }
+        Ok((high.header.id == id).then_some(high))
+    }
+
+    pub(super) async fn slots(&self, lane: Lane, batches: Range<u64>) -> Vec<Slot> {
+        // Taken first: a header leaves this queue only once the file has it.
+        let unwritten: Vec<_> = {
+            let state = self.0.state.lock();
+            state.unwritten_headers.range(batches.clone()).map(|(_, signed)| *signed).collect()
+        };
+        let first = batches.start;
+        let read = move |disk: &dyn Disk| header_file::read(disk, batches);
+        let turn = self.0.cold_reads.clone().acquire_owned();
+        let _turn = if lane == Lane::Disk { Some(turn.await) } else { None };
+        let mut slots = self.on_disk(lane, read).await;
+        for signed in unwritten {
+            slots[(signed.header.batch - first) as usize] = Slot::Filled(signed);
+        }
+        slots
+    }
+}

@@ -1,0 +1,168 @@
+//! What the archive knows without reading the disk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use rootbook_host::{Disk, Workers};
+use rootbook_protocol::SignedHeader;
+
+use super::batch_file::{self, Wanted};
+use super::{Held, WriteError, same_header};
+use crate::Batch;
+
+#[derive(Default)]
+pub(super) struct State {
+    /// The newest batch, without its slices.
+    pub(super) head: Option<Batch>,
+    /// The batches in memory: arriving, unwritten or cached.
+    pub(super) held: BTreeMap<u64, Arc<Held>>,
+    /// The held batches that are written, with their sizes, in the order that they came.
+    cached: VecDeque<(u64, u64)>,
+    cached_bytes: u64,
+
+    /// In the order that they came, and until they are durable.
+    pub(super) unwritten: VecDeque<Batch>,
+    pub(super) unwritten_headers: BTreeMap<u64, SignedHeader>,
+    pub(super) backlog_bytes: u64,
+    /// How many batches ever joined `unwritten`.
+    pub(super) enqueued: u64,
+
+    /// Each batch file's size.
+    pub(super) stored: BTreeMap<u64, u64>,
+    pub(super) stored_bytes: u64,
+    pub(super) floor: Option<u64>,
+
+    /// Batches whose files failed a read, or are missing above the floor.
+    pub(super) suspects: BTreeSet<u64>,
+    /// For each of these batches, the run of absent headers that ends with it is to be fetched.
+    pub(super) absent_headers: BTreeSet<u64>,
+
+    pub(super) trouble: Option<String>,
+    pub(super) stopped: Option<String>,
+}
+
+impl State {
+    pub(super) fn recover(disk: &dyn Disk) -> io::Result<Self> {
+        let mut state = Self::default();
+        for name in disk.list()? {
+            if let Some(batch) = batch_file::number(&name) {
+                state.note_stored(batch, disk.open(&name)?.size()?);
+            } else if name.ends_with(".draft") {
+                disk.remove(&name)?;
+            }
+        }
+        // A process that died may have renamed a file and not synced the folder.
+        disk.sync()?;
+        for &batch in state.stored.keys().rev() {
+            match batch_file::read(disk, batch, Wanted::Front) {
+                Ok(head) => {
+                    state.head = Some(head);
+                    break;
+                }
+                Err(damage) => {
+                    tracing::warn!(%damage, "the archive's newest batch is damaged");
+                    state.suspects.insert(batch);
+                }
+            }
+        }
+        Ok(state)
+    }
+
+    pub(super) fn newest(&self) -> Option<u64> {
+        self.head.as_ref().map(Batch::number)
+    }
+
+    pub(super) fn oldest(&self) -> Option<u64> {
+        let unwritten = self.unwritten.iter().map(Batch::number);
+        self.stored.keys().copied().take(1).chain(unwritten).min()
+    }
+
+    pub(super) fn needs_mending(&self) -> bool {
+        !self.suspects.is_empty() || !self.absent_headers.is_empty()
+    }
+
+    /// Makes a batch's slices readable, all or some.
+    pub(super) fn hold(
+        &mut self,
+        batch: &Batch,
+        workers: &Arc<dyn Workers>,
+    ) -> Result<(), WriteError> {
+        match self.held.get(&batch.number()) {
+            Some(held) => {
+                same_header(&held.published.signed, &batch.published.signed)?;
+                held.fill(batch);
+            }
+            None => _ = self.held.insert(batch.number(), Held::new(batch, workers.clone())),
+        }
+        Ok(())
+    }
+
+    /// Queues a held batch unless it is kept already, and says whether it is the new head.
+    pub(super) fn enqueue(&mut self, batch: &Batch) -> bool {
+        let number = batch.number();
+        let is_suspect = self.suspects.remove(&number);
+        if self.is_unwritten(number) {
+            return false;
+        }
+        if self.stored.contains_key(&number) && !is_suspect {
+            self.cache(batch);
+            return false;
+        }
+        self.unwritten.push_back(batch.clone());
+        self.unwritten_headers.insert(number, batch.published.signed);
+        self.backlog_bytes += batch.bytes();
+        self.enqueued += 1;
+
+        let newest = self.newest();
+        if newest >= Some(number) {
+            return false;
+        }
+        if newest != number.checked_sub(1) {
+            self.absent_headers.insert(number - 1);
+            // A preview that the head has jumped past will never be finished.
+            self.held.retain(|_, held| held.is_whole());
+        }
+        self.head = Some(Batch { slices: Vec::new(), ..batch.clone() });
+        true
+    }
+
+    pub(super) fn is_unwritten(&self, batch: u64) -> bool {
+        self.unwritten.iter().any(|unwritten| unwritten.number() == batch)
+    }
+
+    /// The first of `unwritten` is durable, in a file of this size.
+    pub(super) fn note_written(&mut self, size: u64) -> u64 {
+        let batch = self.unwritten.pop_front().expect("only the writer takes from the queue");
+        self.backlog_bytes -= batch.bytes();
+        self.note_stored(batch.number(), size);
+        self.cache(&batch);
+        batch.number()
+    }
+
+    fn note_stored(&mut self, batch: u64, size: u64) {
+        self.stored_bytes += size;
+        self.stored_bytes -= self.stored.insert(batch, size).unwrap_or(0);
+    }
+
+    pub(super) fn forget(&mut self, batch: u64) {
+        self.stored_bytes -= self.stored.remove(&batch).unwrap_or(0);
+        self.suspects.remove(&batch);
+    }
+
+    fn cache(&mut self, batch: &Batch) {
+        self.cached.push_back((batch.number(), batch.bytes()));
+        self.cached_bytes += batch.bytes();
+    }
+
+    /// Always keeps the last to come, however large, since followers are reading it now.
+    pub(super) fn trim_cache(&mut self, limit: u64) {
+        while self.cached_bytes > limit && self.cached.len() > 1 {
+            let (batch, bytes) = self.cached.pop_front().expect("there are at least two");
+            self.cached_bytes -= bytes;
+            if !self.is_unwritten(batch) {
+                self.held.remove(&batch);
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The one task that changes the archive's files: it writes behind, and prunes.
+
+use std::io;
+use std::time::Duration;
+
+use rootbook_host::{Disk, Lane};
+use rootbook_protocol::SignedHeader;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::{Archive, WriteError, batch_file, header_file, same_header};
+use crate::Batch;
+
+/// Small enough that a long backlog shows progress, and has few files open.
+const GROUP_BATCHES: usize = 32;
+/// Files removed between two writes, so that a lowered limit does not hold the writes up.
+const PRUNE_BATCHES: usize = 2 * GROUP_BATCHES;
+
+pub(super) struct Group {
+    pub(super) batches: Vec<Batch>,
+    /// In rising order, and including the batches' own.
+    pub(super) headers: Vec<SignedHeader>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    /// Every byte of the group is written afresh next time, so it is safe to try again.
+    #[error(transparent)]
+    Passing(#[from] io::Error),
+    #[error(transparent)]
+    Lasting(#[from] WriteError),
+}
+
+impl Failure {
+    /// Some file systems find out only at the sync that they are full.
+    fn of_sync(error: io::Error) -> Self {
+        if is_full(&error) {
+            return Self::Passing(error);
+        }
+        Self::Lasting(WriteError::Stopped(format!("a sync failed: {error}")))
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+impl Group {
+    /// Makes the group durable, and gives each batch file's size.
+    pub(super) fn write(&self, disk: &dyn Disk) -> Result<Vec<u64>, Failure> {
+        for signed in &self.headers {
+            let batch = signed.header.batch;
+            if let Some(kept) = header_file::read(disk, batch..batch + 1)[0].header() {
+                same_header(kept, signed)?;
+            }
+        }
+        let drafts = self.batches.iter().map(|batch| batch_file::write_draft(disk, batch));
+        let drafts = drafts.collect::<io::Result<Vec<_>>>()?;
+
+        // Headers go first, so that no batch file ever holds the only copy of its header.
+        for file in header_file::write(disk, &self.headers)? {
+            file.sync().map_err(Failure::of_sync)?;
+        }
+        disk.sync().map_err(Failure::of_sync)?;
+
+        // One at a time: renames may be undone in any order, and a crash must not leave a gap.
+        for (batch, (draft, _)) in self.batches.iter().zip(&drafts) {
+            let number = batch.number();
+            draft.sync().map_err(Failure::of_sync)?;
+            disk.rename(&batch_file::draft_name(number), &batch_file::name(number))?;
+            disk.sync().map_err(Failure::of_sync)?;
+        }
+        Ok(drafts.iter().map(|(_, size)| *size).collect())
+    }
+}
+
+impl Archive {
+    /// Writes and prunes until `shutdown`, and then writes what is left, if the disk takes it.
+    pub async fn run(&self, shutdown: CancellationToken) -> Result<(), WriteError> {
+        let ended = self.write_behind(&shutdown).await;
+        let cause = match &ended {
+            Ok(()) => "the node is stopping".into(),
+            Err(WriteError::Stopped(cause)) => cause.clone(),
+            Err(fork) => fork.to_string(),
+        };
+        self.0.state.lock().stopped = Some(cause);
+        self.0.changed.notify_waiters();
+        ended
+    }
+
+    async fn write_behind(&self, shutdown: &CancellationToken) -> Result<(), WriteError> {
+        loop {
+            match self.write_group().await {
+                Ok(wrote) => {
+                    if self.prune(0).await || wrote {
+                        continue;
+                    }
+                    tokio::select! {
+                        biased;
+                        () = self.0.to_write.notified() => {}
+                        () = shutdown.cancelled() => return Ok(()),
+                    }
+                }
+                Err(Failure::Lasting(error)) => return Err(error),
+                Err(Failure::Passing(_)) if shutdown.is_cancelled() => return Ok(()),
+                Err(Failure::Passing(error)) => self.recover_from(error).await,
+            }
+        }
+    }
+
+    /// Says whether there was anything to write.
+    async fn write_group(&self) -> Result<bool, Failure> {
+        let group = {
+            let mut state = self.0.state.lock();
+            state.trim_cache(self.0.settings.cache_bytes);
+            Group {
+                batches: state.unwritten.iter().take(GROUP_BATCHES).cloned().collect(),
+                headers: state.unwritten_headers.values().copied().collect(),
+            }
+        };
+        if group.batches.is_empty() && group.headers.is_empty() {
+            return Ok(false);
+        }
+        let write = move |disk: &dyn Disk| group.write(disk).map(|sizes| (group.headers, sizes));
+        let (headers, sizes) = self.on_disk(Lane::Disk, write).await?;
+
+        let mut state = self.0.state.lock();
+        for signed in headers {
+            state.unwritten_headers.remove(&signed.header.batch);
+        }
+        let newest = sizes.into_iter().map(|size| state.note_written(size)).max();
+        if state.trouble.take().is_some() {
+            tracing::info!("the archive is being written again");
+        }
+        drop(state);
+        if newest > *self.0.durable.borrow() {
+            self.0.durable.send_replace(newest);
+        }
+        self.0.changed.notify_waiters();
+        Ok(true)
+    }
+
+    async fn recover_from(&self, error: io::Error) {
+        let (is_news, backlog_bytes) = {
+            let mut state = self.0.state.lock();
+            let trouble = format!("cannot write the archive: {error}");
+            (state.trouble.replace(trouble).is_none(), state.backlog_bytes)
+        };
+        if is_news {
+            tracing::error!(%error, "cannot write the archive; will keep trying");
+        }
+        if !(is_full(&error) && self.prune(backlog_bytes).await) {
+            sleep(Duration::from_millis(self.0.settings.retry_ms)).await;
+        }
+    }
+
+    /// Removes the oldest files that the settings let go, and at least `wanted_bytes` if the floor
+    /// allows. Says whether it removed any.
+    async fn prune(&self, wanted_bytes: u64) -> bool {
+        let settings = self.0.settings;
+        let (candidates, excess_bytes, oldest_ms) = {
+            let state = self.0.state.lock();
+            let (Some(floor), Some(durable), Some(head)) =
+                (state.floor, *self.0.durable.borrow(), &state.head)
+            else {
+                return false;
+            };
+            let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
+            (
+                below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(),
+                state.stored_bytes.saturating_sub(settings.keep_bytes).max(wanted_bytes),
+                head.header().time_ms.saturating_sub(settings.keep_ms),
+            )
+        };
+        if candidates.is_empty() {
+            return false;
+        }
+        let choose = move |disk: &dyn Disk| {
+            let short = disk.free_bytes().map(|free| settings.leave_free_bytes.saturating_sub(free));
+            let mut excess_bytes = excess_bytes.max(short.unwrap_or(0));
+            let goes = |&(batch, size): &(u64, u64)| {
+                let is_excess = excess_bytes > 0;
+                excess_bytes = excess_bytes.saturating_sub(size);
+                let slot = &header_file::read(disk, batch..batch + 1)[0];
+                is_excess || slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms)
+            };
+            candidates.into_iter().take_while(goes).map(|(batch, _)| batch).collect::<Vec<_>>()
+        };
+        let mut doomed = self.on_disk(Lane::Disk, choose).await;
+        {
+            // Forgotten before they are removed, so that no reader takes the loss for damage.
+            let mut state = self.0.state.lock();
+            doomed.retain(|&batch| Some(batch) < state.floor);
+            doomed.iter().for_each(|&batch| state.forget(batch));
+        }
+        let remove = move |disk: &dyn Disk| {
+            for batch in &doomed {
+                if let Err(error) = disk.remove(&batch_file::name(*batch)) {
+                    tracing::warn!(batch, %error, "an old batch stays on disk until the next start");
+                }
+            }
+            !doomed.is_empty()
+        };
+        self.on_disk(Lane::Disk, remove).await
+    }
+}

@@ -1,0 +1,54 @@
+//! One published batch with its delta.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_protocol::{AssetList, Form, Header, Published, SliceRange};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Batch {
+    pub published: Arc<Published>,
+    /// The list that the header names. Empty in the blind form.
+    pub assets: Arc<AssetList>,
+    pub form: Form,
+    pub range: SliceRange,
+    /// The encoding of each slice in `range`. Genesis has none.
+    pub slices: Vec<Bytes>,
+}
+
+impl Batch {
+    /// A batch as an archive takes it: every slice, in the open form.
+    pub fn whole(published: Arc<Published>, assets: Arc<AssetList>, slices: Vec<Bytes>) -> Self {
+        let range = published.header().slicing.all();
+        Self { published, assets, form: Form::Open, range, slices }
+    }
+
+    pub fn header(&self) -> &Header {
+        self.published.header()
+    }
+
+    pub fn number(&self) -> u64 {
+        self.published.batch()
+    }
+
+    /// A slice by its number in the whole tree.
+    pub fn slice(&self, slice: usize) -> Option<&Bytes> {
+        self.slices.get(slice.checked_sub(self.range.first())?)
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.form == Form::Open && self.slices.len() == slice_count(self.header())
+    }
+
+    /// Roughly what it takes in memory or on disk.
+    pub(crate) fn bytes(&self) -> u64 {
+        let table = size_of_val(&*self.published.table) + size_of::<Published>();
+        (table + self.slices.iter().map(Bytes::len).sum::<usize>()) as u64
+    }
+}
+
+/// How many slices the header's delta has.
+pub(crate) fn slice_count(header: &Header) -> usize {
+    if header.batch == 0 { 0 } else { header.slicing.count() }
+}

@@ -1,0 +1,243 @@
+//! The board: recent cosignatures, each checked, kept across restarts.
+
+mod file;
+mod window;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rootbook_host::{Disk, Host, Lane, Workers};
+use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header};
+use rootbook_wire::{CallError, Peer, Transport};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use file::check;
+use window::Window;
+
+use crate::frames::{Frames, malformed};
+use crate::hub::MAX_COSIGNATURES;
+use crate::{BoardSettings, ClientSettings, LiveTrust};
+
+/// The others in the same call were kept all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unaccepted {
+    #[error("a cosignature is under a key that the trust file does not list for its batch")]
+    Stranger,
+    #[error("a cosignature is forged")]
+    Forged,
+}
+
+/// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
+#[derive(Clone)]
+pub struct Board(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    workers: Arc<dyn Workers>,
+    trust: LiveTrust,
+    settings: BoardSettings,
+    window: Mutex<Window>,
+    /// The window's end.
+    added: watch::Sender<u64>,
+}
+
+impl Board {
+    pub async fn open(host: &Host, trust: LiveTrust, settings: BoardSettings) -> io::Result<Self> {
+        let data = host.disk.clone();
+        let read = move || {
+            let disk = data.folder(file::FOLDER)?;
+            file::read(&*disk).map(|records| (disk, records))
+        };
+        let (disk, records) = host.workers.run(Lane::Disk, read).await?;
+        let mut window = Window::new(settings.keep_batches);
+        let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
+        records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
+        let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
+        let workers = host.workers.clone();
+        Ok(Self(Arc::new(Shared { disk, workers, trust, settings, window, added })))
+    }
+
+    /// Keeps those that an enrolled auditor signed. One that is here already costs no check.
+    pub async fn add(&self, mut cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
+        let trust = self.0.trust.borrow().clone();
+        let offered = cosignatures.len();
+        cosignatures.retain(|one| trust.auditor_of(one).is_some());
+        let mut verdict =
+            if cosignatures.len() == offered { Ok(()) } else { Err(Unaccepted::Stranger) };
+        {
+            let window = self.0.window.lock();
+            cosignatures.retain(|one| window.wants(one));
+        }
+        // In short jobs, so that a long list never holds a thread that a root is waiting for.
+        for some in cosignatures.chunks(16).map(<[_]>::to_vec) {
+            let check = move || some.into_iter().partition(Cosignature::is_signed);
+            let (signed, forged): (Vec<_>, Vec<_>) = self.0.workers.run(Lane::Compute, check).await;
+            if !forged.is_empty() {
+                verdict = Err(Unaccepted::Forged);
+            }
+            let mut window = self.0.window.lock();
+            signed.into_iter().for_each(|one| window.add(one));
+            self.0.added.send_replace(window.end());
+        }
+        verdict
+    }
+
+    /// The cosignatures of exactly this header, by auditors who are enrolled now.
+    pub fn cosignatures(&self, header: &Header) -> Vec<Cosignature> {
+        let (trust, hash) = (self.0.trust.borrow().clone(), header.hash());
+        let counts = |one: &&Cosignature| {
+            one.header == hash && one.slices.fits(header.slicing) && trust.auditor_of(one).is_some()
+        };
+        self.0.window.lock().of_batch(header.batch).filter(counts).copied().collect()
+    }
+
+    /// Waits, with no time-out of its own, until [`Self::cosignatures`] are `enough`.
+    pub async fn wait_for(
+        &self,
+        header: &Header,
+        mut enough: impl FnMut(&[Cosignature]) -> bool,
+    ) -> Vec<Cosignature> {
+        loop {
+            let end = *self.0.added.borrow();
+            let cosignatures = self.cosignatures(header);
+            if enough(&cosignatures) {
+                return cosignatures;
+            }
+            self.grown_past(end).await;
+        }
+    }
+
+    /// Changes whenever a cosignature is added.
+    pub fn changes(&self) -> watch::Receiver<u64> {
+        self.0.added.subscribe()
+    }
+
+    async fn grown_past(&self, end: u64) {
+        let _the_sender_is_ours = self.changes().wait_for(|&now| now > end).await;
+    }
+
+    /// The next few to arrive after `cursor` for batch `from` or later. Safe to cancel.
+    pub(crate) async fn next(&self, cursor: &mut u64, from: u64) -> Vec<Cosignature> {
+        loop {
+            self.grown_past(*cursor).await;
+            let window = self.0.window.lock();
+            let wanted = window.since(*cursor).filter(|(_, one)| one.batch >= from);
+            let (arrivals, some): (Vec<_>, Vec<_>) = wanted.take(MAX_COSIGNATURES).unzip();
+            *cursor = arrivals.last().map_or(window.end(), |last| last + 1);
+            if !some.is_empty() {
+                return some;
+            }
+        }
+    }
+
+    /// Writes behind until `shutdown`. Cosignatures can be had again from their auditors, so a
+    /// failing disk is logged and tried again, and does not stop the node.
+    pub async fn run(&self, shutdown: CancellationToken) {
+        let mut written = Written { cursor: 0, records: None };
+        let mut is_failing = false;
+        loop {
+            shutdown.run_until_cancelled(self.grown_past(written.cursor)).await;
+            let is_last = shutdown.is_cancelled();
+            match self.write(&mut written).await {
+                Err(error) if !is_failing => {
+                    tracing::error!(%error, "cannot write cosignatures; will keep trying");
+                    is_failing = true;
+                }
+                outcome => is_failing = outcome.is_err(),
+            }
+            if is_last {
+                return;
+            }
+            let pause = Duration::from_millis(self.0.settings.sync_ms);
+            shutdown.run_until_cancelled(sleep(pause)).await;
+        }
+    }
+
+    async fn write(&self, written: &mut Written) -> io::Result<()> {
+        let (records, cosignatures, end) = {
+            let window = self.0.window.lock();
+            // Taken, so that after a failure the file is replaced, and nothing in it is relied on.
+            let records = written.records.take().filter(|&records| records <= 4 * window.len());
+            let cursor = if records.is_some() { written.cursor } else { 0 };
+            (records, window.since(cursor).map(|(_, one)| *one).collect::<Vec<_>>(), window.end())
+        };
+        let (disk, count) = (self.0.disk.clone(), cosignatures.len());
+        let write = move || match records {
+            Some(records) => file::append(&*disk, records, &cosignatures),
+            None => file::replace(&*disk, &cosignatures),
+        };
+        self.0.workers.run(Lane::Disk, write).await?;
+        *written = Written { cursor: end, records: Some(records.unwrap_or(0) + count) };
+        Ok(())
+    }
+
+    /// Copies from every hub in the roster, those that join later too. `from` gives the oldest
+    /// batch of interest at each reconnection. Drop the future to stop it.
+    pub async fn follow_hubs(
+        &self,
+        transport: &Transport,
+        settings: ClientSettings,
+        from: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Infallible {
+        let (mut roster, from) = (transport.watch_roster(), Arc::new(from));
+        let mut tasks = BTreeMap::new();
+        loop {
+            let now = roster.borrow_and_update().clone();
+            let hubs = now.hubs().filter(|hub| hub.name != transport.name());
+            let follow = |name: &String| {
+                let (board, hub, from) = (self.clone(), transport.peer(name), from.clone());
+                let task = async move { board.follow(&hub, settings, &*from).await };
+                AbortOnDropHandle::new(tokio::spawn(task))
+            };
+            tasks = hubs
+                .map(|hub| tasks.remove_entry(&hub.name).ok_or(&hub.name))
+                .map(|kept| kept.unwrap_or_else(|name| (name.clone(), follow(name))))
+                .collect();
+            roster.changed().await.expect("the transport outlives this call");
+        }
+    }
+
+    async fn follow(&self, hub: &Peer, settings: ClientSettings, from: impl Fn() -> u64) {
+        let stall = Duration::from_millis(settings.stall_ms);
+        loop {
+            let mut trust = self.0.trust.clone();
+            trust.mark_unchanged();
+            tokio::select! {
+                biased;
+                // Start over, for those of a new auditor that were turned away until now.
+                Ok(()) = trust.changed() => {}
+                Err(error) = self.copy(hub, stall, from()) => {
+                    tracing::debug!(hub = hub.name(), %error, "lost a stream of cosignatures");
+                    sleep(Duration::from_millis(settings.retry_ms)).await;
+                }
+            }
+        }
+    }
+
+    async fn copy(&self, hub: &Peer, stall: Duration, from: u64) -> Result<Infallible, CallError> {
+        let call = hub.get(&format!("/v1/cosignatures?from={from}")).timeout(stall);
+        let mut frames = Frames::new(call.send().await?, stall);
+        loop {
+            if let (FrameKind::Cosignatures, payload) = frames.next().await? {
+                let added = self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
+                if added == Err(Unaccepted::Forged) {
+                    tracing::warn!(hub = hub.name(), "a hub passed on a forged cosignature");
+                }
+            }
+        }
+    }
+}
+
+struct Written {
+    /// The window's end when it was last written.
+    cursor: u64,
+    /// How many records the file has, if it is known to be sound.
+    records: Option<usize>,
+}

@@ -1,0 +1,156 @@
+//! Deciding whether the ledger signed a header, across changes of key, and noticing forks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rootbook_host::Lane;
+use rootbook_protocol::{Encoded, Evidence, Keyring, PublicKey, Published, SignedHeader};
+use rootbook_wire::{CallError, Peer};
+
+use super::{FeedClient, FeedError, Miss, expect};
+use crate::MAX_HEADERS;
+use crate::frames::malformed;
+
+/// How many of the newest headers every later sighting is compared with.
+const REMEMBERED: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Seen {
+    headers: BTreeMap<u64, SignedHeader>,
+    /// Keys that signed headers have handed over to.
+    keys: BTreeSet<PublicKey>,
+}
+
+impl FeedClient {
+    /// The newest validly signed header from any source.
+    pub fn newest_seen(&self) -> Option<SignedHeader> {
+        self.0.seen.lock().headers.last_key_value().map(|(_, signed)| *signed)
+    }
+
+    /// Adds a header that the caller has accepted, such as one from its own disk.
+    pub fn remember(&self, signed: &SignedHeader) -> Result<(), Evidence> {
+        let mut seen = self.0.seen.lock();
+        let known = *seen.headers.entry(signed.header.batch).or_insert(*signed);
+        if seen.headers.len() > REMEMBERED {
+            seen.headers.pop_first();
+        }
+        if known.header != signed.header {
+            return Err(Evidence::Fork(Box::new([known, *signed])));
+        }
+        seen.keys.insert(signed.header.next_key);
+        Ok(())
+    }
+
+    /// The trust file's keys, and those that they are known to have handed over to.
+    pub fn keyring(&self) -> Keyring {
+        let mut keyring = self.0.trust.borrow().keyring();
+        self.0.seen.lock().keys.iter().for_each(|key| keyring.learn(*key));
+        keyring
+    }
+
+    /// From one to `count` headers in a row, each signed and linked to the one before.
+    pub async fn headers(&self, from: u64, count: usize) -> Result<Vec<SignedHeader>, FeedError> {
+        self.ask(0, |source| async move {
+            let run = self.unchecked_headers(&source, from, count).await?;
+            self.check_signed(&source, &run[0]).await?;
+            let keyring = self.keyring();
+            let check = move || check_run(keyring, &run).map(|()| run);
+            let run = self.0.workers.run(Lane::Background, check).await?;
+            run.iter().try_for_each(|signed| self.remember(signed)).map_err(Miss::Ledger)?;
+            Ok(run)
+        })
+        .await
+    }
+
+    /// The headers before `newest` that changed the ledger's key, oldest first.
+    pub async fn handovers(&self, newest: &SignedHeader) -> Result<Vec<SignedHeader>, FeedError> {
+        self.ask(0, |source| async move { self.learn_handovers(&source, newest).await }).await
+    }
+
+    /// Decodes a `Published` that the ledger signed, and that contradicts none seen lately.
+    pub(super) async fn accept(&self, source: &Peer, bytes: &[u8]) -> Result<Arc<Published>, Miss> {
+        let published = Published::decode(bytes).map_err(malformed)?;
+        self.check_signed(source, &published.signed).await?;
+        Ok(Arc::new(published))
+    }
+
+    pub(super) async fn check_signed(
+        &self,
+        source: &Peer,
+        signed: &SignedHeader,
+    ) -> Result<(), Miss> {
+        let is_known = self.0.seen.lock().headers.get(&signed.header.batch) == Some(signed);
+        if !is_known && self.keyring().check(signed).is_err() {
+            self.learn_handovers(source, signed).await?;
+        }
+        self.remember(signed).map_err(Miss::Ledger)
+    }
+
+    /// Finds each change of key by bisection, and requires that they lead to `newest`'s signer.
+    async fn learn_handovers(
+        &self,
+        source: &Peer,
+        newest: &SignedHeader,
+    ) -> Result<Vec<SignedHeader>, Miss> {
+        let mut handovers = Vec::new();
+        let mut low = self.unchecked_header(source, 0).await?;
+        while low.header.key_id != newest.header.key_id && low.header.batch < newest.header.batch {
+            let mut high = *newest;
+            while low.header.batch + 1 < high.header.batch {
+                let middle = low.header.batch.midpoint(high.header.batch);
+                let middle = self.unchecked_header(source, middle).await?;
+                *(if middle.header.key_id == low.header.key_id { &mut low } else { &mut high }) =
+                    middle;
+            }
+            handovers.push(std::mem::replace(&mut low, high));
+            expect(handovers.len() <= MAX_HANDOVERS, "the key changes too often")?;
+        }
+        let keyring = self.keyring().after(&handovers).map_err(malformed)?;
+        keyring.check(newest).map_err(malformed)?;
+        // Those under a key older than the trust file cannot be checked, so they teach nothing.
+        for handover in handovers.iter().filter(|handover| keyring.check(handover).is_ok()) {
+            self.remember(handover).map_err(Miss::Ledger)?;
+        }
+        Ok(handovers)
+    }
+
+    pub(super) async fn unchecked_header(
+        &self,
+        source: &Peer,
+        batch: u64,
+    ) -> Result<SignedHeader, CallError> {
+        Ok(self.unchecked_headers(source, batch, 1).await?[0])
+    }
+
+    async fn unchecked_headers(
+        &self,
+        source: &Peer,
+        from: u64,
+        count: usize,
+    ) -> Result<Vec<SignedHeader>, CallError> {
+        let count = count.clamp(1, MAX_HEADERS);
+        let call = self.get(source, &format!("/v1/headers?from={from}&count={count}"));
+        let bytes = call.bytes(count * SignedHeader::BYTES).await?;
+        let run = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
+        let is_in_place = |(signed, index): (&SignedHeader, u64)| {
+            signed.header.batch.checked_sub(from) == Some(index)
+        };
+        expect(!run.is_empty() && run.iter().zip(0..).all(is_in_place), "they are other headers")?;
+        Ok(run)
+    }
+}
+
+/// A key a day for ten years. It keeps a lying source from leading the search on for ever.
+const MAX_HANDOVERS: usize = 3650;
+
+/// Checks every header after the first.
+fn check_run(mut keyring: Keyring, run: &[SignedHeader]) -> Result<(), Miss> {
+    for pair in run.windows(2) {
+        keyring.learn(pair[0].header.next_key);
+        keyring.check(&pair[1]).map_err(malformed)?;
+        if pair[1].header.check_follows(&pair[0].header).is_err() {
+            return Err(Miss::Ledger(Evidence::BrokenLink(Box::new([pair[0], pair[1]]))));
+        }
+    }
+    Ok(())
+}

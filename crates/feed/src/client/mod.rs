@@ -1,0 +1,273 @@
+//! Reading the feed from several sources, none of which is believed.
+
+mod follower;
+mod headers;
+mod probe;
+mod reading;
+mod sources;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rootbook_host::{Host, Lane, Workers};
+use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
+use rootbook_protocol::{Published, SliceRange};
+use rootbook_wire::{Call, CallError, Peer, StatusCode, Transport};
+use tokio::time::Instant;
+
+pub use follower::Follower;
+use headers::Seen;
+pub use sources::Sources;
+
+use crate::batch::slice_count;
+use crate::frames::malformed;
+use crate::{Batch, Chunks, ClientSettings, LiveTrust, SEEN};
+
+const SLICES_AT_ONCE: usize = 8;
+/// Above the longest table and the longest asset list.
+const MAX_LIST_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum FeedError {
+    /// Wait, and ask again.
+    #[error("no source has it yet")]
+    NotYet,
+    /// Start again from pieces.
+    #[error("no source keeps it any more")]
+    Gone,
+    /// Every source was down, refused, or sent bad bytes. Wait, and ask again.
+    #[error("no source could supply it: {0}")]
+    Unavailable(String),
+    /// Halt, and keep the evidence: a fork, a broken link or a bad asset list, all signed.
+    #[error("the ledger has signed a contradiction")]
+    Contradiction(Evidence),
+}
+
+/// Why one source did not deliver.
+enum Miss {
+    /// Another source may do better.
+    Source(CallError),
+    /// None can.
+    Ledger(Evidence),
+}
+
+impl From<CallError> for Miss {
+    fn from(error: CallError) -> Self {
+        Self::Source(error)
+    }
+}
+
+/// A snapshot piece on its way. Nothing in it is checked: only building its tree can do that.
+pub struct Piece {
+    pub source: String,
+    pub chunks: Chunks,
+}
+
+/// Cheap to clone. Each request tries every source once, the best first.
+#[derive(Clone)]
+pub struct FeedClient(Arc<Shared>);
+
+struct Shared {
+    transport: Transport,
+    workers: Arc<dyn Workers>,
+    trust: LiveTrust,
+    sources: Sources,
+    settings: ClientSettings,
+    /// When each source last let us down.
+    failed: Mutex<BTreeMap<String, Instant>>,
+    seen: Mutex<Seen>,
+}
+
+impl FeedClient {
+    pub fn new(
+        host: &Host,
+        transport: Transport,
+        trust: LiveTrust,
+        sources: Sources,
+        settings: ClientSettings,
+    ) -> Self {
+        let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
+        Self(Arc::new(Shared { transport, workers, trust, sources, settings, failed, seen }))
+    }
+
+    /// The newest batch of the first source that answers, which may be behind others.
+    pub async fn head(&self) -> Result<Arc<Published>, FeedError> {
+        self.ask(0, |source| async move { self.head_of(&source).await }).await
+    }
+
+    async fn head_of(&self, source: &Peer) -> Result<Arc<Published>, Miss> {
+        let call = self.as_witness(self.get(source, "/v1/head")).timeout(self.stall());
+        self.accept(source, &call.bytes(MAX_LIST_BYTES).await?).await
+    }
+
+    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, FeedError> {
+        self.ask(0, |source| async move {
+            let bytes = self.get(&source, &format!("/v1/batches/{batch}")).bytes(MAX_LIST_BYTES);
+            let published = self.accept(&source, &bytes.await?).await?;
+            expect(published.batch() == batch, "it is another batch")?;
+            Ok(published)
+        })
+        .await
+    }
+
+    /// A slice with the digest that `published` gives for it.
+    pub async fn slice(
+        &self,
+        published: &Published,
+        form: Form,
+        slice: usize,
+    ) -> Result<Bytes, FeedError> {
+        let path = format!("/v1/batches/{}/{form}/{slice}", published.batch());
+        self.with_digest(&path, published.table[slice].digest(form)).await
+    }
+
+    /// The list that `header` names.
+    pub async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
+        let path = format!("/v1/assets/{}", header.asset_count);
+        let list = AssetList::decode(&self.with_digest(&path, header.assets).await?);
+        list.map(Arc::new).map_err(|error| FeedError::Unavailable(error.to_string()))
+    }
+
+    /// One batch, checked against its own header. With no `range`, every slice.
+    pub async fn batch(
+        &self,
+        batch: u64,
+        form: Form,
+        range: Option<SliceRange>,
+    ) -> Result<Batch, FeedError> {
+        let published = self.published(batch).await?;
+        let header = published.header();
+        let assets = if form == Form::Open { self.assets(header).await? } else { Arc::default() };
+        let range = range.unwrap_or(header.slicing.all());
+        let slices = stream::iter(range.slices().take(slice_count(header)))
+            .map(|slice| self.slice(&published, form, slice));
+        let slices = slices.buffered(SLICES_AT_ONCE).try_collect().await?;
+        Ok(Batch { published, assets, form, range, slices })
+    }
+
+    /// Starts a slice's newest piece. Each `attempt` begins with another source, so count it up
+    /// after a piece breaks off or fails its check.
+    pub async fn piece(&self, form: Form, slice: usize, attempt: usize) -> Result<Piece, FeedError> {
+        self.ask(attempt, |source| async move {
+            let reply = self.get(&source, &format!("/v1/pieces/{form}/{slice}")).send().await?;
+            let silence = Duration::from_millis(self.0.settings.request_ms);
+            Ok(Piece { source: source.name().into(), chunks: reply.into_stream(silence) })
+        })
+        .await
+    }
+
+    async fn with_digest(&self, path: &str, digest: Digest) -> Result<Bytes, FeedError> {
+        self.ask(0, |source| async move {
+            let bytes = self.get(&source, path).bytes(FrameKind::MAX_PAYLOAD_BYTES).await?;
+            Ok(self.check_digests(vec![(bytes, digest)]).await?.remove(0))
+        })
+        .await
+    }
+
+    async fn check_digests(&self, parts: Vec<(Bytes, Digest)>) -> Result<Vec<Bytes>, CallError> {
+        let check = |(bytes, digest): (Bytes, _)| {
+            expect(Digest::of(&bytes) == digest, "bytes fail their digest").map(|()| bytes)
+        };
+        self.0.workers.run(Lane::Compute, move || parts.into_iter().map(check).collect()).await
+    }
+
+    /// Tries each source in turn, after passing over the first `skip`.
+    async fn ask<T, F>(&self, skip: usize, request: impl Fn(Peer) -> F) -> Result<T, FeedError>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
+        let mut order = self.order();
+        let skip = skip.checked_rem(order.len()).unwrap_or(0);
+        order.rotate_left(skip);
+        let mut round = Round::default();
+        for source in order {
+            match request(source.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(Miss::Ledger(evidence)) => return Err(FeedError::Contradiction(evidence)),
+                Err(Miss::Source(error)) => round.note(self, &source, error),
+            }
+        }
+        Err(round.verdict(self))
+    }
+
+    fn tiers(&self) -> Vec<Vec<String>> {
+        self.0.sources.tiers(&self.0.transport.roster(), self.0.transport.name())
+    }
+
+    /// Every source, the best first. Those that failed of late come last, the latest very last.
+    fn order(&self) -> Vec<Peer> {
+        let shun = Duration::from_millis(self.0.settings.shun_ms);
+        let mut names = self.tiers().concat();
+        let mut failed = self.0.failed.lock();
+        failed.retain(|_, when| when.elapsed() < shun);
+        names.sort_by_key(|name| failed.get(name).copied());
+        names.iter().map(|name| self.0.transport.peer(name)).collect()
+    }
+
+    /// Says whether the source was in good standing until now.
+    fn shun(&self, source: &Peer) -> bool {
+        self.0.failed.lock().insert(source.name().into(), Instant::now()).is_none()
+    }
+
+    fn get(&self, source: &Peer, path: &str) -> Call {
+        source.get(path).timeout(Duration::from_millis(self.0.settings.request_ms))
+    }
+
+    /// Shows the newest header that we have seen, so that a ledger that has lost it halts.
+    fn as_witness(&self, call: Call) -> Call {
+        match self.newest_seen() {
+            Some(signed) => call.header(SEEN, signed.to_string()),
+            None => call,
+        }
+    }
+
+    fn stall(&self) -> Duration {
+        Duration::from_millis(self.0.settings.stall_ms)
+    }
+}
+
+fn expect(holds: bool, otherwise: &str) -> Result<(), CallError> {
+    if holds { Ok(()) } else { Err(malformed(otherwise)) }
+}
+
+/// What the sources said in one pass over them.
+#[derive(Default)]
+struct Round {
+    gone: BTreeSet<String>,
+    not_yet: bool,
+    failure: Option<String>,
+}
+
+impl Round {
+    fn note(&mut self, client: &FeedClient, source: &Peer, error: CallError) {
+        match error.status() {
+            Some(StatusCode::GONE) => _ = self.gone.insert(source.name().into()),
+            Some(StatusCode::NOT_FOUND) => self.not_yet = true,
+            _ => {
+                if client.shun(source) {
+                    tracing::info!(source = source.name(), %error, "a source of the feed failed");
+                }
+                self.failure = Some(format!("{}: {error}", source.name()));
+            }
+        }
+    }
+
+    /// Giving up on a batch is costly, so one source's word does not do while the others are out
+    /// of reach. Nor can it take them all, or a dead one would block a follower for ever.
+    fn verdict(self, client: &FeedClient) -> FeedError {
+        let agrees = |tier: &Vec<String>| {
+            2 * tier.iter().filter(|name| self.gone.contains(*name)).count() >= tier.len()
+        };
+        if client.tiers().iter().any(agrees) {
+            FeedError::Gone
+        } else if self.not_yet {
+            FeedError::NotYet
+        } else {
+            FeedError::Unavailable(self.failure.unwrap_or("the roster names no source".into()))
+        }
+    }
+}

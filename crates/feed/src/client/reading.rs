@@ -1,0 +1,230 @@
+//! The task behind a follower: reads one source at a time, checks, and resumes on the next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
+use rootbook_protocol::{SignedHeader, SliceRange};
+use rootbook_wire::{CallError, Peer};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::sleep;
+
+use super::probe::{self, Progress};
+use super::{FeedClient, FeedError, Miss, Round, expect};
+use crate::Batch;
+use crate::frames::{Frames, malformed};
+
+/// Slices are hashed in jobs of this size: large enough to be worth waking a thread, and only two
+/// milliseconds of a gigabit link.
+const CHECK_BYTES: usize = 256 << 10;
+
+/// No part is sent twice, however often the source changes.
+pub(super) enum Part {
+    /// A batch without its slices.
+    Start(Batch),
+    Slices(Vec<Bytes>),
+}
+
+pub(super) struct Reading {
+    client: FeedClient,
+    form: Form,
+    range: SliceRange,
+    /// The last batch that was passed on whole.
+    last: SignedHeader,
+    /// The header of the batch after it, and how many slices were passed on, if it was started.
+    started: Option<(SignedHeader, usize)>,
+    parts: mpsc::Sender<Result<Part, FeedError>>,
+    progress: Arc<Mutex<Progress>>,
+    advised: Arc<Notify>,
+}
+
+impl Reading {
+    pub(super) fn new(
+        client: FeedClient,
+        last: SignedHeader,
+        form: Form,
+        range: SliceRange,
+        parts: mpsc::Sender<Result<Part, FeedError>>,
+    ) -> Self {
+        let progress = Arc::new(Mutex::new(Progress::at(last.header.batch)));
+        Self { client, form, range, last, started: None, parts, progress, advised: Arc::default() }
+    }
+
+    pub(super) fn progress(&self) -> Arc<Mutex<Progress>> {
+        self.progress.clone()
+    }
+
+    pub(super) async fn run(mut self) {
+        let (client, progress, advised) =
+            (self.client.clone(), self.progress(), self.advised.clone());
+        let error = match client.remember(&self.last) {
+            Err(evidence) => FeedError::Contradiction(evidence),
+            Ok(()) => tokio::select! {
+                biased;
+                error = self.read_any() => error,
+                evidence = probe::run(&client, &progress, &advised) => {
+                    FeedError::Contradiction(evidence)
+                }
+            },
+        };
+        progress.lock().source = None;
+        let _the_consumer_may_be_gone = self.parts.send(Err(error)).await;
+    }
+
+    async fn read_any(&mut self) -> FeedError {
+        let mut better = None;
+        'rounds: loop {
+            let (mut round, began_at) = (Round::default(), self.last.header.batch);
+            for source in better.take().into_iter().chain(self.client.order()) {
+                let ended = self.read(&source).await;
+                self.progress.lock().source = None;
+                match ended {
+                    Ok(advice) => better = Some(advice),
+                    Err(Miss::Ledger(evidence)) => return FeedError::Contradiction(evidence),
+                    Err(Miss::Source(error)) => round.note(&self.client, &source, error),
+                }
+                // What the other sources said was about an earlier batch.
+                if better.is_some() || self.last.header.batch > began_at {
+                    continue 'rounds;
+                }
+            }
+            if let FeedError::Gone = round.verdict(&self.client) {
+                return FeedError::Gone;
+            }
+            sleep(Duration::from_millis(self.client.0.settings.retry_ms)).await;
+        }
+    }
+
+    /// Reads one source until it fails, or the probe names a better one.
+    async fn read(&mut self, source: &Peer) -> Result<Peer, Miss> {
+        let (form, from, range) = (self.form, self.last.header.batch + 1, self.range);
+        let call = source.get(&format!("/v1/stream/{form}?from={from}&slices={range}"));
+        let reply = self.client.as_witness(call).timeout(self.client.stall()).send().await?;
+        let mut frames = Frames::new(reply, self.client.stall());
+        self.progress.lock().connect(source);
+        tracing::debug!(source = source.name(), from, "following");
+
+        let mut assets = None;
+        loop {
+            // Moving only between batches wastes no bytes, so even a follower that moves at every
+            // chance gets somewhere.
+            let (kind, payload) = tokio::select! {
+                biased;
+                better = self.advice() => return Ok(better),
+                frame = frames.next() => frame?,
+            };
+            match kind {
+                FrameKind::Head => {
+                    let head = <[u8; 8]>::try_from(&payload[..]).map_err(malformed)?;
+                    self.progress.lock().announced = u64::from_be_bytes(head);
+                }
+                FrameKind::Published => {
+                    let published = self.client.accept(source, &payload).await?;
+                    self.start(source, &mut frames, &published, &mut assets).await?;
+                    self.read_slices(&mut frames, &published).await?;
+                }
+                _ => return Err(malformed("a frame is out of place").into()),
+            }
+        }
+    }
+
+    async fn advice(&self) -> Peer {
+        loop {
+            if let Some(better) = self.progress.lock().better.take() {
+                return better;
+            }
+            self.advised.notified().await;
+        }
+    }
+
+    /// Takes a signed header as the next batch's, with the asset list that it names.
+    async fn start(
+        &mut self,
+        source: &Peer,
+        frames: &mut Frames,
+        published: &Arc<Published>,
+        assets: &mut Option<Arc<AssetList>>,
+    ) -> Result<(), Miss> {
+        let (signed, header) = (published.signed, published.header());
+        let link = header.check_follows(&self.last.header);
+        expect(link != Err(LinkError::NotNext), "it is not the next batch")?;
+        self.progress.lock().announced = header.batch;
+        if let Some((started, _)) = self.started.filter(|(started, _)| started.header != *header) {
+            return Err(Miss::Ledger(Evidence::Fork(Box::new([started, signed]))));
+        }
+
+        let mut fault = None;
+        if link.is_err() {
+            fault = Some(self.explain_broken_link(source, signed).await);
+        } else if self.form == Form::Open
+            && (assets.is_none() || header.assets != self.last.header.assets)
+        {
+            let list = vec![(next_of_kind(frames, FrameKind::Assets).await?, header.assets)];
+            let list = self.client.check_digests(list).await?.remove(0);
+            *assets = AssetList::decode(&list).ok().map(Arc::new);
+            let headers = Box::new([self.last, signed]);
+            let evidence = Evidence::BadAssets { headers, list: list.into() };
+            fault = evidence.check(&self.client.keyring()).is_ok().then_some(evidence);
+        }
+
+        // Even a faulty start is passed on, so that a relay shows it to its auditors.
+        if self.started.is_none() {
+            let (published, assets) = (published.clone(), assets.clone().unwrap_or_default());
+            let (form, range) = (self.form, self.range);
+            self.pass_on(Part::Start(Batch { published, assets, form, range, slices: Vec::new() }))
+                .await;
+            self.started = Some((signed, 0));
+        }
+        fault.map_or(Ok(()), |evidence| Err(Miss::Ledger(evidence)))
+    }
+
+    /// If the source has another header for our last batch, the fault is a fork there.
+    async fn explain_broken_link(&self, source: &Peer, signed: SignedHeader) -> Evidence {
+        match self.client.unchecked_header(source, self.last.header.batch).await {
+            Ok(theirs)
+                if theirs.header != self.last.header
+                    && self.client.keyring().check(&theirs).is_ok() =>
+            {
+                Evidence::Fork(Box::new([self.last, theirs]))
+            }
+            _ => Evidence::BrokenLink(Box::new([self.last, signed])),
+        }
+    }
+
+    async fn read_slices(&mut self, frames: &mut Frames, published: &Published) -> Result<(), Miss> {
+        let passed_on = self.started.map_or(0, |(_, passed_on)| passed_on);
+        let (mut unchecked, mut unchecked_bytes) = (Vec::new(), 0);
+        for (index, slice) in self.range.slices().enumerate() {
+            let bytes = next_of_kind(frames, FrameKind::Slice).await?;
+            if index < passed_on {
+                continue;
+            }
+            unchecked_bytes += bytes.len();
+            unchecked.push((bytes, published.table[slice].digest(self.form)));
+            if unchecked_bytes >= CHECK_BYTES || slice == self.range.last() {
+                let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await?;
+                unchecked_bytes = 0;
+                self.pass_on(Part::Slices(checked)).await;
+                self.started = Some((published.signed, index + 1));
+            }
+        }
+        (self.last, self.started) = (published.signed, None);
+        self.progress.lock().finished = published.batch();
+        Ok(())
+    }
+
+    async fn pass_on(&self, part: Part) {
+        let waits = self.parts.capacity() == 0;
+        self.progress.lock().note_waiting(waits);
+        // If the consumer is gone, this task is being aborted.
+        let _ = self.parts.send(Ok(part)).await;
+        self.progress.lock().note_waiting(false);
+    }
+}
+
+async fn next_of_kind(frames: &mut Frames, expected: FrameKind) -> Result<Bytes, CallError> {
+    let (kind, payload) = frames.next().await?;
+    expect(kind == expected, "a frame is out of place").map(|()| payload)
+}

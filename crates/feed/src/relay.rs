@@ -1,0 +1,197 @@
+//! The relay: takes each batch from one ledger node, and passes it to many followers.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rootbook_host::Host;
+use rootbook_protocol::{Evidence, Form, SignedHeader};
+use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
+use rootbook_wire::{Transport, reply};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub use crate::Settings;
+use crate::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, LiveTrust, Pieces};
+use crate::{Sources, WriteError};
+
+/// A relay that has heard of a batch more than this far past its own calls itself stale.
+const FRESH_BATCHES: u64 = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RelayError {
+    #[error("the relay cannot start: {0}")]
+    Start(#[from] io::Error),
+    #[error(transparent)]
+    Archive(#[from] WriteError),
+}
+
+/// Runs until `shutdown`, or until its disk fails a sync.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), RelayError> {
+    let archive = Archive::open(&host, settings.archive).await?;
+    archive.set_floor(u64::MAX);
+    let board = Board::open(&host, trust.clone(), settings.board).await?;
+    let ledgers =
+        FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.client);
+    let pieces = Arc::new(Proxy { ledgers: ledgers.clone(), requests: AtomicUsize::new(0) });
+    let server = FeedServer::relaying(
+        &host,
+        archive.clone(),
+        ledgers.clone(),
+        board.clone(),
+        pieces,
+        settings.server,
+    );
+    let (name, standing) = (transport.name().into(), Mutex::new(Standing::OutOfTouch));
+    let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
+    let port = transport.listen().await?;
+
+    let stop = shutdown.child_token();
+    let answering = relay.clone();
+    let (written, ..) = tokio::join!(
+        biased;
+        relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
+        stop.run_until_cancelled(relay.follow()),
+        port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
+        board.run(stop.clone()),
+        stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
+    );
+    Ok(written?)
+}
+
+struct Relay {
+    name: String,
+    archive: Archive,
+    ledgers: FeedClient,
+    server: FeedServer,
+    settings: Settings,
+    standing: Mutex<Standing>,
+}
+
+#[derive(Clone)]
+enum Standing {
+    OutOfTouch,
+    Following(String),
+    Halted,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Interruption {
+    #[error(transparent)]
+    Feed(#[from] FeedError),
+    #[error(transparent)]
+    Archive(#[from] WriteError),
+}
+
+impl Relay {
+    /// Keeps the archive level with the ledger. After a contradiction it only serves what it has.
+    async fn follow(&self) {
+        let mut last = self.archive.head().map(|head| head.signed);
+        let evidence = loop {
+            let interruption = match last {
+                Some(last) => self.forward(last).await,
+                None => match self.join().await {
+                    Ok(joined) => self.forward(joined).await,
+                    Err(interruption) => interruption,
+                },
+            };
+            last = None;
+            match interruption {
+                Interruption::Feed(FeedError::Contradiction(evidence)) => break evidence,
+                Interruption::Archive(WriteError::Fork(headers)) => break Evidence::Fork(headers),
+                Interruption::Archive(WriteError::Stopped(_)) => return,
+                Interruption::Feed(error) => tracing::debug!(%error, "joining at the newest batch"),
+            }
+            *self.standing.lock() = Standing::OutOfTouch;
+            sleep(Duration::from_millis(self.settings.client.retry_ms)).await;
+        };
+        *self.standing.lock() = Standing::Halted;
+        tracing::error!("halted: the ledger has signed a contradiction");
+        if let Err(error) = self.server.keep_evidence(&self.name, &evidence).await {
+            tracing::error!(%error, "cannot keep the evidence");
+        }
+    }
+
+    /// Starts at the ledger's newest batch. Older ones are fetched when a follower asks for them.
+    async fn join(&self) -> Result<SignedHeader, Interruption> {
+        let head = self.ledgers.head().await?;
+        self.archive.append(self.ledgers.batch(head.batch(), Form::Open, None).await?).await?;
+        tracing::info!(batch = head.batch(), "joined the feed");
+        Ok(head.signed)
+    }
+
+    async fn forward(&self, last: SignedHeader) -> Interruption {
+        let mut follower = self.ledgers.follow(last, Form::Open, None);
+        let look_up = Duration::from_millis(self.settings.client.retry_ms.max(1));
+        loop {
+            // A preview that forks is refused again, and reported, when it is appended.
+            let next = follower.next_watching(|partial| _ = self.archive.preview(partial));
+            let next = timeout(look_up, next).await;
+            *self.standing.lock() =
+                follower.source().map_or(Standing::OutOfTouch, Standing::Following);
+            match next {
+                Ok(Ok(batch)) => {
+                    if let Err(error) = self.archive.append(batch).await {
+                        return error.into();
+                    }
+                }
+                Ok(Err(error)) => return error.into(),
+                Err(_idle) => {}
+            }
+        }
+    }
+
+    async fn answer(self: Arc<Self>, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        if request.method() == Method::GET && request.uri().path() == "/v1/status" {
+            return Ok(reply::json(&self.status()));
+        }
+        self.server.handle(caller, request).await
+    }
+
+    fn status(&self) -> NodeStatus {
+        let head = self.archive.head().map(|head| head.signed.header);
+        let heard = self.ledgers.newest_seen().map_or(0, |signed| signed.header.batch);
+        let (state, detail) = match (self.standing.lock().clone(), head) {
+            (Standing::Halted, _) => {
+                (State::Halted, "the ledger signed a contradiction: see data/evidence".into())
+            }
+            (_, None) => (State::Joining, "waiting for a ledger node".into()),
+            (Standing::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
+            (Standing::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
+                (State::Stale, format!("catching up to batch {heard}"))
+            }
+            (Standing::Following(source), _) => (State::Ready, format!("following {source}")),
+        };
+        NodeStatus {
+            batch: head.map(|head| head.batch),
+            root: head.map(|head| head.post_root.to_hex()),
+            id: head.map(|head| head.id),
+            detail: self.archive.trouble().or(Some(detail)),
+            ..NodeStatus::new(&self.name, Role::Relay, state)
+        }
+    }
+}
+
+/// Passes pieces through from the ledger nodes in turn, so that a follower that was sent a bad one
+/// has only to ask again.
+struct Proxy {
+    ledgers: FeedClient,
+    requests: AtomicUsize,
+}
+
+impl Pieces for Proxy {
+    fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
+        let turn = self.requests.fetch_add(1, Ordering::Relaxed);
+        async move { Ok(self.ledgers.piece(form, slice, turn).await?.chunks) }.boxed()
+    }
+}

@@ -1,0 +1,101 @@
+//! What auditors leave for the operator: their latest reports, and evidence.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rootbook_host::{Disk, Host, Lane, Workers};
+use rootbook_protocol::{Digest, Encoded, Evidence};
+use rootbook_wire::{Refusal, StatusCode};
+use tokio::time::Instant;
+
+use crate::hub::{Report, Reported};
+
+const FOLDER: &str = "evidence";
+const SUFFIX: &str = ".evidence";
+/// An auditor halts at its first finding, so it has no honest use for many.
+const EVIDENCE_PER_MEMBER: usize = 4;
+const DETAIL_CHARS: usize = 1000;
+
+pub(super) struct Desk {
+    data: Arc<dyn Disk>,
+    workers: Arc<dyn Workers>,
+    reports: Mutex<BTreeMap<String, (Instant, Report)>>,
+    /// Held while evidence is written, so that the limit on it holds.
+    filing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Desk {
+    pub(super) fn new(host: &Host) -> Self {
+        let (data, workers) = (host.disk.clone(), host.workers.clone());
+        Self { data, workers, reports: Mutex::default(), filing: Arc::default() }
+    }
+
+    pub(super) fn file_report(&self, name: &str, mut report: Report) {
+        let printable = |char: char| if char.is_control() { ' ' } else { char };
+        let tidy = |detail: String| detail.chars().take(DETAIL_CHARS).map(printable).collect();
+        report.detail = report.detail.map(tidy);
+        self.reports.lock().insert(name.into(), (Instant::now(), report));
+    }
+
+    pub(super) fn reports(&self) -> Vec<Reported> {
+        let row = |(name, (when, report)): (&String, &(Instant, Report))| Reported {
+            name: name.clone(),
+            age_ms: when.elapsed().as_millis() as u64,
+            report: report.clone(),
+        };
+        self.reports.lock().iter().map(row).collect()
+    }
+
+    /// Keeps unfounded evidence too, since it shows the operator what is wrong with its auditor.
+    pub(super) async fn file_evidence(&self, member: &str, encoded: Bytes) -> Result<(), Refusal> {
+        let (member, filing) = (member.to_owned(), self.filing.clone().lock_owned().await);
+        self.in_folder(move |folder| {
+            let _filing = filing;
+            if let Err(error) = Evidence::decode(&encoded) {
+                return Ok(Err(Refusal::bad_request(format!("it is not evidence: {error}"))));
+            }
+            let prefix = format!("{member}.");
+            let name = format!("{prefix}{:.16}{SUFFIX}", Digest::of(&encoded));
+            let kept = list(folder)?;
+            if kept.contains(&name) {
+                return folder.sync().map(Ok);
+            }
+            if kept.iter().filter(|kept| kept.starts_with(&prefix)).count() >= EVIDENCE_PER_MEMBER {
+                let message = format!("a member may leave {EVIDENCE_PER_MEMBER} pieces of evidence");
+                return Ok(Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, message)));
+            }
+            folder.replace(&name, &encoded)?;
+            tracing::error!(member, file = format!("{FOLDER}/{name}"), "evidence against the ledger");
+            Ok(Ok(()))
+        })
+        .await?
+    }
+
+    pub(super) async fn evidence_names(&self) -> Result<Vec<String>, Refusal> {
+        self.in_folder(list).await
+    }
+
+    pub(super) async fn evidence(&self, name: &str) -> Result<Vec<u8>, Refusal> {
+        let name = name.to_owned();
+        let read = move |folder: &dyn Disk| {
+            if list(folder)?.contains(&name) { folder.read(&name) } else { Ok(None) }
+        };
+        self.in_folder(read).await?.ok_or_else(|| Refusal::not_found("no such evidence"))
+    }
+
+    async fn in_folder<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let data = self.data.clone();
+        let done = self.workers.run(Lane::Disk, move || job(&*data.folder(FOLDER)?)).await;
+        done.map_err(|error| Refusal::unavailable(format!("cannot use the disk: {error}")))
+    }
+}
+
+fn list(folder: &dyn Disk) -> io::Result<Vec<String>> {
+    Ok(folder.list()?.into_iter().filter(|name| name.ends_with(SUFFIX)).collect())
+}

@@ -1,0 +1,213 @@
+//! The feed's routes, and who may use each.
+
+mod desk;
+mod shelf;
+mod streams;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use rootbook_host::Host;
+use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, StatusCode};
+use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+
+use crate::archive::Wanted;
+use crate::hub::{MAX_COSIGNATURES, Report, joined};
+use crate::{Archive, Board, FeedClient, MAX_HEADERS, ServerSettings};
+use desk::Desk;
+use shelf::Shelf;
+
+/// The request header in which a caller shows the newest signed header that it has seen.
+pub const SEEN: &str = "rootbook-seen";
+
+const MAX_REPORT_BYTES: usize = 16 << 10;
+const MAX_EVIDENCE_BYTES: usize = 256 << 20;
+
+/// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
+const OPEN_READERS: &[Role] =
+    &[Role::Ledger, Role::Relay, Role::Prover, Role::OpenAuditor, Role::Exchange];
+
+/// Bytes in chunks of any size. An error means that the rest will not come.
+pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
+
+/// Where a hub gets snapshot pieces.
+pub trait Pieces: Send + Sync {
+    /// The encoding of a slice's newest piece. It is pulled only as fast as the caller reads.
+    fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>>;
+}
+
+/// What the caller shows in [`SEEN`], with its signature not yet checked.
+pub fn seen_header(request: &Request) -> Option<SignedHeader> {
+    request.headers().get(SEEN)?.to_str().ok()?.parse().ok()
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct FeedServer(Arc<Shared>);
+
+struct Shared {
+    shelf: Arc<Shelf>,
+    board: Board,
+    desk: Desk,
+    pieces: Arc<dyn Pieces>,
+    settings: ServerSettings,
+    /// Each of a follower's streams holds a clone of its entry.
+    seats: Mutex<BTreeMap<String, Arc<()>>>,
+}
+
+impl FeedServer {
+    /// Serves what `archive` has, and no more.
+    pub fn new(
+        host: &Host,
+        archive: Archive,
+        board: Board,
+        pieces: Arc<dyn Pieces>,
+        settings: ServerSettings,
+    ) -> Self {
+        Self::over(host, Shelf::new(archive, None), board, pieces, settings)
+    }
+
+    /// Fetches from `upstream` the older batches that `archive` lacks.
+    pub(crate) fn relaying(
+        host: &Host,
+        archive: Archive,
+        upstream: FeedClient,
+        board: Board,
+        pieces: Arc<dyn Pieces>,
+        settings: ServerSettings,
+    ) -> Self {
+        Self::over(host, Shelf::new(archive, Some(upstream)), board, pieces, settings)
+    }
+
+    fn over(
+        host: &Host,
+        shelf: Shelf,
+        board: Board,
+        pieces: Arc<dyn Pieces>,
+        settings: ServerSettings,
+    ) -> Self {
+        let (shelf, desk, seats) = (Arc::new(shelf), Desk::new(host), Mutex::default());
+        Self(Arc::new(Shared { shelf, board, desk, pieces, settings, seats }))
+    }
+
+    /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
+    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let Shared { shelf, board, desk, pieces, settings, .. } = &*self.0;
+        let heartbeat = Duration::from_millis(settings.heartbeat_ms);
+        let form = |text| {
+            let form = parse(text, "the form")?;
+            if form == Form::Open { caller.require(OPEN_READERS) } else { Ok(()) }.map(|()| form)
+        };
+        let from = || query(&uri, "from")?.ok_or_else(|| Refusal::bad_request("from is missing"));
+
+        match (method, &segments(&uri)[..]) {
+            (Method::GET, ["v1", "head"]) => Ok(reply::bytes(shelf.head()?.encode())),
+            (Method::GET, ["v1", "batches", batch]) => {
+                let held = shelf.batch(parse(batch, "the batch")?, Wanted::Front).await?;
+                Ok(reply::bytes(held.published.encode()))
+            }
+            (Method::GET, ["v1", "batches", batch, text, slice]) => {
+                let (form, slice) = (form(text)?, parse(slice, "the slice")?);
+                let range = SliceRange::new(slice, slice).map_err(Refusal::bad_request)?;
+                let held = shelf.batch(parse(batch, "the batch")?, Wanted::Range(range)).await?;
+                Ok(reply::bytes(held.slice(form, slice.into()).await?))
+            }
+            (Method::GET, ["v1", "headers"]) => match query(&uri, "count")?.unwrap_or(1) {
+                count @ 1..=MAX_HEADERS => {
+                    Ok(reply::bytes(joined(&shelf.headers(from()?, count).await?)))
+                }
+                _ => Err(Refusal::bad_request(format!("count must be from 1 to {MAX_HEADERS}"))),
+            },
+            (Method::GET, ["v1", "assets", count]) => {
+                caller.require(OPEN_READERS)?;
+                let count = parse(count, "the count")?;
+                let list = shelf.archive.assets().and_then(|newest| newest.prefix(count));
+                let list = list.ok_or_else(|| Refusal::not_found("there are fewer assets so far"))?;
+                Ok(reply::bytes(list.encode()))
+            }
+            (Method::GET, ["v1", "stream", text]) => {
+                let (form, range) = (form(text)?, query(&uri, "slices")?);
+                let stream = streams::batches(shelf.clone(), form, from()?, range, heartbeat);
+                self.seated(&caller, stream).await
+            }
+            (Method::GET, ["v1", "pieces", text, slice]) => {
+                let (form, slice) = (form(text)?, parse(slice, "the slice")?);
+                if slice >= shelf.head()?.header().slicing.count() {
+                    return Err(Refusal::bad_request("the ledger has no such slice"));
+                }
+                self.seated(&caller, async { pieces.piece(form, slice).await }).await
+            }
+            (Method::GET, ["v1", "cosignatures"]) => {
+                let stream = streams::cosignatures(board.clone(), shelf.clone(), from()?, heartbeat);
+                self.seated(&caller, async { Ok(stream) }).await
+            }
+            (Method::POST, ["v1", "cosignatures"]) => {
+                caller.require(Role::AUDITORS)?;
+                let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
+                let cosignatures = Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
+                board.add(cosignatures).await.map_err(Refusal::bad_request)?;
+                Ok(reply::empty())
+            }
+            (Method::GET, ["v1", "reports"]) => Ok(reply::json(&desk.reports())),
+            (Method::POST, ["v1", "reports"]) => {
+                caller.require(Role::AUDITORS)?;
+                let report: Report = read_json(request, MAX_REPORT_BYTES).await?;
+                desk.file_report(&caller.name, report);
+                Ok(reply::empty())
+            }
+            (Method::POST, ["v1", "evidence"]) => {
+                caller.require(&[Role::OpenAuditor, Role::BlindAuditor, Role::Prover])?;
+                let _seat = self.seat(&caller, "evidence", 1)?;
+                let encoded = read_body(request, MAX_EVIDENCE_BYTES).await?;
+                desk.file_evidence(&caller.name, encoded).await.map(|()| reply::empty())
+            }
+            // Evidence may hold open records, so it is not for other auditors.
+            (Method::GET, ["v1", "evidence"]) => {
+                caller.require(&[Role::Exchange])?;
+                Ok(reply::json(&desk.evidence_names().await?))
+            }
+            (Method::GET, ["v1", "evidence", name]) => {
+                caller.require(&[Role::Exchange])?;
+                Ok(reply::bytes(desk.evidence(name).await?))
+            }
+            _ => Err(Refusal::no_route()),
+        }
+    }
+
+    /// Durably keeps evidence that the node `name` found itself.
+    pub async fn keep_evidence(&self, name: &str, evidence: &Evidence) -> Result<(), Refusal> {
+        self.0.desk.file_evidence(name, evidence.encode().into()).await
+    }
+
+    /// Answers with a stream that counts against the caller's limit until it ends.
+    async fn seated(
+        &self,
+        caller: &Caller,
+        start: impl Future<Output = Result<Chunks, Refusal>>,
+    ) -> Result<Response, Refusal> {
+        // A relay asks on behalf of many, so only the port's limit on connections holds it.
+        let is_hub = matches!(caller.role, Role::Ledger | Role::Relay);
+        let limit = if is_hub { usize::MAX } else { self.0.settings.streams_per_follower };
+        let seat = self.seat(caller, "streams", limit)?;
+        Ok(reply::stream(start.await?.inspect(move |_| _ = &seat)))
+    }
+
+    fn seat(&self, caller: &Caller, what: &str, limit: usize) -> Result<Arc<()>, Refusal> {
+        let mut seats = self.0.seats.lock();
+        let seat = seats.entry(format!("{what} of {}", caller.name)).or_default();
+        if Arc::strong_count(seat) > limit {
+            let message = format!("the limit on a member's {what} at once is {limit}");
+            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, message));
+        }
+        Ok(seat.clone())
+    }
+}

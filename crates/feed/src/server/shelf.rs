@@ -1,0 +1,105 @@
+//! Where a server finds batches: its archive and, on a relay, the ledger nodes behind it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use rootbook_protocol::{Form, Published, SignedHeader};
+use rootbook_wire::Refusal;
+
+use crate::archive::{Held, Wanted};
+use crate::{Archive, FeedClient, FeedError, ReadError};
+
+/// Old batches being fetched at once, which bounds the memory that joining followers can claim.
+const BACKFILLS: usize = 64;
+
+type Backfill = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
+
+pub(super) struct Shelf {
+    pub(super) archive: Archive,
+    upstream: Option<FeedClient>,
+    backfills: Arc<Mutex<BTreeMap<u64, Backfill>>>,
+}
+
+impl Shelf {
+    pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
+        Self { archive, upstream, backfills: Arc::default() }
+    }
+
+    pub(super) fn head(&self) -> Result<Arc<Published>, Refusal> {
+        self.archive.head().ok_or_else(|| Refusal::unavailable("this node has no batch yet"))
+    }
+
+    pub(super) async fn batch(&self, batch: u64, wanted: Wanted) -> Result<Arc<Held>, Refusal> {
+        match self.archive.held(batch, wanted).await {
+            Ok(held) => Ok(held),
+            Err(error) => self.backfill(self.upstream_for(error)?, batch)?.await,
+        }
+    }
+
+    pub(super) async fn headers(
+        &self,
+        from: u64,
+        count: usize,
+    ) -> Result<Vec<SignedHeader>, Refusal> {
+        match self.archive.headers(from, count).await {
+            Ok(run) => Ok(run),
+            Err(error) => Ok(self.upstream_for(error)?.headers(from, count).await?),
+        }
+    }
+
+    fn upstream_for(&self, error: ReadError) -> Result<&FeedClient, Refusal> {
+        match (&self.upstream, &error) {
+            (Some(upstream), ReadError::Gone(_) | ReadError::Damaged(_)) => Ok(upstream),
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Fetches a batch once for all who want it, in a task that outlives any of them.
+    fn backfill(&self, upstream: &FeedClient, batch: u64) -> Result<Backfill, Refusal> {
+        let mut backfills = self.backfills.lock();
+        if let Some(backfill) = backfills.get(&batch) {
+            return Ok(backfill.clone());
+        } else if backfills.len() >= BACKFILLS {
+            return Err(Refusal::unavailable("too many old batches are being fetched"));
+        }
+        let (archive, upstream) = (self.archive.clone(), upstream.clone());
+        let fetch = async move {
+            let whole = upstream.batch(batch, Form::Open, None).await?;
+            if archive.is_full() {
+                return Err(Refusal::unavailable("the archive's backlog is full"));
+            }
+            archive.append(whole).await.map_err(Refusal::unavailable)?;
+            Ok(archive.held(batch, Wanted::Whole).await?)
+        };
+        let all = self.backfills.clone();
+        let task = tokio::spawn(fetch.inspect(move |_| _ = all.lock().remove(&batch)));
+        let backfill = task.map(|joined| joined.map_err(Refusal::unavailable)?).boxed().shared();
+        backfills.insert(batch, backfill.clone());
+        Ok(backfill)
+    }
+}
+
+impl From<ReadError> for Refusal {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::NotYet(_) => Self::not_found(error),
+            // A damaged batch is of no more use to a follower than a pruned one.
+            ReadError::Gone(_) => Self::gone(error),
+            ReadError::Damaged(_) => Self::gone("this node's copy is damaged"),
+            ReadError::NoSuchSlice { .. } => Self::bad_request(error),
+        }
+    }
+}
+
+impl From<FeedError> for Refusal {
+    fn from(error: FeedError) -> Self {
+        match error {
+            FeedError::NotYet => Self::not_found(error),
+            FeedError::Gone => Self::gone(error),
+            FeedError::Unavailable(_) | FeedError::Contradiction(_) => Self::unavailable(error),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The endless answers.
+//!
+//! A stream is a cursor that its connection pulls on. Nothing is ever pushed to it, so a reader
+//! that stops holds one batch, and costs nobody else anything.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_protocol::{Digest, Encoded, Form, FrameKind, SliceRange};
+use rootbook_wire::Refusal;
+use tokio::time::timeout;
+
+use super::shelf::Shelf;
+use crate::archive::{Held, Wanted};
+use crate::frames::{frame, head_frame};
+use crate::hub::joined;
+use crate::{Board, Chunks};
+
+/// Blind slices derived ahead of the one being sent.
+const SLICES_AHEAD: usize = 8;
+
+struct Cursor {
+    shelf: Arc<Shelf>,
+    form: Form,
+    range: SliceRange,
+    heartbeat: Duration,
+    next: u64,
+    /// The digest of the asset list that the reader has.
+    assets: Option<Digest>,
+}
+
+pub(super) async fn batches(
+    shelf: Arc<Shelf>,
+    form: Form,
+    from: u64,
+    range: Option<SliceRange>,
+    heartbeat: Duration,
+) -> Result<Chunks, Refusal> {
+    let head = shelf.head()?;
+    let range = range.unwrap_or(head.header().slicing.all());
+    if from == 0 {
+        return Err(Refusal::bad_request("batch 0 has no delta: start from pieces"));
+    } else if !range.fits(head.header().slicing) {
+        return Err(Refusal::bad_request("the ledger has no such slices"));
+    }
+    let mut cursor = Cursor { shelf, form, range, heartbeat, next: from, assets: None };
+    // Read before the status is sent, so that a batch that is gone gets its 410.
+    let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
+    let rest = stream::try_unfold(cursor, |mut cursor| async move {
+        io::Result::Ok(Some((cursor.advance().await.map_err(io::Error::other)?, cursor)))
+    });
+    let opening = ready(head_frame(head.batch())).chain(stream::iter(first).flatten());
+    Ok(opening.chain(rest.try_flatten()).boxed())
+}
+
+impl Cursor {
+    /// The next batch's frames, or a heartbeat.
+    async fn advance(&mut self) -> Result<Chunks, Refusal> {
+        if timeout(self.heartbeat, self.shelf.archive.reached(self.next)).await.is_err() {
+            return Ok(ready(head_frame(self.shelf.head()?.batch())));
+        }
+        let held = self.shelf.batch(self.next, Wanted::Range(self.range)).await?;
+        self.next += 1;
+
+        let mut front = frame(FrameKind::Published, held.published.encode()).to_vec();
+        let assets = held.published.header().assets;
+        if self.form == Form::Open && self.assets.replace(assets) != Some(assets) {
+            front.extend(frame(FrameKind::Assets, held.assets.encode()));
+        }
+        Ok(ready(front).chain(slices(held, self.form, self.range)).boxed())
+    }
+}
+
+fn slices(held: Arc<Held>, form: Form, range: SliceRange) -> Chunks {
+    let slice = move |slice| {
+        let held = held.clone();
+        async move { held.slice(form, slice).await.map_err(io::Error::other) }
+    };
+    let slices = stream::iter(range.slices()).map(slice).buffered(SLICES_AHEAD);
+    slices.map_ok(|bytes| ready(frame(FrameKind::Slice, bytes))).try_flatten().boxed()
+}
+
+pub(super) fn cosignatures(
+    board: Board,
+    shelf: Arc<Shelf>,
+    from: u64,
+    heartbeat: Duration,
+) -> Chunks {
+    let head = move || head_frame(shelf.archive.head().map_or(0, |head| head.batch()));
+    let opening = ready(head());
+    let rest = stream::unfold((board, head, 0), move |(board, head, mut cursor)| async move {
+        let next = match timeout(heartbeat, board.next(&mut cursor, from)).await {
+            Ok(some) => frame(FrameKind::Cosignatures, joined(&some)),
+            Err(_) => head(),
+        };
+        Some((ready(next), (board, head, cursor)))
+    });
+    opening.chain(rest.flatten()).boxed()
+}
+
+fn ready(chunks: impl IntoIterator<Item = Bytes, IntoIter: Send + 'static>) -> Chunks {
+    stream::iter(chunks).map(Ok).boxed()
+}

@@ -1,0 +1,102 @@
+//! Every size and period of the feed.
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+const HOUR_MS: u64 = 3_600_000;
+
+/// All that a hub needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Settings {
+    pub archive: ArchiveSettings,
+    pub board: BoardSettings,
+    pub client: ClientSettings,
+    pub server: ServerSettings,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ArchiveSettings {
+    /// A delta goes once it is this much older than the newest, by their headers' times.
+    pub keep_ms: u64,
+    /// The oldest deltas go once all together pass this size.
+    pub keep_bytes: u64,
+    /// The oldest deltas go, too, while the disk has less than this free.
+    pub leave_free_bytes: u64,
+    /// Batches held in memory after they are written, counted in the open form.
+    pub cache_bytes: u64,
+    /// Batches waiting to be written. Past this, appending waits.
+    pub backlog_bytes: u64,
+    /// The pause after a write or a repair fails.
+    pub retry_ms: u64,
+    pub scrub_bytes_per_s: u64,
+    /// The pause between one pass of the scrub and the next.
+    pub scrub_pause_ms: u64,
+}
+
+impl Default for ArchiveSettings {
+    fn default() -> Self {
+        Self {
+            keep_ms: 7 * 24 * HOUR_MS,
+            keep_bytes: 4096 * MIB,
+            leave_free_bytes: 512 * MIB,
+            cache_bytes: 32 * MIB,
+            backlog_bytes: 256 * MIB,
+            retry_ms: 500,
+            scrub_bytes_per_s: 8 * MIB,
+            scrub_pause_ms: HOUR_MS,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct BoardSettings {
+    /// For how many batches each auditor's cosignatures are kept.
+    pub keep_batches: usize,
+    /// The least time between two syncs.
+    pub sync_ms: u64,
+}
+
+impl Default for BoardSettings {
+    fn default() -> Self {
+        Self { keep_batches: 256, sync_ms: 1000 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ClientSettings {
+    /// A stream that is silent for this long is dead. Keep it above the servers' `heartbeat_ms`.
+    pub stall_ms: u64,
+    /// For one header, table or slice, and for the start of a piece.
+    pub request_ms: u64,
+    /// The pause once every source has failed.
+    pub retry_ms: u64,
+    /// How often a follower asks other sources how far they are.
+    pub probe_ms: u64,
+    /// For how long a source that failed is tried last.
+    pub shun_ms: u64,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self { stall_ms: 3000, request_ms: 10_000, retry_ms: 100, probe_ms: 500, shun_ms: 10_000 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ServerSettings {
+    /// How often an idle stream shows that it is alive.
+    pub heartbeat_ms: u64,
+    /// Streams and pieces open at once for one auditor or proof server.
+    pub streams_per_follower: usize,
+}
+
+impl Default for ServerSettings {
+    fn default() -> Self {
+        Self { heartbeat_ms: 1000, streams_per_follower: 64 }
+    }
+}
