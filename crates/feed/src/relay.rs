@@ -151,7 +151,11 @@ impl Relay {
         }
     }
 
-    async fn answer(self: Arc<Self>, caller: Caller, request: Request) -> Result<Response, Refusal> {
+    async fn answer(
+        self: Arc<Self>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
         if request.method() == Method::GET && request.uri().path() == "/v1/status" {
             return Ok(reply::json(&self.status()));
         }

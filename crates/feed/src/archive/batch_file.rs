@@ -66,9 +66,8 @@ pub(crate) enum Wanted {
 /// Reads and checks. A range that runs past the last slice is cut short.
 pub(super) fn read(disk: &dyn Disk, batch: u64, wanted: Wanted) -> Result<Batch, Damage> {
     let name = name(batch);
-    let damage = |offset, problem: &dyn ToString| {
-        Damage::new(FOLDER, &name, offset, problem.to_string())
-    };
+    let damage =
+        |offset, problem: &dyn ToString| Damage::new(FOLDER, &name, offset, problem.to_string());
     let file = disk.open(&name).map_err(|error| damage(0, &error))?;
     let (mut read, places) = read_front(&*file).map_err(|error| damage(0, &error))?;
     if read.number() != batch {
@@ -98,7 +97,9 @@ fn read_front(file: &dyn File) -> io::Result<(Batch, Vec<Range<u64>>)> {
     let [preamble @ .., a, b, c, d] = lead;
     let length = u32::from_be_bytes([a, b, c, d]) as usize;
     if preamble != PREAMBLE || length > MAX_FRONT_BYTES {
-        return Err(io::Error::other("it is not a batch file of a version that this release reads"));
+        return Err(io::Error::other(
+            "it is not a batch file of a version that this release reads",
+        ));
     }
     let mut start = vec![0; LEAD_BYTES + length + CHECKSUM_BYTES];
     file.read_at(0, &mut start)?;

@@ -115,7 +115,9 @@ impl Archive {
         };
         match self.read_file(Lane::Background, batch, Wanted::Whole).await {
             Ok(_) => return leave_it(),
-            Err(ReadError::Gone(_)) if Some(batch) < self.0.state.lock().floor => return leave_it(),
+            Err(ReadError::Gone(_)) if Some(batch) < self.0.state.lock().floor => {
+                return leave_it();
+            }
             Err(_) => {}
         }
         let whole = match peers.batch(batch, Form::Open, None).await {
@@ -164,7 +166,8 @@ impl Archive {
         let after = self.slots(Lane::Background, gap.end..gap.end + 1).await;
         let chain = before.iter().filter_map(Slot::header).chain(&run);
         let chain: Vec<_> = chain.chain(after.iter().filter_map(Slot::header)).collect();
-        let is_broken = |pair: &&[&SignedHeader]| pair[1].header.check_follows(&pair[0].header).is_err();
+        let is_broken =
+            |pair: &&[&SignedHeader]| pair[1].header.check_follows(&pair[0].header).is_err();
         if let Some(pair) = chain.windows(2).find(is_broken) {
             return Err(MendError::Unjoined(pair[1].header.batch));
         }

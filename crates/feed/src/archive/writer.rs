@@ -176,7 +176,8 @@ impl Archive {
             return false;
         }
         let choose = move |disk: &dyn Disk| {
-            let short = disk.free_bytes().map(|free| settings.leave_free_bytes.saturating_sub(free));
+            let short =
+                disk.free_bytes().map(|free| settings.leave_free_bytes.saturating_sub(free));
             let mut excess_bytes = excess_bytes.max(short.unwrap_or(0));
             let goes = |&(batch, size): &(u64, u64)| {
                 let is_excess = excess_bytes > 0;

@@ -26,7 +26,9 @@ fn encode(cosignatures: &[Cosignature]) -> Vec<u8> {
 pub(super) fn read(disk: &dyn Disk) -> io::Result<Vec<Option<Cosignature>>> {
     let decode = |record: &[u8]| {
         let (encoded, checksum) = record.split_at(Cosignature::BYTES);
-        Cosignature::decode(encoded).ok().filter(|_| crc32fast::hash(encoded).to_be_bytes() == checksum)
+        Cosignature::decode(encoded)
+            .ok()
+            .filter(|_| crc32fast::hash(encoded).to_be_bytes() == checksum)
     };
     Ok(disk.read(NAME)?.unwrap_or_default().chunks_exact(RECORD_BYTES).map(decode).collect())
 }
@@ -47,5 +49,7 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let end = records.iter().rposition(Option::is_some).unwrap_or(0);
     let bad = (0..end).filter(|&index| records[index].is_none());
     let offsets = bad.map(|index| (index * RECORD_BYTES) as u64);
-    Ok(offsets.map(|at| Damage::new(FOLDER, NAME, at, "a cosignature is torn or damaged")).collect())
+    Ok(offsets
+        .map(|at| Damage::new(FOLDER, NAME, at, "a cosignature is torn or damaged"))
+        .collect())
 }

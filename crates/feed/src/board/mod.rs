@@ -120,7 +120,7 @@ impl Board {
     }
 
     async fn grown_past(&self, end: u64) {
-        let _the_sender_is_ours = self.changes().wait_for(|&now| now > end).await;
+        self.changes().wait_for(|&now| now > end).await.expect("the board holds the sender");
     }
 
     /// The next few to arrive after `cursor` for batch `from` or later. Safe to cancel.
@@ -226,7 +226,8 @@ impl Board {
         let mut frames = Frames::new(call.send().await?, stall);
         loop {
             if let (FrameKind::Cosignatures, payload) = frames.next().await? {
-                let added = self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
+                let added =
+                    self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
                 if added == Err(Unaccepted::Forged) {
                     tracing::warn!(hub = hub.name(), "a hub passed on a forged cosignature");
                 }

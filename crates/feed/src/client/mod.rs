@@ -151,7 +151,12 @@ impl FeedClient {
 
     /// Starts a slice's newest piece. Each `attempt` begins with another source, so count it up
     /// after a piece breaks off or fails its check.
-    pub async fn piece(&self, form: Form, slice: usize, attempt: usize) -> Result<Piece, FeedError> {
+    pub async fn piece(
+        &self,
+        form: Form,
+        slice: usize,
+        attempt: usize,
+    ) -> Result<Piece, FeedError> {
         self.ask(attempt, |source| async move {
             let reply = self.get(&source, &format!("/v1/pieces/{form}/{slice}")).send().await?;
             let silence = Duration::from_millis(self.0.settings.request_ms);

@@ -193,7 +193,11 @@ impl Reading {
         }
     }
 
-    async fn read_slices(&mut self, frames: &mut Frames, published: &Published) -> Result<(), Miss> {
+    async fn read_slices(
+        &mut self,
+        frames: &mut Frames,
+        published: &Published,
+    ) -> Result<(), Miss> {
         let passed_on = self.started.map_or(0, |(_, passed_on)| passed_on);
         let (mut unchecked, mut unchecked_bytes) = (Vec::new(), 0);
         for (index, slice) in self.range.slices().enumerate() {

@@ -64,11 +64,16 @@ impl Desk {
                 return folder.sync().map(Ok);
             }
             if kept.iter().filter(|kept| kept.starts_with(&prefix)).count() >= EVIDENCE_PER_MEMBER {
-                let message = format!("a member may leave {EVIDENCE_PER_MEMBER} pieces of evidence");
+                let message =
+                    format!("a member may leave {EVIDENCE_PER_MEMBER} pieces of evidence");
                 return Ok(Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, message)));
             }
             folder.replace(&name, &encoded)?;
-            tracing::error!(member, file = format!("{FOLDER}/{name}"), "evidence against the ledger");
+            tracing::error!(
+                member,
+                file = format!("{FOLDER}/{name}"),
+                "evidence against the ledger"
+            );
             Ok(Ok(()))
         })
         .await?

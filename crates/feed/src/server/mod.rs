@@ -131,7 +131,8 @@ impl FeedServer {
                 caller.require(OPEN_READERS)?;
                 let count = parse(count, "the count")?;
                 let list = shelf.archive.assets().and_then(|newest| newest.prefix(count));
-                let list = list.ok_or_else(|| Refusal::not_found("there are fewer assets so far"))?;
+                let list =
+                    list.ok_or_else(|| Refusal::not_found("there are fewer assets so far"))?;
                 Ok(reply::bytes(list.encode()))
             }
             (Method::GET, ["v1", "stream", text]) => {
@@ -147,13 +148,15 @@ impl FeedServer {
                 self.seated(&caller, async { pieces.piece(form, slice).await }).await
             }
             (Method::GET, ["v1", "cosignatures"]) => {
-                let stream = streams::cosignatures(board.clone(), shelf.clone(), from()?, heartbeat);
+                let stream =
+                    streams::cosignatures(board.clone(), shelf.clone(), from()?, heartbeat);
                 self.seated(&caller, async { Ok(stream) }).await
             }
             (Method::POST, ["v1", "cosignatures"]) => {
                 caller.require(Role::AUDITORS)?;
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
-                let cosignatures = Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
+                let cosignatures =
+                    Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
                 board.add(cosignatures).await.map_err(Refusal::bad_request)?;
                 Ok(reply::empty())
             }
