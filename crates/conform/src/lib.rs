@@ -1,0 +1,19 @@
+//! Holds any verifier or auditor against the spec, over the line protocol that
+//! `conformance/README.md` describes.
+//!
+//! Expected answers come from a [`model`] that rebuilds every root from a plain map, or are stated
+//! outright beside each case. None comes from the engine.
+
+mod case;
+mod command;
+mod forgery;
+pub mod model;
+mod random;
+mod script;
+mod shrink;
+mod subject;
+pub mod vectors;
+
+pub use case::{Answer, Case, Disagreement, Expected, Request, Step};
+pub use command::Conform;
+pub use subject::{Process, Subject};

@@ -1,0 +1,43 @@
+//! The cases in `conformance/v1`, and the code that made them.
+//!
+//! The files are the authority, since every release must replay them. A test checks that this code
+//! still makes them exactly.
+
+mod chains;
+mod entries;
+mod proofs;
+mod receipts;
+mod signatures;
+
+use crate::Case;
+
+pub struct Suite {
+    pub file: &'static str,
+    pub released: &'static str,
+    pub build: fn() -> Vec<Case>,
+}
+
+macro_rules! suite {
+    ($file:literal, $build:expr) => {
+        Suite {
+            file: $file,
+            released: include_str!(concat!("../../../../conformance/v1/", $file)),
+            build: $build,
+        }
+    };
+}
+
+pub const SUITES: [Suite; 7] = [
+    suite!("entries.jsonl", entries::cases),
+    suite!("signatures.jsonl", signatures::cases),
+    suite!("proofs.jsonl", proofs::cases),
+    suite!("receipts.jsonl", receipts::cases),
+    suite!("golden-chains.jsonl", chains::golden),
+    suite!("pieces.jsonl", chains::pieces),
+    suite!("forged-chains.jsonl", chains::forged),
+];
+
+pub fn released() -> impl Iterator<Item = Case> {
+    let lines = SUITES.into_iter().flat_map(|suite| suite.released.lines());
+    lines.map(|line| serde_json::from_str(line).expect("a test has parsed every vector"))
+}
