@@ -1,24 +1,37 @@
 //! Seeded load against a cluster, with every answer checked.
+//!
+//! An [`Exchange`] is made up from a seed, and [`found`] makes a cluster folder of its books. A
+//! [`Run`] closes its batches and asks for proofs on a fixed schedule, and holds every answer
+//! against a model. [`Bench`] and [`Demo`] are the commands around that.
 
-use std::process::ExitCode;
+// The made-up exchange, and what its balances should be.
+mod exchange;
+mod model;
+mod random;
+mod recipe;
+mod recompute;
+mod traffic;
 
-#[derive(clap::Subcommand, Debug)]
-pub enum Bench {
-    /// Runs the main job under open-loop load, and checks every answer
-    Cluster,
-}
+// Putting a cluster under load.
+mod judge;
+mod report;
+mod run;
+mod tally;
 
-#[derive(clap::Args, Debug)]
-pub struct Demo {}
+// The commands.
+mod bench;
+mod demo;
+mod local;
+mod usage;
 
-impl Bench {
-    pub async fn run(self, _json: bool) -> anyhow::Result<ExitCode> {
-        todo!()
-    }
-}
+#[cfg(test)]
+mod tests;
 
-impl Demo {
-    pub async fn run(self) -> anyhow::Result<ExitCode> {
-        todo!()
-    }
-}
+pub use bench::Bench;
+pub use demo::Demo;
+pub use exchange::Exchange;
+pub use local::found;
+pub use report::{Backlog, Percentiles, Report, Second};
+pub use run::{Load, Run};
+pub use tally::Counts;
+pub use traffic::{Spread, Traffic};

@@ -1,0 +1,167 @@
+//! `rootbook bench`.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use indicatif::HumanCount;
+use rootbook_books::Dump;
+use rootbook_cluster::{Cluster, Plan, make_genesis};
+use rootbook_protocol::Root;
+use serde::Serialize;
+use tokio::task::block_in_place;
+
+use crate::exchange::Exchange;
+use crate::local::{Interrupt, Local, found};
+use crate::report::Report;
+use crate::run::{Load, Run};
+use crate::usage::{Meter, Usage};
+
+#[derive(clap::Subcommand, Debug)]
+pub enum Bench {
+    /// Run the main job under open-loop load, and check every answer
+    Cluster(Box<ClusterBench>),
+    /// Write a cluster folder of made-up books, for `bench cluster -c`
+    Init {
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+        #[command(flatten)]
+        exchange: Exchange,
+        #[command(flatten)]
+        plan: Plan,
+    },
+    /// Make the data that `bench init --no-data` left out, on a ledger node's own machine
+    Genesis {
+        #[arg(value_name = "DIR/NAME")]
+        node: PathBuf,
+        #[command(flatten)]
+        exchange: Exchange,
+    },
+}
+
+#[derive(clap::Args, Debug)]
+pub struct ClusterBench {
+    /// Use this running cluster, made by `bench init`, instead of starting one
+    #[arg(short, long, value_name = "DIR", conflicts_with_all = ["Exchange", "Plan", "scratch", "keep"])]
+    cluster: Option<PathBuf>,
+    /// Write a line of JSON for each second to this file
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
+    /// Where the cluster's folder goes [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    /// Leave the cluster's folder behind, with its logs
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten, next_help_heading = "Books")]
+    exchange: Exchange,
+    #[command(flatten, next_help_heading = "Load")]
+    load: Load,
+    #[command(flatten, next_help_heading = "Cluster")]
+    plan: Plan,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    report: Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    usage: Option<Usage>,
+}
+
+impl Bench {
+    /// Needs tokio's multi-threaded runtime.
+    pub async fn run(self, json: bool) -> Result<ExitCode> {
+        let interrupt = Interrupt::listen()?;
+        let (root, entries) = match self {
+            Self::Cluster(bench) => return bench.run(json, &interrupt).await,
+            Self::Init { folder, exchange, plan } => {
+                let made = block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
+                (made.root, made.entries)
+            }
+            Self::Genesis { node, exchange } => {
+                exchange.validate()?;
+                let dump = Dump::Generated(&exchange);
+                let made = block_in_place(|| make_genesis(&node, dump, interrupt.loading()))?;
+                (made.root, made.entries)
+            }
+        };
+        print_genesis(root, entries, json)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn print_genesis(root: Root, entries: u64, json: bool) -> std::io::Result<()> {
+    let mut out = std::io::stdout();
+    if json {
+        writeln!(out, "{}", serde_json::json!({ "batch": 0, "root": root, "entries": entries }))
+    } else {
+        writeln!(out, "Batch 0 has {} entries, and the root {root}", HumanCount(entries))
+    }
+}
+
+impl ClusterBench {
+    async fn run(self, json: bool, interrupt: &Interrupt) -> Result<ExitCode> {
+        self.load.validate()?;
+        let create = |path: &PathBuf| {
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let timeline = self.timeline.as_ref().map(create).transpose()?;
+        let summary = match &self.cluster {
+            Some(path) => interrupt.ends(self.measure(&Cluster::open(path)?, None, timeline)).await?,
+            None => self.measure_locally(timeline, interrupt).await?,
+        };
+
+        let mut out = std::io::stdout();
+        if json {
+            writeln!(out, "{}", serde_json::to_string(&summary)?)?;
+        } else {
+            summary.usage.iter().try_for_each(|usage| write!(out, "\n{usage}"))?;
+            write!(out, "\n{}", summary.report)?;
+        }
+        Ok(if summary.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn measure_locally(&self, timeline: Option<File>, interrupt: &Interrupt) -> Result<Summary> {
+        let max_rows = self.plan.max_rows.max(self.load.traffic.changes);
+        let plan = Plan { max_rows, ..self.plan.clone() };
+        let scratch = self.scratch.clone().unwrap_or_else(std::env::temp_dir);
+        let began = Instant::now();
+        let mut local = Local::start(&scratch, &self.exchange, &plan, interrupt)?;
+        let cluster = local.cluster.clone();
+        eprintln!("Made {} entries in {:.1?}", HumanCount(local.founded.entries), began.elapsed());
+        if self.keep {
+            local.folder.disable_cleanup(true);
+            eprintln!("The cluster's folder is {}", cluster.path().display());
+        }
+        let began = Instant::now();
+        interrupt.ends(local.ready()).await?;
+        eprintln!("Started {plan:?} in {:.1?}", began.elapsed());
+        interrupt.ends(self.measure(&cluster, Some(&mut local), timeline)).await
+    }
+
+    async fn measure(
+        &self,
+        cluster: &Cluster,
+        mut local: Option<&mut Local>,
+        mut timeline: Option<File>,
+    ) -> Result<Summary> {
+        let mut run = Run::start(cluster, self.load).await?;
+        let meter = local.as_deref().map(Meter::start).transpose()?;
+        while let Some(second) = run.next_second().await {
+            eprintln!("{second}");
+            if let Some(timeline) = &mut timeline {
+                let line = serde_json::to_string(&second)? + "\n";
+                timeline.write_all(line.as_bytes()).context("cannot write the timeline")?;
+            }
+            local.as_deref_mut().map_or(Ok(()), Local::check_running)?;
+        }
+        let usage = meter.map(|meter| meter.read());
+        let report = run.finish().await;
+        local.map_or(Ok(()), Local::check_running)?;
+        Ok(Summary { report, usage })
+    }
+}

@@ -1,0 +1,156 @@
+//! Holds whatever the cluster says against the model, the signed headers and its earlier answers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_protocol::{Amount, Asset, Attested, Header, Holding, ProofAnswer, ProofRequest};
+use rootbook_protocol::{Root, Secret, Tag, Trust};
+use tokio::sync::OnceCell;
+
+use crate::exchange::Slot;
+use crate::model::Model;
+
+pub struct Judge {
+    pub model: Model,
+    pub trust: Trust,
+    secret: Secret,
+    batches: RwLock<BTreeMap<u64, Arc<Heard>>>,
+}
+
+/// What has been heard of one batch.
+#[derive(Default)]
+struct Heard {
+    /// From whoever spoke first.
+    root: OnceLock<Root>,
+    /// Fetched and checked once, however many proofs rest on it.
+    header: OnceCell<Header>,
+}
+
+/// Why a question got no good answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The cluster broke a promise.
+    #[error("{0}")]
+    Wrong(String),
+    /// Another server, or another try, may do better.
+    #[error(transparent)]
+    Fetch(#[from] FetchError),
+    #[error("a stale answer, from batch {0}, was too old for the model to check")]
+    Forgotten(u64),
+}
+
+/// An answer that verified and matched the model.
+pub struct Checked {
+    pub batch: u64,
+    pub stale: bool,
+    pub holdings: Vec<Holding>,
+}
+
+impl Judge {
+    pub fn new(model: Model, trust: Trust) -> Self {
+        Self { secret: model.exchange().secret(), model, trust, batches: RwLock::default() }
+    }
+
+    /// Asks `server` to prove `slots` at `batch`, or at its newest, and checks all of its answer.
+    pub async fn prove(
+        &self,
+        server: &ProofServer,
+        batch: Option<u64>,
+        slots: &[Slot],
+    ) -> Result<Checked, Failure> {
+        let name = |&slot| {
+            let entry = self.model.exchange().entry(slot);
+            (entry.tag(&self.secret), entry.asset)
+        };
+        let entries: Vec<(Tag, Asset)> = slots.iter().map(name).collect();
+        let request = ProofRequest { batch, tags: entries.iter().map(|&(tag, _)| tag).collect() };
+        let answer = server.fetch(&request).await?;
+        let wrong = |what| Failure::Wrong(format!("{} at batch {}: {what}", server.url(), answer.batch));
+        if let Some(asked) = batch.filter(|&asked| asked != answer.batch) {
+            return Err(wrong(format!("it was asked for batch {asked}")));
+        }
+        let root = self.signed_root(server, answer.batch).await?;
+        let holdings = answer.verify(&root, &entries).map_err(|error| wrong(error.to_string()))?;
+        self.compare(&answer, slots, &holdings)?;
+        Ok(Checked { batch: answer.batch, stale: answer.stale, holdings })
+    }
+
+    fn compare(&self, answer: &ProofAnswer, slots: &[Slot], found: &[Holding]) -> Result<(), Failure> {
+        let batch = answer.batch;
+        let Some(books) = self.model.at(batch) else {
+            if answer.stale && batch < self.model.newest_batch() {
+                return Err(Failure::Forgotten(batch));
+            }
+            return Err(Failure::Wrong(format!("a proof came from batch {batch}, out of the window")));
+        };
+        for (&slot, &found) in slots.iter().zip(found) {
+            let (expected, found) = (Amount(books.balance(slot)), found.balance().unwrap_or_default());
+            if found != expected {
+                let what = format!("batch {batch} proves {found} in slot {slot}, not {expected}");
+                return Err(Failure::Wrong(what));
+            }
+        }
+        Ok(())
+    }
+
+    async fn signed_root(&self, server: &ProofServer, batch: u64) -> Result<Root, Failure> {
+        let fetch = || async {
+            let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
+            self.check_signature(batch, &attested).map_err(Failure::Wrong)
+        };
+        Ok(self.heard(batch).header.get_or_try_init(fetch).await?.post_root)
+    }
+
+    /// Checks that the ledger signed this header for `batch`, and has shown no other.
+    pub fn hear_header(&self, batch: u64, attested: &Attested) -> Result<(), String> {
+        let header = self.check_signature(batch, attested)?;
+        let heard = self.heard(batch);
+        let _already_known = heard.header.set(header);
+        match heard.header.get() {
+            Some(known) if *known != header => Err(format!("batch {batch} has two signed headers")),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_signature(&self, batch: u64, attested: &Attested) -> Result<Header, String> {
+        let keyring = self.trust.keyring().after(&attested.handovers);
+        let header = keyring.and_then(|keyring| keyring.check(&attested.header).copied());
+        let header = header.map_err(|error| error.to_string())?;
+        if header.batch != batch {
+            return Err(format!("the header of batch {} was given for {batch}", header.batch));
+        }
+        self.hear_root(batch, header.post_root, "its signed header")?;
+        Ok(header)
+    }
+
+    /// Checks that everybody gives `batch` the same root.
+    pub fn hear_root(&self, batch: u64, root: Root, from: &str) -> Result<(), String> {
+        match *self.heard(batch).root.get_or_init(|| root) {
+            first if first == root => Ok(()),
+            first => Err(format!("batch {batch} has the root {first}, but {from} gives {root}")),
+        }
+    }
+
+    pub fn root(&self, batch: u64) -> Option<Root> {
+        self.heard(batch).root.get().copied()
+    }
+
+    /// Checks that each header that was seen follows the one before it.
+    pub fn check_chain(&self) -> Result<(), String> {
+        let batches = self.batches.read();
+        let headers: Vec<_> = batches.values().filter_map(|heard| heard.header.get()).collect();
+        let mut neighbours = headers.windows(2).filter(|pair| pair[0].batch + 1 == pair[1].batch);
+        neighbours.try_for_each(|pair| {
+            let link = pair[1].check_follows(pair[0]);
+            link.map_err(|error| format!("the chain breaks at batch {}: {error}", pair[1].batch))
+        })
+    }
+
+    fn heard(&self, batch: u64) -> Arc<Heard> {
+        let known = self.batches.read().get(&batch).cloned();
+        known.unwrap_or_else(|| self.batches.write().entry(batch).or_default().clone())
+    }
+}

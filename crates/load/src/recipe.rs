@@ -1,0 +1,78 @@
+//! `load.json` in a cluster folder: all that it takes to make its batches again.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::PROVABLE_ROOTS;
+use serde::{Deserialize, Serialize};
+
+use crate::exchange::Exchange;
+use crate::model::Model;
+use crate::traffic::Traffic;
+
+const FILE: &str = "load.json";
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recipe {
+    version: u32,
+    pub exchange: Exchange,
+    /// Each holds from its first batch up to the next one's.
+    phases: Vec<Phase>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Phase {
+    first_batch: u64,
+    traffic: Traffic,
+}
+
+impl Recipe {
+    pub fn new(exchange: Exchange) -> Self {
+        Self { version: VERSION, exchange, phases: Vec::new() }
+    }
+
+    pub fn read(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE);
+        let text = fs::read(&path).with_context(|| {
+            format!("cannot read {}: load runs only on a cluster made by `bench init`", path.display())
+        })?;
+        let recipe: Self = serde_json::from_slice(&text).context(path.display().to_string())?;
+        ensure!(recipe.version == VERSION, "{} is from another release", path.display());
+        recipe.exchange.validate().context(path.display().to_string())?;
+        Ok(recipe)
+    }
+
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let replace = || -> Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            file.write_all(&serde_json::to_vec_pretty(self)?)?;
+            file.as_file().sync_all()?;
+            file.persist(folder.join(FILE))?;
+            Ok(())
+        };
+        replace().with_context(|| format!("cannot write {}", folder.join(FILE).display()))
+    }
+
+    /// Notes that the batches after `head` will be of `traffic`.
+    pub fn continue_with(&mut self, head: u64, traffic: Traffic) {
+        self.phases.retain(|phase| phase.first_batch <= head);
+        self.phases.push(Phase { first_batch: head + 1, traffic });
+    }
+
+    /// The model of a ledger whose newest batch is `head`.
+    pub fn replay(&self, head: u64) -> Result<Model> {
+        let model = Model::new(self.exchange);
+        for batch in 1..=head {
+            let phase = self.phases.iter().rfind(|phase| phase.first_batch <= batch);
+            let phase = phase.context("the ledger has batches that `bench cluster` did not make")?;
+            phase.traffic.next_batch(&model);
+            model.forget_before(batch.saturating_sub(PROVABLE_ROOTS));
+        }
+        Ok(model)
+    }
+}

@@ -1,0 +1,67 @@
+//! The checks at the end of a run, once the load has stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_protocol::Subtree;
+use tokio::time::{Instant, sleep};
+
+use super::Shared;
+use super::proofs::oldest_provable;
+use crate::judge::Failure;
+use crate::recompute::recompute;
+
+/// How long a proof server gets to come up or catch up.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const SLOTS_A_BATCH: usize = 8;
+
+/// The model's tree at `head`, which must have the root that the cluster gave.
+pub async fn check_root(shared: &Arc<Shared>, head: u64) -> Subtree {
+    let owner = shared.clone();
+    let work = move || recompute(&owner.judge.model.at(head).expect("the model keeps the head"));
+    let tree = tokio::task::spawn_blocking(work).await.expect("hashing does not panic");
+    let agreed = shared.judge.hear_root(head, tree.root(), "the model");
+    for what in [agreed, shared.judge.check_chain()].into_iter().filter_map(Result::err) {
+        shared.record(|tally| tally.wrong(what));
+    }
+    tree
+}
+
+/// Asks each live proof server for every root in the window. Returns the fewest that one proved.
+pub async fn prove_window(shared: &Shared, head: u64) -> u64 {
+    let counts = shared.servers.iter().map(|server| provable_roots(shared, server, head));
+    futures::future::join_all(counts).await.into_iter().flatten().min().unwrap_or(0)
+}
+
+/// `None` if the server is not there at all.
+async fn provable_roots(shared: &Shared, server: &ProofServer, head: u64) -> Option<u64> {
+    let deadline = Instant::now() + PATIENCE;
+    let mut proved = 0;
+    for batch in (oldest_provable(head)..=head).rev() {
+        let slots = shared.telling_slots(batch, SLOTS_A_BATCH);
+        while let Err(failure) = shared.judge.prove(server, Some(batch), &slots).await {
+            let what = format!("at the end, {} did not prove batch {batch}: {failure}", server.url());
+            match failure {
+                // A batch that was given up on may have been saved since, and moved the window.
+                Failure::Fetch(FetchError::TooOld(_)) if head < shared.schedule.last => {}
+                Failure::Wrong(_) | Failure::Fetch(FetchError::TooOld(_)) => {
+                    shared.record(|tally| tally.wrong(what));
+                }
+                Failure::Fetch(FetchError::Failed(_)) if proved == 0 => {
+                    shared.record(|tally| tally.trouble(what));
+                    return None;
+                }
+                _ if Instant::now() < deadline => {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                _ => shared.record(|tally| tally.trouble(what)),
+            }
+            return Some(proved);
+        }
+        proved += 1;
+    }
+    Some(proved)
+}

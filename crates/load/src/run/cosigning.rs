@@ -1,0 +1,89 @@
+//! Follows a batch from its close to a proof that a user can rely on, and on to the last auditor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_protocol::{Attested, TrustError};
+
+use super::Shared;
+use crate::judge::Failure;
+
+/// How long one proof server may keep us waiting before we ask the next.
+const TURN: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// A batch that this gives up on stays in [`Shared::waiting`], and is counted when the run ends.
+pub async fn follow(shared: Arc<Shared>, batch: u64) {
+    let mut watch = Watch { shared: &shared, batch, cosigned: false, wanted: 0 };
+    watch.wanted = shared.judge.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
+    let in_turn = shared.servers.iter().cycle().skip(batch as usize % shared.servers.len());
+    for server in in_turn {
+        match watch.turn(server).await {
+            Ok(true) | Err(Failure::Fetch(FetchError::TooOld(_))) => return,
+            Err(Failure::Wrong(what)) => return shared.record(|tally| tally.wrong(what)),
+            Ok(false) => {}
+            Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+struct Watch<'a> {
+    shared: &'a Shared,
+    batch: u64,
+    cosigned: bool,
+    /// How many cosignatures to wait for next.
+    wanted: usize,
+}
+
+impl Watch<'_> {
+    /// Asks one server for as long as it makes progress. Says whether all is done.
+    async fn turn(&mut self, server: &ProofServer) -> Result<bool, Failure> {
+        let Self { shared, batch, .. } = *self;
+        let close = shared.schedule.close_of(batch);
+        loop {
+            let attested = server.root(Some(batch), self.wanted, TURN).await?;
+            let is_trusted = self.check(&attested).map_err(Failure::Wrong)?;
+            if is_trusted && !self.cosigned {
+                shared.judge.prove(server, Some(batch), &shared.telling_slots(batch, 1)).await?;
+                shared.record(|tally| tally.cosigned.record(close.elapsed()));
+                shared.waiting.lock().cosigned.remove(&batch);
+                self.cosigned = true;
+            }
+            let missing = self.missing_auditors(&attested);
+            if self.cosigned && missing == 0 {
+                shared.record(|tally| tally.audited.record(close.elapsed()));
+                shared.waiting.lock().audited.remove(&batch);
+                return Ok(true);
+            }
+            let held = attested.cosignatures.len();
+            let timed_out = held < self.wanted;
+            self.wanted = match (self.cosigned, timed_out) {
+                (true, _) => held + missing,
+                (false, true) => self.wanted,
+                // Enough in number, but not of the kinds that the trust file demands.
+                (false, false) => held + 1,
+            };
+            if timed_out {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Checks every signature, and says whether there are enough.
+    fn check(&self, attested: &Attested) -> Result<bool, String> {
+        self.shared.judge.hear_header(self.batch, attested)?;
+        match self.shared.judge.trust.check(attested) {
+            Ok(_) => Ok(true),
+            Err(TrustError::TooFewCosigners { .. }) => Ok(false),
+            Err(error) => Err(format!("batch {}: {error}", self.batch)),
+        }
+    }
+
+    fn missing_auditors(&self, attested: &Attested) -> usize {
+        let trust = &self.shared.judge.trust;
+        let cosigners = || attested.cosignatures.iter().filter_map(|one| trust.auditor_of(one));
+        let live = self.shared.live_auditors();
+        live.iter().filter(|&name| cosigners().all(|auditor| auditor.name != *name)).count()
+    }
+}

@@ -1,0 +1,90 @@
+//! How hard a run pushes, and when everything in it is due.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+
+use crate::traffic::{Traffic, percent};
+
+/// The defaults are Kestrel's rates.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    /// How long batches close and proofs are asked for
+    #[arg(long, value_name = "S", default_value_t = Self::KESTREL.seconds)]
+    pub seconds: u32,
+    /// The time from one batch's close to the next
+    #[arg(long, value_name = "MS", default_value_t = Self::KESTREL.interval_ms)]
+    #[arg(value_parser = value_parser!(u32).range(1..=60_000))]
+    pub interval_ms: u32,
+    #[command(flatten)]
+    pub traffic: Traffic,
+    /// Proofs a second, over all proof servers
+    #[arg(long, value_name = "N", default_value_t = Self::KESTREL.proof_rate)]
+    #[arg(value_parser = value_parser!(u32).range(0..=10_000_000))]
+    pub proof_rate: u32,
+    /// The share of proofs that name a batch, from anywhere in the window
+    #[arg(long, value_name = "PERCENT", default_value_t = Self::KESTREL.old_roots)]
+    #[arg(value_parser = percent())]
+    pub old_roots: u8,
+    /// The share of proofs for an account that does not exist
+    #[arg(long, value_name = "PERCENT", default_value_t = Self::KESTREL.strangers)]
+    #[arg(value_parser = percent())]
+    pub strangers: u8,
+    /// The most requests under way at each proof server. More wait, and their wait is timed
+    #[arg(long, value_name = "N", default_value_t = Self::KESTREL.connections)]
+    #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
+    pub connections: u32,
+}
+
+impl Load {
+    pub const KESTREL: Self = Self {
+        seconds: 60,
+        interval_ms: 500,
+        traffic: Traffic::KESTREL,
+        proof_rate: 20_000,
+        old_roots: 50,
+        strangers: 5,
+        connections: 1024,
+    };
+
+    pub fn validate(&self) -> Result<()> {
+        let Traffic { inserts, deletes, .. } = self.traffic;
+        ensure!(inserts + deletes <= 100, "--inserts and --deletes add up to more than 100");
+        Ok(())
+    }
+
+    pub(crate) fn duration(&self) -> Duration {
+        Duration::from_secs(self.seconds.into())
+    }
+
+    pub(crate) fn interval(&self) -> Duration {
+        Duration::from_millis(self.interval_ms.into())
+    }
+
+    pub(crate) fn batches(&self) -> u64 {
+        (u64::from(self.seconds) * 1000).div_ceil(self.interval_ms.into())
+    }
+}
+
+/// Fixed at the start, so a slow cluster cannot slow the load.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub start: Instant,
+    pub interval: Duration,
+    /// The ledger's newest batch before the run.
+    pub before: u64,
+    pub last: u64,
+}
+
+impl Schedule {
+    pub fn close_of(&self, batch: u64) -> Instant {
+        self.start + self.interval * (batch - self.before - 1) as u32
+    }
+
+    /// The newest batch that has closed by `time`.
+    pub fn closed_by(&self, time: Instant) -> u64 {
+        let closes = |since: Duration| 1 + (since.as_nanos() / self.interval.as_nanos()) as u64;
+        (self.before + time.checked_duration_since(self.start).map_or(0, closes)).min(self.last)
+    }
+}

@@ -1,0 +1,240 @@
+//! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
+
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_protocol::{Holding, PROVABLE_ROOTS};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{sleep, timeout_at};
+
+use super::Shared;
+use crate::exchange::Slot;
+use crate::judge::{Checked, Failure};
+use crate::random::{Purpose, Random};
+use crate::tally::Tally;
+
+/// How long after its scheduled time a request counts as failed.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const TRY_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How long a server that failed gets no first tries.
+const SHUNNED: Duration = Duration::from_millis(250);
+/// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
+const TICK: Duration = Duration::from_micros(250);
+const PROOFS_A_THREAD: u32 = 20_000;
+/// The oldest root is not asked for when its end is nearer than this.
+const WINDOW_MARGIN: Duration = Duration::from_millis(100);
+/// A fresh answer is at most this many batches behind.
+const FRESH_LAG: u64 = 2;
+
+/// Requests that are due at one instant.
+struct Burst {
+    due: Instant,
+    /// Their numbers, which seed them.
+    requests: std::ops::Range<u64>,
+}
+
+/// Starts a thread that keeps time, and threads that ask. Returns a tally for each of those.
+pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
+    let cores = thread::available_parallelism()?.get() as u32;
+    let threads = shared.load.proof_rate.div_ceil(PROOFS_A_THREAD).min(cores.div_ceil(2));
+    let (mut queues, mut tallies) = (Vec::new(), Vec::new());
+    for _ in 0..threads {
+        let (queue, bursts) = mpsc::unbounded_channel();
+        let tally = Arc::new(Mutex::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (shared, own_tally, running) = (shared.clone(), tally.clone(), shared.tasks.token());
+        thread::Builder::new().name("users".into()).spawn(move || {
+            let connections = shared.load.connections.div_ceil(threads) as usize;
+            let users = Rc::new(Users::new(shared.clone(), own_tally, connections));
+            LocalSet::new().block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
+            drop(running);
+        })?;
+        queues.push(queue);
+        tallies.push(tally);
+    }
+    let shared = shared.clone();
+    thread::Builder::new().name("pacer".into()).spawn(move || pace(&shared, &queues))?;
+    Ok(tallies)
+}
+
+/// A thread of its own, because tokio's timers are coarser than the times being measured.
+fn pace(shared: &Shared, queues: &[mpsc::UnboundedSender<Burst>]) {
+    let ticks = shared.load.duration().as_nanos() / TICK.as_nanos();
+    let due_before =
+        |tick| (tick * TICK.as_nanos() * u128::from(shared.load.proof_rate) / 1_000_000_000) as u64;
+    let bursts = (0..ticks).map(|tick| Burst {
+        due: shared.schedule.start + Duration::from_nanos((tick * TICK.as_nanos()) as u64),
+        requests: due_before(tick)..due_before(tick + 1),
+    });
+    for (queue, burst) in queues.iter().cycle().zip(bursts.filter(|one| !one.requests.is_empty())) {
+        thread::sleep(burst.due.saturating_duration_since(Instant::now()));
+        if queue.send(burst).is_err() {
+            return;
+        }
+    }
+}
+
+/// One thread's share of the users.
+struct Users {
+    shared: Arc<Shared>,
+    tally: Arc<Mutex<Tally>>,
+    routes: Vec<Route>,
+}
+
+/// One thread's connections to one proof server.
+struct Route {
+    server: ProofServer,
+    connections: Semaphore,
+    shunned_until: Cell<Instant>,
+    /// The newest batch that the server has answered from.
+    newest: Cell<u64>,
+}
+
+struct Question {
+    slot: Slot,
+    batch: Option<u64>,
+    first_route: usize,
+}
+
+enum Ending {
+    Answered(Checked),
+    Expired,
+    Wrong(String),
+}
+
+impl Users {
+    fn new(shared: Arc<Shared>, tally: Arc<Mutex<Tally>>, connections: usize) -> Self {
+        let route = |server: &ProofServer| Route {
+            server: server.dedicated().with_timeout(TRY_TIMEOUT),
+            connections: Semaphore::new(connections),
+            shunned_until: Cell::new(Instant::now()),
+            newest: Cell::new(shared.schedule.before),
+        };
+        Self { routes: shared.servers.iter().map(route).collect(), shared, tally }
+    }
+
+    async fn serve(self: Rc<Self>, mut bursts: mpsc::UnboundedReceiver<Burst>) {
+        let mut under_way = JoinSet::new();
+        while let Some(Burst { due, requests }) = bursts.recv().await {
+            for request in requests {
+                under_way.spawn_local(self.clone().request(request, due));
+            }
+            while let Some(ended) = under_way.try_join_next() {
+                ended.expect("a request does not panic");
+            }
+        }
+        under_way.join_all().await;
+    }
+
+    async fn request(self: Rc<Self>, number: u64, due: Instant) {
+        let question = self.question(number, due);
+        // Past its time it is not even sent, which is what bounds a backlog.
+        let ending = match due.elapsed() < PATIENCE {
+            true => timeout_at((due + PATIENCE).into(), self.ask(&question)).await.ok(),
+            false => None,
+        };
+        let mut tally = self.tally.lock();
+        tally.proof.record(due.elapsed());
+        match ending {
+            Some(Ending::Answered(checked)) => {
+                tally.counts.proofs += 1;
+                tally.counts.absent_proofs += u64::from(checked.holdings == [Holding::Absent]);
+                tally.counts.old_root_proofs += u64::from(question.batch.is_some());
+                tally.counts.stale_proofs += u64::from(checked.stale);
+            }
+            Some(Ending::Expired) => tally.counts.expired_proofs += 1,
+            Some(Ending::Wrong(what)) => tally.wrong(what),
+            None => tally.counts.failed_proofs += 1,
+        }
+    }
+
+    fn question(&self, number: u64, now: Instant) -> Question {
+        let Shared { load, schedule, judge, .. } = &*self.shared;
+        let exchange = judge.model.exchange();
+        let mut random = Random::new(exchange.seed, Purpose::Proof, number);
+        let slot = match random.chance(load.strangers) {
+            true => Slot::MAX - random.below((Slot::MAX - exchange.slots()).into()) as Slot,
+            false => load.traffic.spread.pick(exchange.slots(), &mut random),
+        };
+        let count = self.routes.len();
+        let own_route = number as usize % count;
+        let mut in_turn = (own_route..own_route + count).map(|route| route % count);
+        let trusted = in_turn.find(|&route| self.routes[route].shunned_until.get() <= now);
+        let first_route = trusted.unwrap_or(own_route);
+        let batch = random.chance(load.old_roots).then(|| {
+            let route = &self.routes[first_route];
+            let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
+            let oldest = oldest_provable(schedule.closed_by(now + WINDOW_MARGIN)).min(newest);
+            oldest + random.below(newest - oldest + 1)
+        });
+        Question { slot, batch, first_route }
+    }
+
+    /// Tries the servers in turn until one settles the question.
+    async fn ask(&self, question: &Question) -> Ending {
+        let mut tries = 0;
+        loop {
+            let route = &self.routes[(question.first_route + tries) % self.routes.len()];
+            let failure = match self.try_once(route, question).await {
+                Ok(ending) => return ending,
+                Err(failure) => failure,
+            };
+            route.shunned_until.set(Instant::now() + SHUNNED);
+            self.count(route, &failure);
+            tries += 1;
+            if tries % self.routes.len() == 0 {
+                sleep(RETRY_PAUSE * tries as u32).await;
+            }
+        }
+    }
+
+    async fn try_once(&self, route: &Route, question: &Question) -> Result<Ending, Failure> {
+        let Shared { judge, schedule, .. } = &*self.shared;
+        let _connection = route.connections.acquire().await.expect("it is never closed");
+        let published = self.shared.published();
+        let url = route.server.url();
+        match judge.prove(&route.server, question.batch, &[question.slot]).await {
+            Ok(Checked { batch, stale: false, .. })
+                if question.batch.is_none() && batch + FRESH_LAG < published =>
+            {
+                Ok(Ending::Wrong(format!("{url} called batch {batch} fresh after batch {published}")))
+            }
+            Ok(checked) => {
+                route.newest.set(route.newest.get().max(checked.batch));
+                Ok(Ending::Answered(checked))
+            }
+            Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
+            Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
+                let oldest = oldest_provable(schedule.closed_by(Instant::now()));
+                Ok(match question.batch {
+                    Some(batch) if batch >= oldest => {
+                        Ending::Wrong(format!("{url} refused batch {batch}, in the window: {refusal}"))
+                    }
+                    _ => Ending::Expired,
+                })
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    fn count(&self, route: &Route, failure: &Failure) {
+        let mut tally = self.tally.lock();
+        match failure {
+            Failure::Fetch(FetchError::Failed(_)) => tally.counts.errors += 1,
+            _ => tally.counts.refusals += 1,
+        }
+        tally.trouble(format!("{}: {failure}", route.server.url()));
+    }
+}
+
+pub fn oldest_provable(newest: u64) -> u64 {
+    (newest + 1).saturating_sub(PROVABLE_ROOTS)
+}

@@ -1,0 +1,139 @@
+//! The checker is only as good as its model, so the model is held against plain maps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rootbook_books::{Dump, Generator, Loading};
+use rootbook_client::submit::{Kind, Rows, Sign};
+use rootbook_protocol::{Amount, Asset, Leaf, Subtree, value_hash};
+
+use crate::exchange::{Entry, Exchange};
+use crate::model::Model;
+use crate::random::{Purpose, Random};
+use crate::recipe::Recipe;
+use crate::recompute::recompute;
+use crate::report::Backlog;
+use crate::traffic::{Spread, Traffic};
+
+type Books = BTreeMap<(String, Asset), u128>;
+
+fn genesis(exchange: &Exchange) -> Books {
+    let mut books = Books::new();
+    for part in 0..exchange.parts() {
+        exchange.rows(part, &mut |account, asset, amount| {
+            assert!(books.insert((account.into(), asset), amount).is_none(), "an entry is repeated");
+        });
+    }
+    books
+}
+
+/// Applies rows as the ledger is documented to, and panics at whatever it would reject.
+fn apply(books: &mut Books, rows: &Rows) {
+    let mut nets = BTreeMap::<_, i128>::new();
+    for row in rows.chunks().flat_map(|chunk| chunk.read().unwrap()) {
+        let key = (row.account.to_owned(), row.asset);
+        assert!(rows.kind() == Kind::Changes || !nets.contains_key(&key), "a balance is repeated");
+        *nets.entry(key).or_default() += row.amount as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
+    }
+    for (key, net) in nets {
+        let before = books.remove(&key).filter(|_| rows.kind() == Kind::Changes).unwrap_or(0);
+        let after = before.checked_add_signed(net).expect("no overdraft");
+        books.extend((after > 0).then_some((key, after)));
+    }
+}
+
+fn tree(exchange: &Exchange, books: &Books) -> Subtree {
+    let leaf = |((account, asset), &amount): (&(String, Asset), _)| {
+        let tag = exchange.secret().tag(&account.parse().unwrap(), asset);
+        Leaf { path: tag.path(), value_hash: value_hash(&tag, Amount(amount), asset) }
+    };
+    let mut leaves: Vec<_> = books.iter().map(leaf).collect();
+    leaves.sort();
+    Subtree::of(&leaves, 0)
+}
+
+#[test]
+fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
+    for entries in (0..35).chain([30_720, 40_001]) {
+        let exchange = Exchange::new(entries, entries);
+        assert_eq!(genesis(&exchange).len() as u64, entries);
+        let tree = recompute(&Model::new(exchange).at(0).unwrap());
+        let dump = rootbook_books::root(Dump::Generated(&exchange), &exchange.secret(), &Loading::default());
+        assert_eq!((tree.root(), tree.count), dump.map(|dump| (dump.root, dump.entries)).unwrap());
+    }
+}
+
+#[test]
+fn the_model_knows_every_balance_at_every_batch() {
+    let mixes = [(5, 5), (100, 0), (0, 100)];
+    for (spread, (inserts, deletes)) in [Spread::Uniform, Spread::Skewed].into_iter().flat_map(|spread| mixes.map(|mix| (spread, mix))) {
+        let exchange = Exchange { entries: 500, seed: 7, room: 100 };
+        let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30 };
+        let model = Model::new(exchange);
+        let mut history = vec![genesis(&exchange)];
+        for _ in 0..20 {
+            let mut books = history.last().unwrap().clone();
+            apply(&mut books, &traffic.next_batch(&model).encode(&exchange));
+            history.push(books);
+        }
+        model.forget_before(3);
+        assert!(model.at(2).is_none() && model.at(21).is_none());
+        for (batch, books) in history.iter().enumerate().skip(3) {
+            let view = model.at(batch as u64).unwrap();
+            for slot in 0..exchange.slots() + 10 {
+                let Entry { account, asset } = exchange.entry(slot);
+                let expected = books.get(&(account.to_string(), asset)).copied().unwrap_or(0);
+                assert_eq!(view.balance(slot), expected, "{traffic:?}, batch {batch}, slot {slot}");
+            }
+            assert_eq!(recompute(&view), tree(&exchange, books), "{traffic:?}, batch {batch}");
+        }
+    }
+}
+
+#[test]
+fn batches_have_the_mix_asked_for() {
+    let exchange = Exchange::new(1_000_000, 3);
+    let model = Model::new(exchange);
+    let batch = Traffic { changes: 10_000, ..Traffic::KESTREL }.next_batch(&model);
+    assert_eq!(batch.rows.len(), 10_000);
+    let was_held = |slot| exchange.is_in_genesis(slot);
+    let inserts = batch.rows.iter().filter(|&&(slot, _)| !was_held(slot)).count();
+    let deletes = batch.rows.iter().filter(|&&(slot, _)| model.balance(slot) == 0).count();
+    assert!((400..600).contains(&inserts) && (400..600).contains(&deletes), "{inserts}, {deletes}");
+}
+
+#[test]
+fn skewed_traffic_favours_a_few_entries_and_reaches_them_all() {
+    let mut random = Random::new(1, Purpose::Batch, 1);
+    let busy = (0..10_000).filter(|_| Spread::Skewed.pick(21_000_000, &mut random) < 4095).count();
+    assert!((4500..5100).contains(&busy), "{busy}");
+    for slots in [1, 2, 3, 4, 7, 8, 21] {
+        let picked: BTreeSet<_> = (0..2000).map(|_| Spread::Skewed.pick(slots, &mut random)).collect();
+        assert!(picked.into_iter().eq(0..slots));
+    }
+}
+
+#[test]
+fn a_recipe_makes_the_same_books_again_after_a_run_was_cut_short() {
+    let exchange = Exchange::new(1000, 5);
+    let [first, lost, second] = [50, 60, 70].map(|changes| Traffic { changes, ..Traffic::KESTREL });
+    let model = Model::new(exchange);
+    for traffic in [first, first, first, second, second] {
+        traffic.next_batch(&model);
+    }
+    let mut recipe = Recipe::new(exchange);
+    assert!(recipe.replay(1).is_err());
+    for (head, traffic) in [(0, first), (3, lost), (3, second)] {
+        recipe.continue_with(head, traffic);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    recipe.write(folder.path()).unwrap();
+    let again = Recipe::read(folder.path()).unwrap().replay(5).unwrap();
+    assert_eq!(recompute(&again.at(5).unwrap()), recompute(&model.at(5).unwrap()));
+}
+
+#[test]
+fn a_stall_that_passes_is_not_a_growing_backlog() {
+    assert!(!Backlog::of(&[]).backlog_grew);
+    assert!(!Backlog::of(&[0, 1, 0, 9, 12, 3, 0, 1]).backlog_grew);
+    assert!(Backlog::of(&[0, 1, 1, 2, 3, 3, 4, 5]).backlog_grew);
+}

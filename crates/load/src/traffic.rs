@@ -1,0 +1,148 @@
+//! The batches that a made-up exchange closes.
+
+use std::collections::hash_map::Entry;
+
+use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::exchange::{Exchange, Slot};
+use crate::model::Model;
+use crate::random::{Purpose, Random};
+
+/// How many slots to try for one that suits a row. One in sixteen is empty, so an insert finds
+/// one 98 times in 100. Otherwise the row does what it can with the last.
+const TRIES: usize = 64;
+
+/// Which entries are busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Spread {
+    /// Every entry alike, which is the hardest case for the tree
+    Uniform,
+    /// Zipf's law: of 20 million entries, the busiest 4,000 get half of the traffic
+    Skewed,
+}
+
+impl Spread {
+    pub fn pick(self, slots: u32, random: &mut Random) -> Slot {
+        let slots = u64::from(slots);
+        match self {
+            Self::Uniform => random.below(slots) as Slot,
+            // Each doubling of the rank gets an equal share. No floats: they differ by platform.
+            Self::Skewed => {
+                let first = 1 << random.below(u64::from(slots.ilog2()) + 1);
+                (first - 1 + random.below(first.min(slots + 1 - first))) as Slot
+            }
+        }
+    }
+}
+
+/// What batches hold. With the seed, this decides every row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    /// Rows in each batch
+    #[arg(long, default_value_t = Self::KESTREL.changes, value_name = "ROWS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(0..=1_000_000))]
+    pub changes: u32,
+    /// Which entries are changed and proved
+    #[arg(long = "traffic", value_enum, default_value_t = Self::KESTREL.spread)]
+    pub spread: Spread,
+    /// The share of rows that make a new entry
+    #[arg(long, default_value_t = Self::KESTREL.inserts, value_name = "PERCENT")]
+    #[arg(value_parser = percent())]
+    pub inserts: u8,
+    /// The share of rows that empty an entry
+    #[arg(long, default_value_t = Self::KESTREL.deletes, value_name = "PERCENT")]
+    #[arg(value_parser = percent())]
+    pub deletes: u8,
+    /// The share of batches that give new balances, not credits and debits
+    #[arg(long, default_value_t = Self::KESTREL.balances, value_name = "PERCENT")]
+    #[arg(value_parser = percent())]
+    pub balances: u8,
+}
+
+pub fn percent() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(0..=100)
+}
+
+/// A batch's rows, in no order. Among credits and debits, a busy entry has many.
+pub struct MadeUpBatch {
+    pub kind: Kind,
+    pub rows: Vec<(Slot, i128)>,
+}
+
+impl MadeUpBatch {
+    pub fn encode(&self, exchange: &Exchange) -> Rows {
+        let mut rows = RowsBuilder::new(self.kind);
+        let mut digits = itoa::Buffer::new();
+        for &(slot, amount) in &self.rows {
+            let row = Row {
+                account: exchange.account(slot, &mut digits),
+                asset: exchange.asset(slot),
+                sign: if amount < 0 { Sign::Minus } else { Sign::Plus },
+                amount: amount.unsigned_abs(),
+            };
+            rows.push(row).expect("made-up rows are well formed");
+        }
+        rows.finish()
+    }
+}
+
+impl Traffic {
+    pub const KESTREL: Self =
+        Self { changes: 50_000, spread: Spread::Uniform, inserts: 5, deletes: 5, balances: 10 };
+
+    /// Makes up the batch after the model's newest, and applies it to the model.
+    pub fn next_batch(&self, model: &Model) -> MadeUpBatch {
+        let exchange = model.exchange();
+        let batch = model.newest_batch() + 1;
+        let mut random = Random::new(exchange.seed, Purpose::Batch, batch);
+        let gives_balances = random.chance(self.balances);
+
+        let size = self.changes as usize;
+        let mut rows: Vec<(Slot, i128)> = Vec::with_capacity(size);
+        let mut outcomes = Vec::with_capacity(size);
+        let mut first_rows = FxHashMap::with_capacity_and_hasher(size, Default::default());
+        for _ in 0..size {
+            let roll = random.below(100) as u8;
+            let inserts = roll < self.inserts;
+            let deletes = !inserts && roll - self.inserts < self.deletes;
+            let slot = self.pick(exchange.slots(), &mut random, |slot| {
+                (model.balance(slot) == 0) == inserts
+                    && !(gives_balances && first_rows.contains_key(&slot))
+            });
+            match first_rows.entry(slot) {
+                Entry::Vacant(first_row) => {
+                    let after = if deletes { 0 } else { exchange.amount(slot, batch) as i128 };
+                    let before = if gives_balances { 0 } else { model.balance(slot) as i128 };
+                    first_row.insert(rows.len());
+                    rows.push((slot, after - before));
+                    outcomes.push((slot, !deletes));
+                }
+                // Only books with hardly more entries than a batch has rows get here.
+                Entry::Occupied(_) if gives_balances => {}
+                // The entry's first row makes up for this one, so its net result stands.
+                Entry::Occupied(first_row) => {
+                    let change = i128::from(random.next() as i64);
+                    rows[*first_row.get()].1 -= change;
+                    rows.push((slot, change));
+                }
+            }
+        }
+        model.apply(&outcomes);
+        MadeUpBatch { kind: if gives_balances { Kind::Balances } else { Kind::Changes }, rows }
+    }
+
+    fn pick(&self, slots: u32, random: &mut Random, suits: impl Fn(Slot) -> bool) -> Slot {
+        let mut slot = self.spread.pick(slots, random);
+        for _ in 1..TRIES {
+            if suits(slot) {
+                break;
+            }
+            slot = self.spread.pick(slots, random);
+        }
+        slot
+    }
+}
