@@ -79,7 +79,8 @@ impl Bench {
         let (root, entries) = match self {
             Self::Cluster(bench) => return bench.run(json, &interrupt).await,
             Self::Init { folder, exchange, plan } => {
-                let made = block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
+                let made =
+                    block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
                 (made.root, made.entries)
             }
             Self::Genesis { node, exchange } => {
@@ -111,7 +112,9 @@ impl ClusterBench {
         };
         let timeline = self.timeline.as_ref().map(create).transpose()?;
         let summary = match &self.cluster {
-            Some(path) => interrupt.ends(self.measure(&Cluster::open(path)?, None, timeline)).await?,
+            Some(path) => {
+                interrupt.ends(self.measure(&Cluster::open(path)?, None, timeline)).await?
+            }
             None => self.measure_locally(timeline, interrupt).await?,
         };
 
@@ -125,7 +128,11 @@ impl ClusterBench {
         Ok(if summary.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    async fn measure_locally(&self, timeline: Option<File>, interrupt: &Interrupt) -> Result<Summary> {
+    async fn measure_locally(
+        &self,
+        timeline: Option<File>,
+        interrupt: &Interrupt,
+    ) -> Result<Summary> {
         let max_rows = self.plan.max_rows.max(self.load.traffic.changes);
         let plan = Plan { max_rows, ..self.plan.clone() };
         let scratch = self.scratch.clone().unwrap_or_else(std::env::temp_dir);

@@ -68,7 +68,8 @@ impl Judge {
         let entries: Vec<(Tag, Asset)> = slots.iter().map(name).collect();
         let request = ProofRequest { batch, tags: entries.iter().map(|&(tag, _)| tag).collect() };
         let answer = server.fetch(&request).await?;
-        let wrong = |what| Failure::Wrong(format!("{} at batch {}: {what}", server.url(), answer.batch));
+        let wrong =
+            |what| Failure::Wrong(format!("{} at batch {}: {what}", server.url(), answer.batch));
         if let Some(asked) = batch.filter(|&asked| asked != answer.batch) {
             return Err(wrong(format!("it was asked for batch {asked}")));
         }
@@ -78,16 +79,24 @@ impl Judge {
         Ok(Checked { batch: answer.batch, stale: answer.stale, holdings })
     }
 
-    fn compare(&self, answer: &ProofAnswer, slots: &[Slot], found: &[Holding]) -> Result<(), Failure> {
+    fn compare(
+        &self,
+        answer: &ProofAnswer,
+        slots: &[Slot],
+        found: &[Holding],
+    ) -> Result<(), Failure> {
         let batch = answer.batch;
         let Some(books) = self.model.at(batch) else {
             if answer.stale && batch < self.model.newest_batch() {
                 return Err(Failure::Forgotten(batch));
             }
-            return Err(Failure::Wrong(format!("a proof came from batch {batch}, out of the window")));
+            return Err(Failure::Wrong(format!(
+                "a proof came from batch {batch}, out of the window"
+            )));
         };
         for (&slot, &found) in slots.iter().zip(found) {
-            let (expected, found) = (Amount(books.balance(slot)), found.balance().unwrap_or_default());
+            let (expected, found) =
+                (Amount(books.balance(slot)), found.balance().unwrap_or_default());
             if found != expected {
                 let what = format!("batch {batch} proves {found} in slot {slot}, not {expected}");
                 return Err(Failure::Wrong(what));

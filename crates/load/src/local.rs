@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_books::{Dump, Loading};
-use rootbook_cluster::{Cluster, Founded, Plan, Supervisor, init_with};
+use rootbook_client::status::status;
+use rootbook_cluster::{Cluster, Founded, Plan, Supervisor, init_with, stop_signal};
+use rootbook_wire::State;
 use tempfile::TempDir;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::exchange::Exchange;
@@ -36,15 +38,11 @@ pub struct Interrupt {
 
 impl Interrupt {
     pub fn listen() -> Result<Self> {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let signal = stop_signal()?;
         let (token, flag) = (CancellationToken::new(), Arc::<AtomicBool>::default());
         let listening = Self { token: token.clone(), flag: flag.clone() };
         tokio::spawn(async move {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
+            signal.await;
             flag.store(true, Ordering::Relaxed);
             token.cancel();
         });
@@ -70,15 +68,22 @@ pub struct Local {
 
 impl Local {
     /// Makes the cluster in a new folder under `scratch`, and starts its nodes.
-    pub fn start(scratch: &Path, exchange: &Exchange, plan: &Plan, interrupt: &Interrupt) -> Result<Self> {
+    pub fn start(
+        scratch: &Path,
+        exchange: &Exchange,
+        plan: &Plan,
+        interrupt: &Interrupt,
+    ) -> Result<Self> {
         ensure!(
             plan.hosts.is_empty() && !plan.no_data,
             "for a cluster on other machines, use `bench init`, then `bench cluster -c DIR`"
         );
         let folder = tempfile::Builder::new().prefix("rootbook-").tempdir_in(scratch);
-        let folder = folder.with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
+        let folder =
+            folder.with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
         let path = folder.path().join("cluster");
-        let founded = tokio::task::block_in_place(|| found(&path, exchange, plan, interrupt.loading()))?;
+        let founded =
+            tokio::task::block_in_place(|| found(&path, exchange, plan, interrupt.loading()))?;
         let cluster = Cluster::open(&path)?;
         let supervisor = Supervisor::start(&std::env::current_exe()?, &cluster)?;
         Ok(Self { supervisor, cluster, founded, folder })
@@ -87,15 +92,20 @@ impl Local {
     /// Waits for every node. A cluster can work without some, but that is not what was asked for.
     pub async fn ready(&mut self) -> Result<()> {
         let copying = Duration::from_secs(self.founded.entries / ENTRIES_A_SECOND_OF_PATIENCE);
-        let deadline = tokio::time::Instant::now() + START_PATIENCE + copying;
+        let deadline = Instant::now() + START_PATIENCE + copying;
         let transport = self.cluster.transport()?;
         loop {
-            self.supervisor.ready(deadline - tokio::time::Instant::now()).await?;
-            let nodes = rootbook_client::status::status(&transport).await.nodes;
-            match nodes.iter().find(|node| node.state != rootbook_wire::State::Ready) {
+            self.supervisor.ready(deadline - Instant::now()).await?;
+            let nodes = status(&transport).await.nodes;
+            match nodes.iter().find(|node| node.state != State::Ready) {
                 None => return Ok(()),
-                Some(node) if tokio::time::Instant::now() > deadline => {
-                    bail!("{} is still {}:\n{}", node.name, node.state, self.supervisor.log_tail(&node.name))
+                Some(node) if Instant::now() > deadline => {
+                    bail!(
+                        "{} is still {}:\n{}",
+                        node.name,
+                        node.state,
+                        self.supervisor.log_tail(&node.name)
+                    )
                 }
                 Some(_) => {}
             }

@@ -39,7 +39,10 @@ impl Recipe {
     pub fn read(folder: &Path) -> Result<Self> {
         let path = folder.join(FILE);
         let text = fs::read(&path).with_context(|| {
-            format!("cannot read {}: load runs only on a cluster made by `bench init`", path.display())
+            format!(
+                "cannot read {}: load runs only on a cluster made by `bench init`",
+                path.display()
+            )
         })?;
         let recipe: Self = serde_json::from_slice(&text).context(path.display().to_string())?;
         ensure!(recipe.version == VERSION, "{} is from another release", path.display());
@@ -69,7 +72,8 @@ impl Recipe {
         let model = Model::new(self.exchange);
         for batch in 1..=head {
             let phase = self.phases.iter().rfind(|phase| phase.first_batch <= batch);
-            let phase = phase.context("the ledger has batches that `bench cluster` did not make")?;
+            let phase =
+                phase.context("the ledger has batches that `bench cluster` did not make")?;
             phase.traffic.next_batch(&model);
             model.forget_before(batch.saturating_sub(PROVABLE_ROOTS));
         }

@@ -51,9 +51,18 @@ impl Percentiles {
 impl fmt::Display for Percentiles {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rows = [
-            ("Close to published root", [self.published_p50_ms, self.published_p99_ms, self.published_max_ms]),
-            ("Close to cosigned proof", [self.cosigned_p50_ms, self.cosigned_p99_ms, self.cosigned_max_ms]),
-            ("Close to every auditor", [self.all_auditors_p50_ms, self.all_auditors_p99_ms, self.all_auditors_max_ms]),
+            (
+                "Close to published root",
+                [self.published_p50_ms, self.published_p99_ms, self.published_max_ms],
+            ),
+            (
+                "Close to cosigned proof",
+                [self.cosigned_p50_ms, self.cosigned_p99_ms, self.cosigned_max_ms],
+            ),
+            (
+                "Close to every auditor",
+                [self.all_auditors_p50_ms, self.all_auditors_p99_ms, self.all_auditors_max_ms],
+            ),
             ("A proof, checked", [self.proof_p50_ms, self.proof_p99_ms, self.proof_max_ms]),
         ];
         writeln!(out, "{:24}{:>12}{:>12}{:>12}", "", "p50", "p99", "worst")?;
@@ -138,7 +147,8 @@ impl Backlog {
     pub fn of(each_second: &[u64]) -> Self {
         let quarter = each_second.len().div_ceil(4);
         let mean = |part: &[u64]| part.iter().sum::<u64>() as f64 / quarter.max(1) as f64;
-        let rise = mean(&each_second[each_second.len() - quarter..]) - mean(&each_second[..quarter]);
+        let rise =
+            mean(&each_second[each_second.len() - quarter..]) - mean(&each_second[..quarter]);
         Self {
             backlog_max: each_second.iter().copied().max().unwrap_or(0),
             backlog_grew: rise > BACKLOG_NOISE,
@@ -173,9 +183,17 @@ impl fmt::Display for Report {
         writeln!(out, "Batches   {batches}, with {changes} changes; {} late", counts.late_roots)?;
         writeln!(out, "Proofs    {proofs} checked, {absent} of absence, {old} at a chosen root")?;
         let grew = if backlog.backlog_grew { "growing" } else { "not growing" };
-        writeln!(out, "Auditors  {} live; backlog at most {}, {grew}", self.auditors, backlog.backlog_max)?;
+        writeln!(
+            out,
+            "Auditors  {} live; backlog at most {}, {grew}",
+            self.auditors, backlog.backlog_max
+        )?;
         writeln!(out, "Root      {} at batch {}", self.root, self.batch)?;
-        writeln!(out, "          {entries} entries; the latest {} roots are provable", self.provable_roots)?;
+        writeln!(
+            out,
+            "          {entries} entries; the latest {} roots are provable",
+            self.provable_roots
+        )?;
         let setbacks = [
             (counts.resubmitted, "batches sent again"),
             (counts.unpublished, "batches never published"),

@@ -20,7 +20,10 @@ fn genesis(exchange: &Exchange) -> Books {
     let mut books = Books::new();
     for part in 0..exchange.parts() {
         exchange.rows(part, &mut |account, asset, amount| {
-            assert!(books.insert((account.into(), asset), amount).is_none(), "an entry is repeated");
+            assert!(
+                books.insert((account.into(), asset), amount).is_none(),
+                "an entry is repeated"
+            );
         });
     }
     books
@@ -32,7 +35,8 @@ fn apply(books: &mut Books, rows: &Rows) {
     for row in rows.chunks().flat_map(|chunk| chunk.read().unwrap()) {
         let key = (row.account.to_owned(), row.asset);
         assert!(rows.kind() == Kind::Changes || !nets.contains_key(&key), "a balance is repeated");
-        *nets.entry(key).or_default() += row.amount as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
+        *nets.entry(key).or_default() +=
+            row.amount as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
     }
     for (key, net) in nets {
         let before = books.remove(&key).filter(|_| rows.kind() == Kind::Changes).unwrap_or(0);
@@ -57,7 +61,11 @@ fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
         let exchange = Exchange::new(entries, entries);
         assert_eq!(genesis(&exchange).len() as u64, entries);
         let tree = recompute(&Model::new(exchange).at(0).unwrap());
-        let dump = rootbook_books::root(Dump::Generated(&exchange), &exchange.secret(), &Loading::default());
+        let dump = rootbook_books::root(
+            Dump::Generated(&exchange),
+            &exchange.secret(),
+            &Loading::default(),
+        );
         assert_eq!((tree.root(), tree.count), dump.map(|dump| (dump.root, dump.entries)).unwrap());
     }
 }
@@ -65,7 +73,10 @@ fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
 #[test]
 fn the_model_knows_every_balance_at_every_batch() {
     let mixes = [(5, 5), (100, 0), (0, 100)];
-    for (spread, (inserts, deletes)) in [Spread::Uniform, Spread::Skewed].into_iter().flat_map(|spread| mixes.map(|mix| (spread, mix))) {
+    for (spread, (inserts, deletes)) in [Spread::Uniform, Spread::Skewed]
+        .into_iter()
+        .flat_map(|spread| mixes.map(|mix| (spread, mix)))
+    {
         let exchange = Exchange { entries: 500, seed: 7, room: 100 };
         let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30 };
         let model = Model::new(exchange);
@@ -107,7 +118,8 @@ fn skewed_traffic_favours_a_few_entries_and_reaches_them_all() {
     let busy = (0..10_000).filter(|_| Spread::Skewed.pick(21_000_000, &mut random) < 4095).count();
     assert!((4500..5100).contains(&busy), "{busy}");
     for slots in [1, 2, 3, 4, 7, 8, 21] {
-        let picked: BTreeSet<_> = (0..2000).map(|_| Spread::Skewed.pick(slots, &mut random)).collect();
+        let picked: BTreeSet<_> =
+            (0..2000).map(|_| Spread::Skewed.pick(slots, &mut random)).collect();
         assert!(picked.into_iter().eq(0..slots));
     }
 }

@@ -50,7 +50,8 @@ impl Meter {
                 continue;
             };
             let busy_ms = after.accumulated_cpu_time() - before.accumulated_cpu_time();
-            let written = after.disk_usage().total_written_bytes - before.disk_usage().total_written_bytes;
+            let written =
+                after.disk_usage().total_written_bytes - before.disk_usage().total_written_bytes;
             let cost = costs.entry(role.clone()).or_default();
             cost.processes += 1;
             cost.cores += busy_ms as f64 / 1000.0 / seconds;
@@ -70,7 +71,11 @@ fn sample(roles: &[(String, Pid)]) -> System {
     let pids: Vec<_> = roles.iter().map(|&(_, pid)| pid).collect();
     let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory().with_disk_usage();
     let mut system = System::new();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted.without_tasks());
+    system.refresh_processes_specifics(
+        ProcessesToUpdate::Some(&pids),
+        true,
+        wanted.without_tasks(),
+    );
     system
 }
 

@@ -46,10 +46,30 @@ impl Size {
         let memory = system.available_memory().min(cap);
         // Without optimisation, a core does a small part of the work.
         match (if cfg!(debug_assertions) { 1 } else { cores }, memory / GIB) {
-            (16.., 24..) => Self { entries: 1_000_000, relays: 4, auditors: 30, changes: 50_000, proof_rate: 20_000 },
-            (8.., 8..) => Self { entries: 1_000_000, relays: 2, auditors: 10, changes: 25_000, proof_rate: 10_000 },
-            (4.., 4..) => Self { entries: 500_000, relays: 2, auditors: 6, changes: 10_000, proof_rate: 4_000 },
-            _ => Self { entries: 200_000, relays: 1, auditors: 6, changes: 5_000, proof_rate: 1_000 },
+            (16.., 24..) => Self {
+                entries: 1_000_000,
+                relays: 4,
+                auditors: 30,
+                changes: 50_000,
+                proof_rate: 20_000,
+            },
+            (8.., 8..) => Self {
+                entries: 1_000_000,
+                relays: 2,
+                auditors: 10,
+                changes: 25_000,
+                proof_rate: 10_000,
+            },
+            (4.., 4..) => Self {
+                entries: 500_000,
+                relays: 2,
+                auditors: 6,
+                changes: 10_000,
+                proof_rate: 4_000,
+            },
+            _ => {
+                Self { entries: 200_000, relays: 1, auditors: 6, changes: 5_000, proof_rate: 1_000 }
+            }
         }
     }
 }

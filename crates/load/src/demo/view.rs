@@ -46,8 +46,13 @@ impl<'a> View<'a> {
     }
 
     fn panel(&self, second: &Second, so_far: &Tally) -> String {
-        let done = (u64::from(second.second.min(self.seconds)) * u64::from(BAR_WIDTH) / u64::from(self.seconds)) as usize;
-        let bar = format!("{}{}", style("━".repeat(done)).cyan(), style("─".repeat(BAR_WIDTH as usize - done)).dim());
+        let done = (u64::from(second.second.min(self.seconds)) * u64::from(BAR_WIDTH)
+            / u64::from(self.seconds)) as usize;
+        let bar = format!(
+            "{}{}",
+            style("━".repeat(done)).cyan(),
+            style("─".repeat(BAR_WIDTH as usize - done)).dim()
+        );
         let row = |is_shown: fn(Role) -> bool| -> String {
             let nodes = second.nodes.iter().filter(|node| is_shown(node.role));
             nodes.map(|node| light(node, second.batch) + " ").collect()

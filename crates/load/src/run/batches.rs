@@ -60,7 +60,9 @@ fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<(u64, Batch)> {
                 return;
             }
             // The next is made halfway between two closes, when it takes no core from the ledger.
-            if let Some(closed) = number.checked_sub(PREPARED as u64).filter(|&n| n > schedule.before) {
+            if let Some(closed) =
+                number.checked_sub(PREPARED as u64).filter(|&n| n > schedule.before)
+            {
                 let lull = schedule.close_of(closed) + schedule.interval / 2;
                 thread::sleep(lull.saturating_duration_since(Instant::now()));
             }
@@ -84,7 +86,9 @@ async fn publish(
             Outcome::Saved { batch, root } if batch == number => {
                 break shared.judge.hear_root(number, root, "the answer to its submit");
             }
-            Outcome::Saved { batch, .. } => break Err(format!("batch {number} was saved as {batch}")),
+            Outcome::Saved { batch, .. } => {
+                break Err(format!("batch {number} was saved as {batch}"));
+            }
             Outcome::Rejected(reason) if !may_pass(reason, follows_saved) => {
                 break Err(format!("batch {number} is valid, but was rejected: {reason}"));
             }

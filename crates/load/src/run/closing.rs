@@ -42,7 +42,8 @@ async fn provable_roots(shared: &Shared, server: &ProofServer, head: u64) -> Opt
     for batch in (oldest_provable(head)..=head).rev() {
         let slots = shared.telling_slots(batch, SLOTS_A_BATCH);
         while let Err(failure) = shared.judge.prove(server, Some(batch), &slots).await {
-            let what = format!("at the end, {} did not prove batch {batch}: {failure}", server.url());
+            let what =
+                format!("at the end, {} did not prove batch {batch}: {failure}", server.url());
             match failure {
                 // A batch that was given up on may have been saved since, and moved the window.
                 Failure::Fetch(FetchError::TooOld(_)) if head < shared.schedule.last => {}

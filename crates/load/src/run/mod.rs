@@ -79,7 +79,10 @@ impl Run {
     pub async fn start(cluster: &Cluster, load: Load) -> Result<Self> {
         load.validate()?;
         let max_rows = cluster.max_rows()?;
-        ensure!(load.traffic.changes <= max_rows, "this cluster takes at most {max_rows} rows in a batch");
+        ensure!(
+            load.traffic.changes <= max_rows,
+            "this cluster takes at most {max_rows} rows in a batch"
+        );
         let mut recipe = Recipe::read(cluster.path())?;
         let servers = proof_servers(cluster)?;
         ensure!(!servers.is_empty(), "the main job needs a proof server");
@@ -113,11 +116,20 @@ impl Run {
             stop: CancellationToken::new(),
         });
         let _stop = shared.stop.clone().drop_guard();
-        tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watch_nodes(shared.clone(), transport)));
+        tokio::spawn(
+            shared.stop.clone().run_until_cancelled_owned(watch_nodes(shared.clone(), transport)),
+        );
         batches::start(&shared, submitter, head.id - head.batch);
         let user_tallies = proofs::start(&shared)?;
         shared.tasks.close();
-        Ok(Self { shared, user_tallies, total: Tally::default(), backlogs: Vec::new(), seconds: 0, _stop })
+        Ok(Self {
+            shared,
+            user_tallies,
+            total: Tally::default(),
+            backlogs: Vec::new(),
+            seconds: 0,
+            _stop,
+        })
     }
 
     /// Waits for the next second to end, and says what happened in it. After the load, seconds
@@ -144,7 +156,15 @@ impl Run {
         let (batch, root) = self.published();
         let nodes = self.shared.nodes.lock().clone();
         let times = Percentiles::of(&tally);
-        Some(Second { second: self.seconds, batch, root, backlog, counts: tally.counts, times, nodes })
+        Some(Second {
+            second: self.seconds,
+            batch,
+            root,
+            backlog,
+            counts: tally.counts,
+            times,
+            nodes,
+        })
     }
 
     /// The newest batch that the ledger has called saved, and its root.
@@ -266,10 +286,15 @@ struct Head {
 }
 
 /// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
-async fn find_head(transport: &Transport, submitter: &Submitter) -> Result<(Head, Vec<NodeStatus>)> {
+async fn find_head(
+    transport: &Transport,
+    submitter: &Submitter,
+) -> Result<(Head, Vec<NodeStatus>)> {
     let seen = status(transport).await;
-    let known = || Some(Head { batch: seen.batch?, id: seen.id?, root: seen.root.as_ref()?.parse().ok()? });
-    let mut head = known().context("no node of the cluster answers; start it with `rootbook up`")?;
+    let known =
+        || Some(Head { batch: seen.batch?, id: seen.id?, root: seen.root.as_ref()?.parse().ok()? });
+    let mut head =
+        known().context("no node of the cluster answers; start it with `rootbook up`")?;
     loop {
         match submitter.outcome(head.id + 1).await {
             Outcome::Saved { batch, root } => head = Head { batch, id: head.id + 1, root },

@@ -54,7 +54,8 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
         thread::Builder::new().name("users".into()).spawn(move || {
             let connections = shared.load.connections.div_ceil(threads) as usize;
             let users = Rc::new(Users::new(shared.clone(), own_tally, connections));
-            LocalSet::new().block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
+            LocalSet::new()
+                .block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
             drop(running);
         })?;
         queues.push(queue);
@@ -205,7 +206,9 @@ impl Users {
             Ok(Checked { batch, stale: false, .. })
                 if question.batch.is_none() && batch + FRESH_LAG < published =>
             {
-                Ok(Ending::Wrong(format!("{url} called batch {batch} fresh after batch {published}")))
+                Ok(Ending::Wrong(format!(
+                    "{url} called batch {batch} fresh after batch {published}"
+                )))
             }
             Ok(checked) => {
                 route.newest.set(route.newest.get().max(checked.batch));
@@ -215,9 +218,9 @@ impl Users {
             Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
                 let oldest = oldest_provable(schedule.closed_by(Instant::now()));
                 Ok(match question.batch {
-                    Some(batch) if batch >= oldest => {
-                        Ending::Wrong(format!("{url} refused batch {batch}, in the window: {refusal}"))
-                    }
+                    Some(batch) if batch >= oldest => Ending::Wrong(format!(
+                        "{url} refused batch {batch}, in the window: {refusal}"
+                    )),
                     _ => Ending::Expired,
                 })
             }

@@ -1,0 +1,79 @@
+//! `bench cluster` and `demo` as they are typed, and proof that the benchmark's checks can fail.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use rootbook_cluster::{Cluster, Supervisor};
+use serde_json::Value;
+
+const ROOTBOOK: &str = env!("CARGO_BIN_EXE_rootbook");
+const SMALL_CLUSTER: &str = "--entries 3000 --provers 1 --relays 1 --auditors 2";
+const LIGHT_LOAD: &str = "--seconds 2 --interval-ms 200 --changes 300 --proof-rate 200";
+
+/// Runs in `folder`, which is its temporary folder too.
+fn rootbook(folder: &Path, arguments: &str) -> Output {
+    let mut command = Command::new(ROOTBOOK);
+    command.args(arguments.split(' ')).current_dir(folder).env("TMPDIR", folder).output().unwrap()
+}
+
+#[track_caller]
+fn report(output: Output, exit_code: i32) -> Value {
+    assert_eq!(output.status.code(), Some(exit_code), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
+}
+
+#[test]
+fn a_benchmark_accounts_for_every_request_and_leaves_only_its_timeline() {
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = format!("bench cluster --json {SMALL_CLUSTER} {LIGHT_LOAD} --timeline seconds");
+    let report = report(rootbook(folder.path(), &arguments), 0);
+
+    let count = |field: &str| report[field].as_u64().unwrap_or_else(|| panic!("{field}: {report}"));
+    assert_eq!([count("auditors"), count("changes"), count("wrong")], [2, 3000, 0]);
+    assert_eq!(count("proofs") + count("expired_proofs") + count("failed_proofs"), 400);
+    assert!(count("absent_proofs") > 0 && count("old_root_proofs") > 0, "{report}");
+    assert!(count("late_roots") <= count("batches"));
+    for field in ["published_p50_ms", "published_p99_ms", "cosigned_p99_ms", "proof_p99_ms"] {
+        assert!(report[field].as_f64().is_some_and(|time| time > 0.0), "{field}: {report}");
+    }
+    let timeline = fs::read_to_string(folder.path().join("seconds")).unwrap();
+    let second: Value = serde_json::from_str(timeline.lines().nth(1).unwrap()).unwrap();
+    assert_eq!(second["second"], 2);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn runs_carry_on_from_each_other_and_notice_books_that_differ_from_the_model() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    report(rootbook(folder, &format!("bench init c --json {SMALL_CLUSTER}")), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+    let bench = |more: &str| rootbook(folder, &format!("bench cluster -c c --json {more}"));
+
+    assert_eq!(report(bench(LIGHT_LOAD), 0)["batch"], 10);
+    assert_eq!(report(bench(&format!("{LIGHT_LOAD} --traffic skewed")), 0)["batch"], 20);
+
+    // The cluster's proofs still verify. Only the model can tell that they show other balances.
+    let recipe = folder.join("c/load.json");
+    let other_rows = fs::read_to_string(&recipe).unwrap().replace("skewed", "uniform");
+    fs::write(&recipe, other_rows).unwrap();
+    let report = report(bench("--seconds 0"), 1);
+    let complaints = report["wrong_answers"].to_string();
+    assert!(complaints.contains("batch 20 proves"), "{report}");
+    assert!(complaints.contains("but the model gives"), "{report}");
+}
+
+#[test]
+fn the_demo_stops_by_itself_with_a_verified_receipt() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = rootbook(folder.path(), "demo --seconds 2");
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains("Wrong     0") && text.contains("verified offline"), "{text}");
+    assert!(!text.contains('\x1b'), "a pipe gets plain lines");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
