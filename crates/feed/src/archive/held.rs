@@ -7,8 +7,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use rootbook_host::{Lane, Workers};
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{AssetList, BlindRecord, Blinder, Form, OpenRecord, Path, Published};
-use rootbook_protocol::{Record, ValueHash, decode_slice, encode_slice};
+use rootbook_protocol::{AssetList, Blinder, Form, OpenRecord, Published};
+use rootbook_protocol::{decode_slice, encode_slice};
 use tokio::sync::SetOnce;
 
 use super::ReadError;
@@ -66,23 +66,9 @@ impl Held {
     }
 }
 
-/// [`OpenRecord::blind`] for a whole slice, in vector lanes. `None` if the slice is malformed.
+/// `None` if the slice is malformed.
 fn blind(open: &[u8], assets: &AssetList) -> Option<Bytes> {
     let (head, records) = decode_slice::<OpenRecord>(open).ok()?;
-    let named = records.map(|record| Some((record, assets.get(record.asset)?)));
-    let named: Vec<_> = named.collect::<Option<_>>()?;
-
-    let lanes = Lanes::fastest();
-    let (mut paths, mut values) = (vec![[0; 32]; named.len()], vec![[0; 32]; named.len()]);
-    lanes.messages(&mut paths, |index, message| _ = message.push(&named[index].0.tag.0));
-    lanes.messages(&mut values, |index, message| {
-        let (record, asset) = &named[index];
-        message.push(&record.tag.0[..16]).push(&record.amount.0.to_be_bytes());
-        message.push(asset.as_bytes());
-    });
-    let blinded = named.iter().zip(paths).zip(values).map(|(((record, _), path), value)| {
-        let value_hash = if record.is_delete() { ValueHash::ZERO } else { ValueHash(value) };
-        BlindRecord { path: Path(path), value_hash }
-    });
-    Some(encode_slice(head.batch, head.slice, Blinder::ZERO, blinded).into())
+    let blinded = Lanes::fastest().blind(&Vec::from_iter(records), assets).ok()?;
+    Some(encode_slice(head.batch, head.slice, Blinder::ZERO, blinded.into_iter()).into())
 }

@@ -45,6 +45,7 @@ impl Archive {
             // Newest first, since those are the ones asked for.
             for first in (0..end.div_ceil(RUN)).rev().map(|run| run * RUN) {
                 let slots = self.slots(Lane::Background, first..end.min(first + RUN)).await;
+                self.0.state.lock().note_handovers(slots.iter().filter_map(Slot::header));
                 let absent = (first..).zip(&slots).filter(|(_, slot)| slot.header().is_none());
                 if let Some((batch, _)) = absent.last() {
                     self.0.state.lock().absent_headers.insert(batch);
@@ -172,6 +173,7 @@ impl Archive {
             return Err(MendError::Unjoined(pair[1].header.batch));
         }
 
+        self.0.state.lock().note_handovers(&run);
         self.0.state.lock().unwritten_headers.extend(gap.clone().zip(run));
         self.0.to_write.notify_one();
         self.until(|state| (!state.unwritten_headers.contains_key(&gap.start)).then_some(())).await;

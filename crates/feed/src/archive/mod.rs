@@ -170,6 +170,7 @@ impl Archive {
     pub fn set_floor(&self, batch: u64) {
         if self.0.state.lock().floor.replace(batch) != Some(batch) {
             self.0.to_write.notify_one();
+            self.0.to_mend.notify_one();
         }
     }
 

@@ -138,6 +138,34 @@ impl Archive {
         Ok((high.header.id == id).then_some(high))
     }
 
+    /// The headers that changed the ledger's key, oldest first.
+    ///
+    /// Soon after a start the scrub has not yet come across them all, so wherever two known headers
+    /// are under different keys, the change between them is found by bisection.
+    pub async fn handovers(&self) -> Result<Vec<SignedHeader>, ReadError> {
+        let head = self.head().ok_or(ReadError::NotYet(0))?;
+        let mut known = self.0.state.lock().handovers.clone();
+        known.insert(head.batch(), head.signed);
+
+        let mut handovers = Vec::new();
+        let (mut first, mut key) = (0, self.header(0).await?.header.key_id);
+        while let Some(mut last) = known.range(first..).next().map(|(_, signed)| *signed) {
+            if last.header.key_id != key {
+                let mut changed = last.header.batch;
+                while first + 1 < changed {
+                    let middle = first.midpoint(changed);
+                    let is_same = self.header(middle).await?.header.key_id == key;
+                    (first, changed) = if is_same { (middle, changed) } else { (first, middle) };
+                }
+                last = self.header(first).await?;
+                self.0.state.lock().note_handovers([&last]);
+            }
+            handovers.extend(last.header.hands_over().then_some(last));
+            (first, key) = (last.header.batch + 1, last.header.next_key.id());
+        }
+        Ok(handovers)
+    }
+
     pub(super) async fn slots(&self, lane: Lane, batches: Range<u64>) -> Vec<Slot> {
         // Taken first: a header leaves this queue only once the file has it.
         let unwritten: Vec<_> = {

@@ -38,6 +38,9 @@ pub(super) struct State {
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
     pub(super) absent_headers: BTreeSet<u64>,
 
+    /// The changes of key among the headers that have been appended or read since the start.
+    pub(super) handovers: BTreeMap<u64, SignedHeader>,
+
     pub(super) trouble: Option<String>,
     pub(super) stopped: Option<String>,
 }
@@ -111,6 +114,7 @@ impl State {
         }
         self.unwritten.push_back(batch.clone());
         self.unwritten_headers.insert(number, batch.published.signed);
+        self.note_handovers([&batch.published.signed]);
         self.backlog_bytes += batch.bytes();
         self.enqueued += 1;
 
@@ -125,6 +129,11 @@ impl State {
         }
         self.head = Some(Batch { slices: Vec::new(), ..batch.clone() });
         true
+    }
+
+    pub(super) fn note_handovers<'a>(&mut self, seen: impl IntoIterator<Item = &'a SignedHeader>) {
+        let handovers = seen.into_iter().filter(|signed| signed.header.hands_over());
+        self.handovers.extend(handovers.map(|signed| (signed.header.batch, *signed)));
     }
 
     pub(super) fn is_unwritten(&self, batch: u64) -> bool {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rootbook_host::Lane;
-use rootbook_protocol::{Encoded, Evidence, Keyring, PublicKey, Published, SignedHeader};
+use rootbook_protocol::{Encoded, Evidence, Keyring, PublicKey, Published};
+use rootbook_protocol::{SignedHeader, TrustError};
 use rootbook_wire::{CallError, Peer};
 
 use super::{FeedClient, FeedError, Miss, expect};
@@ -62,9 +63,9 @@ impl FeedClient {
         .await
     }
 
-    /// The headers before `newest` that changed the ledger's key, oldest first.
-    pub async fn handovers(&self, newest: &SignedHeader) -> Result<Vec<SignedHeader>, FeedError> {
-        self.ask(0, |source| async move { self.learn_handovers(&source, newest).await }).await
+    /// The headers that changed the ledger's key, oldest first, as far as one source knows them.
+    pub async fn handovers(&self) -> Result<Vec<SignedHeader>, FeedError> {
+        self.ask(0, |source| async move { self.learn_handovers(&source).await }).await
     }
 
     /// Decodes a `Published` that the ledger signed, and that contradicts none seen lately.
@@ -81,37 +82,26 @@ impl FeedClient {
     ) -> Result<(), Miss> {
         let is_known = self.0.seen.lock().headers.get(&signed.header.batch) == Some(signed);
         if !is_known && self.keyring().check(signed).is_err() {
-            self.learn_handovers(source, signed).await?;
+            self.learn_handovers(source).await?;
+            self.keyring().check(signed).map_err(malformed)?;
         }
         self.remember(signed).map_err(Miss::Ledger)
     }
 
-    /// Finds each change of key by bisection, and requires that they lead to `newest`'s signer.
-    async fn learn_handovers(
-        &self,
-        source: &Peer,
-        newest: &SignedHeader,
-    ) -> Result<Vec<SignedHeader>, Miss> {
-        let mut handovers = Vec::new();
-        let mut low = self.unchecked_header(source, 0).await?;
-        while low.header.key_id != newest.header.key_id && low.header.batch < newest.header.batch {
-            let mut high = *newest;
-            while low.header.batch + 1 < high.header.batch {
-                let middle = low.header.batch.midpoint(high.header.batch);
-                let middle = self.unchecked_header(source, middle).await?;
-                *(if middle.header.key_id == low.header.key_id { &mut low } else { &mut high }) =
-                    middle;
-            }
-            handovers.push(std::mem::replace(&mut low, high));
-            expect(handovers.len() <= MAX_HANDOVERS, "the key changes too often")?;
-        }
-        let keyring = self.keyring().after(&handovers).map_err(malformed)?;
-        keyring.check(newest).map_err(malformed)?;
-        // Those under a key older than the trust file cannot be checked, so they teach nothing.
-        for handover in handovers.iter().filter(|handover| keyring.check(handover).is_ok()) {
-            self.remember(handover).map_err(Miss::Ledger)?;
-        }
-        Ok(handovers)
+    async fn learn_handovers(&self, source: &Peer) -> Result<Vec<SignedHeader>, Miss> {
+        let call = self.get(source, "/v1/handovers");
+        let bytes = call.bytes(MAX_HEADERS * SignedHeader::BYTES).await?;
+        let handovers = SignedHeader::decode_joined(&bytes).map_err(malformed)?;
+        let keyring = self.keyring();
+        let check = move || {
+            let keyring = keyring.after(&handovers)?;
+            // Those under a key older than the trust file cannot be checked, and teach nothing.
+            let signed = handovers.iter().filter(|handover| keyring.check(handover).is_ok());
+            Ok::<_, TrustError>((signed.copied().collect::<Vec<_>>(), handovers))
+        };
+        let (signed, all) = self.0.workers.run(Lane::Compute, check).await.map_err(malformed)?;
+        signed.iter().try_for_each(|handover| self.remember(handover)).map_err(Miss::Ledger)?;
+        Ok(all)
     }
 
     pub(super) async fn unchecked_header(
@@ -139,9 +129,6 @@ impl FeedClient {
         Ok(run)
     }
 }
-
-/// A key a day for ten years. It keeps a lying source from leading the search on for ever.
-const MAX_HANDOVERS: usize = 3650;
 
 /// Checks every header after the first.
 fn check_run(mut keyring: Keyring, run: &[SignedHeader]) -> Result<(), Miss> {

@@ -20,6 +20,9 @@ use crate::frames::{Frames, malformed};
 /// milliseconds of a gigabit link.
 const CHECK_BYTES: usize = 256 << 10;
 
+/// A source that is alive but sends no more of a batch has stalled all the same.
+const MAX_HEARTBEATS_BETWEEN_SLICES: usize = 3;
+
 /// No part is sent twice, however often the source changes.
 pub(super) enum Part {
     /// A batch without its slices.
@@ -229,6 +232,12 @@ impl Reading {
 }
 
 async fn next_of_kind(frames: &mut Frames, expected: FrameKind) -> Result<Bytes, CallError> {
-    let (kind, payload) = frames.next().await?;
-    expect(kind == expected, "a frame is out of place").map(|()| payload)
+    for _ in 0..=MAX_HEARTBEATS_BETWEEN_SLICES {
+        match frames.next().await? {
+            (FrameKind::Head, _) => {}
+            (kind, payload) if kind == expected => return Ok(payload),
+            _ => return Err(malformed("a frame is out of place")),
+        }
+    }
+    Err(CallError::TimedOut)
 }

@@ -66,7 +66,7 @@ impl Desk {
             if kept.iter().filter(|kept| kept.starts_with(&prefix)).count() >= EVIDENCE_PER_MEMBER {
                 let message =
                     format!("a member may leave {EVIDENCE_PER_MEMBER} pieces of evidence");
-                return Ok(Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, message)));
+                return Ok(Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message)));
             }
             folder.replace(&name, &encoded)?;
             tracing::error!(

@@ -16,7 +16,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use rootbook_host::Host;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
-use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, StatusCode};
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
 use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
 
 use crate::archive::Wanted;
@@ -127,6 +127,9 @@ impl FeedServer {
                 }
                 _ => Err(Refusal::bad_request(format!("count must be from 1 to {MAX_HEADERS}"))),
             },
+            (Method::GET, ["v1", "handovers"]) => {
+                Ok(reply::bytes(joined(&shelf.handovers().await?)))
+            }
             (Method::GET, ["v1", "assets", count]) => {
                 caller.require(OPEN_READERS)?;
                 let count = parse(count, "the count")?;
@@ -209,7 +212,7 @@ impl FeedServer {
         let seat = seats.entry(format!("{what} of {}", caller.name)).or_default();
         if Arc::strong_count(seat) > limit {
             let message = format!("the limit on a member's {what} at once is {limit}");
-            return Err(Refusal::new(StatusCode::TOO_MANY_REQUESTS, message));
+            return Err(Refusal::unavailable(message));
         }
         Ok(seat.clone())
     }

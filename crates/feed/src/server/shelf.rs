@@ -50,6 +50,14 @@ impl Shelf {
         }
     }
 
+    pub(super) async fn handovers(&self) -> Result<Vec<SignedHeader>, Refusal> {
+        self.head()?;
+        match self.archive.handovers().await {
+            Ok(handovers) => Ok(handovers),
+            Err(error) => Ok(self.upstream_for(error)?.handovers().await?),
+        }
+    }
+
     fn upstream_for(&self, error: ReadError) -> Result<&FeedClient, Refusal> {
         match (&self.upstream, &error) {
             (Some(upstream), ReadError::Gone(_) | ReadError::Damaged(_)) => Ok(upstream),
