@@ -251,7 +251,7 @@ impl<R: Hashable> Job<'_, R> {
                 self.visits[at].fate =
                     if self.has_shrunk(at) { self.merge(at)? } else { Fate::Inner };
             }
-            if node != NodeRef::EMPTY && !matches!(self.visits[at].fate, Fate::Unchanged) {
+            if !node.is_empty() && !matches!(self.visits[at].fate, Fate::Unchanged) {
                 self.replaced.push(node.slot());
             }
         }
@@ -297,7 +297,7 @@ impl<R: Hashable> Job<'_, R> {
             if let Some(entries) = self.new_entries(&self.visits[at], child) {
                 self.next.paths.extend_from_within(entries.clone());
                 self.next.records.extend_from_within(entries);
-            } else if node != NodeRef::EMPTY {
+            } else if !node.is_empty() {
                 let place = Place { node, prefix: prefix.child(child, DIGIT_BITS) };
                 let fetched = fetch(self.shared, self.segment, &[place])?;
                 fetched.copy_to(0..fetched.len(), &mut self.next);

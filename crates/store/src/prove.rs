@@ -73,7 +73,7 @@ fn descend<R: Hashable>(
             other[..count].copy_from_slice(&children[first ^ count..][..count]);
             passed.push(Passed { children: other, count, depth: depth + level });
 
-            let mut held = (first..first + count).filter(|&i| children[i] != NodeRef::EMPTY);
+            let mut held = (first..first + count).filter(|&i| !children[i].is_empty());
             let end = match (held.next(), held.next()) {
                 (None, _) => own,
                 (Some(only), None) if children[only].kind() == Kind::Lone => only,

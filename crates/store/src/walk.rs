@@ -35,7 +35,7 @@ impl Walk {
         start: &Path,
         limit: usize,
     ) -> Result<(), Damage> {
-        if self.next.is_some() || at.node.kind() == Kind::Empty || at.prefix.is_before(start) {
+        if self.next.is_some() || at.node.is_empty() || at.prefix.is_before(start) {
             return Ok(());
         }
         if self.buckets.len() == limit {

@@ -27,7 +27,7 @@ const BODY_WORDS: usize = if FAN_OUT > 4 { FAN_OUT / 2 } else { 2 };
 pub const NODE_BYTES: u64 = 8 * (HASH_WORDS + BODY_WORDS) as u64;
 
 /// A slot and what it holds, so that a parent can plan around a child without reading it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct NodeRef(u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,11 @@ impl NodeRef {
     #[inline]
     pub fn kind(self) -> Kind {
         [Kind::Empty, Kind::Lone, Kind::Bucket, Kind::Inner][(self.0 >> SLOT_BITS) as usize]
+    }
+
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.kind() == Kind::Empty
     }
 
     #[inline]
@@ -116,7 +121,7 @@ impl Nodes {
     /// The bucket of a node that is not inner.
     #[inline]
     pub fn bucket(&self, node: NodeRef) -> Option<Bucket> {
-        if node.kind() == Kind::Empty {
+        if node.is_empty() {
             return Some(Bucket { count: 0, chain: Link::end(u64::MAX) });
         }
         let Body(words) = self.body(node)?;

@@ -1,0 +1,72 @@
+//! The pace of folding, its limits, and snapshot pieces.
+
+use std::sync::Arc;
+
+use rootbook_host::MemoryDisk;
+use rootbook_protocol::{BlindRecord, OpenRecord, Record};
+
+use crate::rig::*;
+
+fn filled<R: Sample>(keys: &[[u8; 32]], value: u64) -> impl Iterator<Item = R> {
+    keys.iter().map(move |&key| R::new(key, value))
+}
+
+#[test]
+fn an_idle_ledger_is_rewritten_evenly_once_a_cycle() {
+    let mut setup = Setup::new(2, 12, 2);
+    setup.settings.fold_cycle_batches = 20;
+    let rig = &mut Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(1), 40_000), 1));
+    for batch in 1..=70 {
+        for slice in &mut rig.slices {
+            slice.apply_records(batch, &ASSETS, &[]).unwrap();
+            slice.publish(batch).unwrap();
+        }
+        let folded = rig.folder.step(&rig.readers(), u64::MAX).unwrap();
+        assert!(folded.bytes_written <= 64 * (40_000 / 20 + 2 * 1024), "{folded:?}");
+        let oldest = rig.readers().iter().map(|reader| reader.segment_batch()).min().unwrap();
+        assert!(batch - oldest <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
+    }
+}
+
+#[test]
+fn many_changes_shorten_the_cycle() {
+    let mut setup = Setup::new(1, 12, 1);
+    (setup.settings.fold_cycle_batches, setup.settings.fold_cycle_changes) = (600, 400);
+    let keys = keys(&mut rng(2), 100);
+    let mut rig = Rig::<BlindRecord>::new(&setup, []);
+    for value in 1..=20 {
+        rig.commit(filled(&keys, value));
+        rig.fold_step();
+    }
+    assert!(rig.readers().iter().all(|reader| reader.segment_batch() >= 14));
+}
+
+#[test]
+fn folding_stops_at_the_limit_and_at_the_oldest_retained_version() {
+    let keys = keys(&mut rng(3), 50);
+    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 4), []);
+    (1..=10).for_each(|value| rig.commit(filled(&keys, value)));
+    for (limit, expected) in [(3, 3), (2, 3), (10, 7)] {
+        rig.folder.fold_all(&rig.readers(), limit).unwrap();
+        assert_eq!(rig.readers()[0].segment_batch(), expected);
+    }
+    rig.reopen();
+    assert_eq!(rig.readers()[0].retained(), 7..=10);
+}
+
+#[test]
+fn a_piece_stays_readable_once_replaced_and_deletes_give_the_disk_back() {
+    let (keys, disk) = (keys(&mut rng(4), 3000), MemoryDisk::new());
+    let mut rig =
+        Rig::<OpenRecord>::on(Arc::new(disk.clone()), &Setup::new(0, 12, 1), filled(&keys, 1));
+    let piece = rig.readers()[0].piece();
+    assert!(disk.used_bytes() < 3000 * 51);
+    rig.commit(filled(&keys, 0));
+    rig.fold_all();
+    assert!(disk.used_bytes() < 100);
+
+    let parts = (0..piece.count()).step_by(700).map(|first| piece.encoded(first, 700).unwrap());
+    let bytes = parts.collect::<Vec<_>>().concat();
+    let records = bytes.chunks(OpenRecord::BYTES).map(OpenRecord::read);
+    assert!(records.eq(rig.models[piece.batch() as usize].values().copied()));
+}

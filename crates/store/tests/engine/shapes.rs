@@ -1,0 +1,70 @@
+//! Small trees, exhaustively, where lifting a leaf or merging a bucket could go wrong.
+
+use rootbook_protocol::{BlindRecord, Path};
+
+use crate::rig::*;
+
+/// The path with `depth` zeros, then `bits`, then zeros.
+fn key(depth: usize, bits: &str) -> [u8; 32] {
+    let ones = bits.char_indices().filter(|&(_, bit)| bit == '1');
+    ones.fold(Path::ZERO, |path, (at, _)| path.turned(depth + at)).0
+}
+
+/// Elsewhere, a delete lifted its sibling although that was an inner node.
+#[test]
+fn a_delete_never_lifts_an_inner_node_at_any_depth() {
+    for (slice_bits, depth) in [0, 3].into_iter().flat_map(|bits| (0..=253).map(move |d| (bits, d)))
+    {
+        let trio = ["0", "100", "101"].map(|bits| key(depth, bits));
+        // With four more beside them, the same shape spans nodes instead of lying in one bucket.
+        let crowd = ["001", "010", "110", "111"].map(|bits| key(depth, bits));
+        for others in [&[][..], &crowd] {
+            let all = [&trio[..], others].concat();
+            let genesis = all.iter().map(|&key| BlindRecord::new(key, 1));
+            let mut rig = Rig::new(&Setup::new(slice_bits, 4, 1), genesis);
+            for &key in others.iter().chain(&trio) {
+                rig.commit([BlindRecord::new(key, 0)]);
+                rig.assert_readable(rig.batch(), &trio);
+            }
+        }
+    }
+}
+
+/// Elsewhere, deletes under one branch each assumed that the others' leaves survived.
+#[test]
+fn six_clustered_keys_go_from_every_subset_to_every_other() {
+    for depth in [0, 7, 251] {
+        let keys = ["00000", "00001", "0001", "01", "0111", "1"].map(|bits| key(depth, bits));
+        let subset =
+            |mask: u64| (0..).zip(keys).map(move |(i, key)| BlindRecord::new(key, mask >> i & 1));
+        for before in 0..64 {
+            // Coming down from all six leaves inner nodes that a fresh load would not have.
+            for genesis in [before, 63] {
+                let mut rig = Rig::new(&Setup::new(0, 4, 1), subset(genesis));
+                rig.commit(subset(before));
+                rig.assert_readable(1, &keys);
+                for after in 0..64 {
+                    rig.stage(subset(after));
+                    rig.discard_after(1);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn thousands_of_paths_may_share_all_but_their_last_bits() {
+    let rng = &mut rng(3);
+    let keys: Vec<_> = (0..6000).map(|n| key(243, &format!("{n:013b}"))).collect();
+    let genesis = keys.iter().map(|&key| BlindRecord::new(key, 9));
+    let mut rig = Rig::new(&Setup::new(0, 12, 1), genesis);
+    for round in 0..4 {
+        rig.commit(updates(rng, &keys, 300, 0.3));
+        rig.assert_readable(rig.batch(), &[keys[0], keys[3001], keys[5999], key(243, "11")]);
+        if round % 2 == 1 {
+            rig.fold_all();
+        }
+    }
+    rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
+    rig.scrub().unwrap();
+}

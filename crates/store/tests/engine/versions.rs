@@ -1,0 +1,144 @@
+//! The window of versions, pins, and readers on other threads.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use rootbook_protocol::{BlindRecord, OpenRecord, Path};
+use rootbook_store::{Error, Folder};
+
+use crate::rig::*;
+
+/// Elsewhere, pruning one version hid another with the same root.
+#[test]
+fn repeated_roots_all_stay_provable() {
+    let keys = keys(&mut rng(1), 40);
+    let state = |value| keys.iter().map(move |&key| OpenRecord::new(key, value));
+    let mut rig = Rig::new(&Setup::new(1, 4, 100), state(1));
+    rig.commit(state(2));
+    rig.commit(state(1));
+    for _ in 0..110 {
+        rig.commit([]);
+        rig.fold_step();
+        rig.assert_readable(rig.batch().saturating_sub(99), &keys[..3]);
+    }
+    (13..=112).for_each(|batch| rig.assert_readable(batch, &keys[..3]));
+    for batch in [12, 113] {
+        let refusal = rig.readers()[0].pin(batch).err().unwrap();
+        assert!(matches!(refusal, Error::NotRetained { oldest: 13, newest: 112, .. }));
+    }
+}
+
+/// Elsewhere, an absence proof read its neighbour at the wrong version.
+#[test]
+fn absence_beside_an_untouched_entry_is_provable_at_all_100_roots() {
+    let rng = &mut rng(2);
+    let (untouched, busy) = (Path([0x55; 32]), keys(rng, 60));
+    let beside = [3, 9, 255].map(|depth| untouched.turned(depth).0);
+    let mut rig = Rig::new(&Setup::new(0, 4, 100), [BlindRecord::new(untouched.0, 1)]);
+    for _ in 0..150 {
+        rig.commit(updates(rng, &busy, 10, 0.4));
+        rig.fold_step();
+    }
+    (51..=150).for_each(|batch| rig.assert_readable(batch, &beside));
+}
+
+/// Elsewhere, a held view read space that had been reused.
+#[test]
+fn a_pin_outlives_200_batches_and_its_memory_is_reused_afterwards() {
+    let rng = &mut rng(3);
+    let keys = keys(rng, 300);
+    let mut rig = Rig::<OpenRecord>::new(&Setup::new(0, 4, 2), updates(rng, &keys, 200, 0.0));
+    let mut churn = |rig: &mut Rig<_>, batches| {
+        for _ in 0..batches {
+            rig.commit(updates(rng, &keys, 60, 0.3));
+            rig.fold_step();
+        }
+    };
+    churn(&mut rig, 8);
+    let pinned = rig.readers()[0].pin(7).unwrap();
+    churn(&mut rig, 200);
+    rig.assert_pinned(0, &pinned, &keys);
+
+    drop(pinned);
+    churn(&mut rig, 1);
+    let before = rig.slices[0].usage();
+    churn(&mut rig, 200);
+    let after = rig.slices[0].usage();
+    assert_eq!((after.tree, after.overlay), (before.tree, before.overlay));
+}
+
+#[test]
+fn churn_with_splits_merges_and_discards_leaks_no_slot() {
+    let keys = keys(&mut rng(4), 200);
+    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
+    let mut usage = Vec::new();
+    for _ in 0..6 {
+        let rng = &mut rng(5);
+        for round in 0..20 {
+            rig.stage(updates(rng, &keys, 50, 0.5));
+            rig.discard_after(rig.batch() - 1);
+            rig.commit(updates(rng, &keys, 100, round as f64 / 20.0));
+            rig.fold_all();
+        }
+        rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
+        usage.push(rig.slices[0].usage());
+    }
+    assert_eq!(usage[1], usage[5]);
+}
+
+/// Elsewhere, the hash differed when a batch built on an unpersisted parent.
+#[test]
+fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
+    let rng = &mut rng(6);
+    let keys = keys(rng, 400);
+    let setup = Setup::new(1, 4, 1);
+    let (mut stacked, mut single) = (Rig::<OpenRecord>::new(&setup, []), Rig::new(&setup, []));
+    for batch in 1..=40u64 {
+        let updates = updates(rng, &keys, 80, 0.3);
+        stacked.stage(updates.clone());
+        stacked.publish(batch.saturating_sub(8));
+        stacked.fold_all();
+        single.commit(updates);
+        assert_eq!(stacked.root(), single.root());
+        assert_eq!(*stacked.readers()[0].retained().end(), batch.saturating_sub(8));
+    }
+}
+
+/// Elsewhere, a reader put a deleted balance back in a cache.
+#[test]
+fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
+    let rng = &mut rng(7);
+    let (drained, others) = ([0x77; 32], keys(rng, 200));
+    let expected = |batch: u64| Some(BlindRecord::new(drained, batch)).filter(|_| batch % 2 == 1);
+    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 2), []);
+    let (readers, is_done, proofs) = (rig.readers(), AtomicBool::new(false), AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let read = || {
+            while !is_done.load(SeqCst) {
+                let Ok(pinned) = readers[0].pin(*readers[0].retained().start()) else { continue };
+                for path in others.iter().take(20).chain([&drained]).map(|&key| Path(key)) {
+                    let (proof, record) = pinned.prove(&path, &ASSETS).unwrap();
+                    assert_eq!(proof.hash(&path, 0), pinned.subtree().hash);
+                    assert!(path.0 != drained || record == expected(pinned.batch()));
+                }
+                proofs.fetch_add(1, SeqCst);
+            }
+        };
+        let fold = || {
+            let mut folder = Folder::default();
+            while !is_done.load(SeqCst) {
+                folder.fold_all(&readers, u64::MAX).unwrap();
+                std::thread::yield_now();
+            }
+        };
+        let helpers = [scope.spawn(read), scope.spawn(read), scope.spawn(fold)];
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            let is_enough = |batch| batch >= 1000 && proofs.load(SeqCst) >= 1000;
+            while !is_enough(rig.batch()) && !helpers.iter().any(|helper| helper.is_finished()) {
+                let entry = expected(rig.batch() + 1).unwrap_or(BlindRecord::new(drained, 0));
+                rig.commit(updates(rng, &others, 30, 0.4).into_iter().chain([entry]));
+            }
+        }));
+        is_done.store(true, SeqCst);
+        outcome.unwrap();
+    });
+}
