@@ -1,91 +1,147 @@
 //! A replicated log that survives old and empty disks.
-#![allow(unused_variables)]
+//!
+//! Raft, by `openraft`, with our own log files and calls, and a roll call at every start. The state
+//! machine [proposes](Consensus::propose) opaque commands and reads what becomes of them from
+//! [`Events`]. `docs/consensus.md` has the formats, the rules and what each fault costs.
 
+mod events;
+mod log;
+mod node;
+mod proposals;
+mod raft;
+mod rejoin;
+mod rpc;
 mod settings;
+mod steering;
 mod types;
 
 use std::io;
 use std::sync::Arc;
 
-use rootbook_host::{Disk, Host};
-use tokio::sync::watch;
+use bytes::Bytes;
+use rootbook_host::Host;
+use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::TaskTracker;
+use tracing::Instrument;
 
-pub use settings::Settings;
-pub use types::{Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status};
+pub use self::events::Events;
+use self::log::{Kind, Manifest};
+pub use self::log::{bootstrap, check};
+use self::node::Node;
+use self::proposals::Proposal;
+pub use self::rpc::ROUTE_PREFIX;
+use self::rpc::messages::Barrier;
+pub use self::settings::Settings;
+pub use self::types::{
+    Checkpoint, Command, Damage, Entry, Event, LogId, NoQuorum, Phase, Refused, Status,
+};
 
-/// Writes the log that a new cluster starts from into a node's `data/` folder: a checkpoint at
-/// index 0 that holds `state`. Every voter must get the same `voters` and `state`.
-pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::Result<()> {
-    todo!()
+/// One node's handle on the log. Clones are cheap, and the node stops when the last is dropped.
+#[derive(Clone)]
+pub struct Consensus {
+    node: Arc<Node>,
+    proposals: mpsc::UnboundedSender<Proposal>,
+    running: TaskTracker,
 }
 
-/// One node's handle on the log. Clones are cheap.
-#[derive(Clone)]
-pub struct Consensus;
-
 impl Consensus {
-    /// Reads the log from disk and returns at once; the roll call goes on in the background.
-    /// The next commit adds `transport: &Transport` after `host`.
-    pub async fn start(host: &Host, name: &str, settings: Settings) -> io::Result<(Self, Events)> {
-        todo!()
+    /// Reads the log from disk and returns; the roll call goes on in the background. From now on,
+    /// and whatever becomes of the node, pass requests under [`ROUTE_PREFIX`] to [`Self::handle`].
+    pub async fn start(
+        host: &Host,
+        transport: &Transport,
+        settings: Settings,
+    ) -> io::Result<(Self, Events)> {
+        let node = Arc::new(Node::open(host, transport, settings).await?);
+        let events = Events::new(node.clone());
+        let (proposals, queued) = mpsc::unbounded_channel();
+        let (running, runner) = (TaskTracker::new(), node.clone());
+        running.spawn(async move { runner.run(queued).await }.in_current_span());
+        running.close();
+        Ok((Self { node, proposals, running }, events))
+    }
+
+    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        self.node.handle(&caller, request).await
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
-        todo!()
+        self.node.status.subscribe()
     }
 
     /// Queues `command` now, behind earlier proposals, to be appended only if this node still
-    /// leads `term`. The future, which may be dropped, is ready once the entry is in this node's
-    /// log. Whether it is ever committed shows only in [`Events`].
+    /// leads `term`. The future, which may be dropped, is ready once the entry has its place in
+    /// this node's log. Whether it is ever committed shows only in [`Events`].
+    ///
+    /// After [`Refused::NotLeader`], no later proposal is appended in that term either.
     pub fn propose(
         &self,
         term: u64,
         command: Command,
     ) -> impl Future<Output = Result<LogId, Refused>> + Send + use<> {
-        async { todo!() }
+        let (outcome, decided) = oneshot::channel();
+        let _may_have_stopped = self.proposals.send(Proposal { term, command, outcome });
+        async { decided.await.unwrap_or(Err(Refused::NotLeader)) }
     }
 
     /// An entry at or after everything committed before the call. Works on any voter.
     pub async fn barrier(&self) -> Result<LogId, NoQuorum> {
-        todo!()
+        let node = &self.node;
+        let Status { leading, leader, .. } = node.status.borrow().clone();
+        if leading {
+            return node.read_index().await.map_err(|_| NoQuorum);
+        }
+        let leader = node.transport.peer(&leader.ok_or(NoQuorum)?);
+        rpc::ask(&leader, Barrier, 2 * node.settings.election()).await.map_err(|_| NoQuorum)
     }
 
-    /// The head of the newest flagged command in the log, synced or not, and the checkpoint, which
-    /// covers any that were purged. `None` until the roll call is over, and while not voting.
-    pub fn newest_flagged(&self) -> Option<(Option<bytes::Bytes>, Checkpoint)> {
-        todo!()
+    /// The head of the newest flagged command after the checkpoint, synced or not, and the
+    /// checkpoint. `None` until the roll call is over, and while not voting.
+    pub fn newest_flagged(&self) -> Option<(Option<Bytes>, Checkpoint)> {
+        let newest = self.node.log.look(|state| {
+            let checkpoint = state.trusted()?.checkpoint.clone();
+            let mut slots = state.chain.slots(checkpoint.applied.index + 1..u64::MAX);
+            let flagged = slots.rfind(|slot| slot.kind == Kind::Flagged);
+            Some((flagged.map(|slot| slot.head.clone()), checkpoint))
+        });
+        newest.filter(|_| !self.node.stopping.is_cancelled())
     }
 
-    /// The other voters' roster names. Empty until the first [`Event::Restore`].
+    /// The other voters' roster names. May be empty until the first [`Event::Restore`].
     pub fn peers(&self) -> Vec<String> {
-        todo!()
+        let mut voters = self.node.log.look(rejoin::presence).voters;
+        voters.retain(|name| name != self.node.name());
+        voters
     }
 
-    /// Durably records a checkpoint. One that is older than the current one is ignored.
+    /// Durably records a checkpoint. One that is no newer than the current one is ignored. After
+    /// an error the node carries on from the current one.
     pub async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        todo!()
+        let voters = self.node.log.look(|state| Some(state.trusted()?.voters.clone()));
+        let voters = voters.ok_or_else(|| io::Error::other("this node is not voting"))?;
+        self.node.log.save_manifest(Arc::new(Manifest { voters, checkpoint })).await
     }
 
     /// Drops the entries up to `index`, but none after the checkpoint, in the background.
-    pub fn purge(&self, index: u64) {}
+    pub fn purge(&self, index: u64) {
+        self.node.orders.send_modify(|orders| orders.purge_index = index);
+    }
 
     /// Lets this node campaign, or stops it and hands over any lead that it has. It is off at
     /// start, and every [`Event::Restore`] turns it off again.
-    pub fn set_may_lead(&self, may_lead: bool) {}
+    pub fn set_may_lead(&self, may_lead: bool) {
+        self.node.set_may_lead(may_lead);
+    }
 
     /// Stops voting and replicating until the process is restarted. Roll calls are still answered.
-    pub fn halt(&self, reason: &str) {}
+    pub fn halt(&self, reason: &str) {
+        self.node.halt(reason);
+    }
 
-    /// Hands over the lead if this node has it, and stops.
-    pub async fn shutdown(&self) {}
-}
-
-/// Entries are read as they are asked for, so a slow reader holds up nothing and costs no memory.
-pub struct Events;
-
-impl Events {
-    /// Cancel-safe. `None` once the node has halted or shut down.
-    pub async fn next(&mut self) -> Option<Event> {
-        todo!()
+    /// Hands over the lead if this node has it, and stops. Keep serving until this returns.
+    pub async fn shutdown(&self) {
+        self.node.stopping.cancel();
+        self.running.wait().await;
     }
 }

@@ -1,5 +1,7 @@
 //! Every size and period of the replicated log.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +21,7 @@ pub struct Settings {
     pub message_bytes: u64,
     /// The most that is sent to one follower and not yet synced by it.
     pub window_bytes: u64,
-    /// With less free disk than this, a leader refuses large commands.
+    /// With less free disk than this, a leader refuses commands that have a body and no flag.
     pub reserve_bytes: u64,
     /// The operator's override, for one start: these voters are gone, so finish the roll call
     /// without them. It is never read from a file, where it could be forgotten.
@@ -31,15 +33,29 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             heartbeat_ms: 40,
-            election_min_ms: 200,
-            election_max_ms: 300,
-            stall_ms: 5000,
-            file_bytes: 64 << 20,
+            election_min_ms: 180,
+            election_max_ms: 320,
+            stall_ms: 3000,
+            file_bytes: 32 << 20,
             cache_bytes: 64 << 20,
             message_bytes: 4 << 20,
             window_bytes: 32 << 20,
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),
         }
+    }
+}
+
+impl Settings {
+    pub(crate) fn heartbeat(&self) -> Duration {
+        Duration::from_millis(self.heartbeat_ms)
+    }
+
+    pub(crate) fn election(&self) -> Duration {
+        Duration::from_millis(self.election_max_ms)
+    }
+
+    pub(crate) fn stall(&self) -> Duration {
+        Duration::from_millis(self.stall_ms)
     }
 }

@@ -3,12 +3,18 @@
 use std::fmt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// Names one entry for ever. Later terms sort higher, as in Raft's "up to date" rule.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogId {
     pub term: u64,
     pub index: u64,
+}
+
+impl LogId {
+    /// Where `init` leaves every log.
+    pub const GENESIS: Self = Self { term: 0, index: 0 };
 }
 
 impl fmt::Display for LogId {
@@ -48,7 +54,7 @@ pub struct Entry {
 }
 
 /// How far the state machine has durably come. It is also all that a snapshot carries.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// A committed entry. The state covers it and everything before it.
     pub applied: LogId,
@@ -68,6 +74,7 @@ pub enum Event {
     /// Restoring may take minutes: the log goes on being replicated meanwhile.
     Restore(Checkpoint),
     /// The next entry, whether new or found on disk. It may be neither synced nor committed.
+    /// Indexes may skip, since the log keeps a few entries for itself.
     Appended(Entry),
     /// The entries from this index on are gone. None of them was reported as committed.
     Truncated { from: u64 },
@@ -92,12 +99,16 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// Making sure that its disk is not an old one. Until then it neither votes nor answers.
-    Joining { waiting_for: String },
+    Joining {
+        waiting_for: String,
+    },
     Voting,
     /// Out of the cluster for now, and back by itself once there is room.
     DiskFull,
     /// Out of the cluster until restarted. It still answers roll calls if its disk allows.
-    Halted { reason: String },
+    Halted {
+        reason: String,
+    },
 }
 
 /// The command is in no log, and never will be.
@@ -115,3 +126,18 @@ pub enum Refused {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no leader is confirmed by a majority")]
 pub struct NoQuorum;
+
+/// A spot on disk that fails its checksum, or something needed that is missing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// Relative to the node's `data/` folder.
+    pub file: String,
+    pub offset: u64,
+    pub problem: String,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} at byte {}: {}", self.file, self.offset, self.problem)
+    }
+}

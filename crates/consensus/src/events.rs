@@ -1,0 +1,138 @@
+//! The state machine's view of the log: a cursor that reports how the log differs from what it has
+//! reported so far.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::log::{Kind, Logged, Slot, State};
+use crate::node::Node;
+use crate::{Checkpoint, Command, Entry, Event, LogId};
+
+/// Entries are read as they are asked for, so a slow reader holds up nothing and costs no memory.
+pub struct Events {
+    node: Arc<Node>,
+    /// `None` until the first [`Event::Restore`].
+    cursor: Option<Cursor>,
+    /// Kept across calls, so that a caller who often cancels still gets there.
+    reading: Option<BoxFuture<'static, io::Result<Vec<Logged>>>>,
+}
+
+struct Cursor {
+    committed: LogId,
+    /// The entries reported after `committed`.
+    appended: VecDeque<LogId>,
+    durable_index: u64,
+}
+
+enum Step {
+    Report(Event),
+    Read(Slot),
+}
+
+impl Events {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        Self { node, cursor: None, reading: None }
+    }
+
+    /// Cancel-safe. `None` once the node has halted or shut down.
+    pub async fn next(&mut self) -> Option<Event> {
+        let stopping = self.node.stopping.clone();
+        let event = tokio::select! {
+            biased;
+            () = stopping.cancelled() => return None,
+            event = self.next_event() => event,
+        };
+        if matches!(event, Event::Restore(_)) {
+            self.node.set_may_lead(false);
+        }
+        Some(event)
+    }
+
+    async fn next_event(&mut self) -> Event {
+        loop {
+            if let Some(reading) = &mut self.reading {
+                // After a failed read the log is repaired, and the entry comes up again.
+                let entry = reading.await.ok().and_then(|mut entries| entries.pop());
+                self.reading = None;
+                if let Some(event) = entry.and_then(|entry| self.cursor.as_mut()?.pass(entry)) {
+                    return event;
+                }
+            }
+            match self.node.log.until(|state| next_step(&mut self.cursor, state)).await {
+                Step::Report(event) => return event,
+                Step::Read(slot) => {
+                    self.reading = Some(self.node.log.clone().read(vec![slot]).boxed());
+                }
+            }
+        }
+    }
+}
+
+fn next_step(cursor: &mut Option<Cursor>, state: &State) -> Option<Step> {
+    let checkpoint = &state.trusted()?.checkpoint;
+    match cursor {
+        Some(cursor) if cursor.is_on(state) => cursor.next_step(state),
+        _ => {
+            *cursor = Some(Cursor::at(checkpoint));
+            Some(Step::Report(Event::Restore(checkpoint.clone())))
+        }
+    }
+}
+
+impl Cursor {
+    fn at(Checkpoint { applied, .. }: &Checkpoint) -> Self {
+        Self { committed: *applied, appended: VecDeque::new(), durable_index: applied.index }
+    }
+
+    fn last(&self) -> LogId {
+        self.appended.back().copied().unwrap_or(self.committed)
+    }
+
+    /// Whether the log still holds any entry that was reported, to go on from.
+    fn is_on(&self, state: &State) -> bool {
+        self.appended.iter().rev().chain([&self.committed]).any(|&id| state.chain.holds(id))
+    }
+
+    fn next_step(&mut self, state: &State) -> Option<Step> {
+        let mut truncated = None;
+        while let Some(gone) = self.appended.pop_back_if(|id| !state.chain.holds(*id)) {
+            truncated = Some(gone.index);
+        }
+        if let Some(from) = truncated {
+            self.durable_index = self.durable_index.min(from - 1);
+            return Some(Step::Report(Event::Truncated { from }));
+        }
+
+        let committed_index = state.committed.map_or(0, |id| id.index);
+        let newly_committed = self.appended.partition_point(|id| id.index <= committed_index);
+        if let Some(id) = self.appended.drain(..newly_committed).next_back() {
+            self.committed = id;
+            return Some(Step::Report(Event::Committed(id)));
+        }
+
+        let next_index = self.last().index + 1;
+        let mut unreported = state.chain.slots(self.durable_index + 1..next_index);
+        if let Some(synced) = unreported.rfind(|slot| slot.place.is_some()) {
+            self.durable_index = synced.id.index;
+            return Some(Step::Report(Event::Durable(synced.id)));
+        }
+        state.chain.slot(next_index).cloned().map(Step::Read)
+    }
+
+    /// Moves past the next entry, and reports it unless it is the log's own.
+    fn pass(&mut self, Logged { id, kind, head, body }: Logged) -> Option<Event> {
+        self.appended.push_back(id);
+        let command = match kind {
+            Kind::Opening => None,
+            Kind::Command | Kind::Flagged => {
+                Some(Command { head, body, flagged: kind == Kind::Flagged })
+            }
+            Kind::Filler | Kind::Membership => return None,
+        };
+        Some(Event::Appended(Entry { id, command }))
+    }
+}

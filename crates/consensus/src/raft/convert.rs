@@ -1,0 +1,167 @@
+//! Between openraft's types and ours.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use openraft::alias::{EntryOf, MembershipOf, SnapshotOf, StoredMembershipOf};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
+};
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use openraft::{EntryPayload, SnapshotMeta};
+
+use super::{Data, Types, Vote};
+use crate::log::{Kind, Logged, Manifest};
+use crate::proposals::Receipt;
+use crate::rpc::messages::{self, Append, Appended, Ballot, Canvass};
+use crate::{Command, LogId};
+
+pub type RaftId = openraft::LogId<CommittedLeaderId<u64>>;
+pub type RaftEntry = EntryOf<Types>;
+pub type RaftSnapshot = SnapshotOf<Types, Arc<Manifest>>;
+
+impl From<LogId> for RaftId {
+    fn from(id: LogId) -> Self {
+        Self::new(id.term.into(), id.index)
+    }
+}
+
+impl From<RaftId> for LogId {
+    fn from(id: RaftId) -> Self {
+        Self { term: id.committed_leader_id().term, index: id.index() }
+    }
+}
+
+impl From<Vote> for messages::Vote {
+    fn from(vote: Vote) -> Self {
+        Self { term: vote.leader_id.term, voter: vote.leader_id.voted_for, won: vote.committed }
+    }
+}
+
+impl From<messages::Vote> for Vote {
+    fn from(vote: messages::Vote) -> Self {
+        Self { committed: vote.won, ..Self::new(vote.term, vote.voter) }
+    }
+}
+
+pub fn entry(Logged { id, kind, head, body }: Logged) -> RaftEntry {
+    let payload = match kind {
+        Kind::Opening => EntryPayload::Blank,
+        Kind::Membership => {
+            EntryPayload::Membership(membership(head.chunks_exact(8).map(|mut id| id.get_u64())))
+        }
+        Kind::Command | Kind::Flagged | Kind::Filler => {
+            let command = Command { head, body, flagged: kind == Kind::Flagged };
+            EntryPayload::Normal(Data::Whole { kind, command, receipt: None })
+        }
+    };
+    RaftEntry { log_id: id.into(), payload }
+}
+
+pub fn logged(entry: RaftEntry) -> (Logged, Option<Receipt>) {
+    let (kind, head, body, receipt) = match entry.payload {
+        EntryPayload::Blank => (Kind::Opening, Bytes::new(), Bytes::new(), None),
+        EntryPayload::Membership(membership) => {
+            let ids = membership.voter_ids().flat_map(u64::to_be_bytes).collect();
+            (Kind::Membership, ids, Bytes::new(), None)
+        }
+        EntryPayload::Normal(Data::Whole { kind, command, receipt }) => {
+            (kind, command.head, command.body, receipt)
+        }
+        EntryPayload::Normal(Data::Unread) => {
+            unreachable!("openraft sends only entries that it got from limited_get_log_entries")
+        }
+    };
+    (Logged { id: entry.log_id.into(), kind, head, body }, receipt)
+}
+
+fn membership(ids: impl Iterator<Item = u64>) -> MembershipOf<Types> {
+    MembershipOf::<Types>::new_with_defaults(vec![ids.collect()], [])
+}
+
+pub fn voters(manifest: &Manifest) -> StoredMembershipOf<Types> {
+    let voters = membership(0..manifest.voters.len() as u64);
+    StoredMembershipOf::<Types>::new(Some(LogId::GENESIS.into()), voters)
+}
+
+pub fn snapshot(manifest: Arc<Manifest>) -> RaftSnapshot {
+    let last_log_id = Some(manifest.checkpoint.applied.into());
+    let meta = SnapshotMeta { last_log_id, last_membership: voters(&manifest) };
+    RaftSnapshot { meta, snapshot: manifest }
+}
+
+pub fn append_request(append: Append, entries: Vec<Logged>) -> AppendEntriesRequest<Types> {
+    AppendEntriesRequest {
+        vote: append.leader.into(),
+        prev_log_id: append.previous.map(Into::into),
+        leader_commit: append.committed.map(Into::into),
+        entries: entries.into_iter().map(entry).collect(),
+    }
+}
+
+pub fn append_message(request: AppendEntriesRequest<Types>) -> (Append, Vec<Logged>) {
+    let append = Append {
+        leader: request.vote.into(),
+        previous: request.prev_log_id.map(Into::into),
+        committed: request.leader_commit.map(Into::into),
+    };
+    (append, request.entries.into_iter().map(|entry| logged(entry).0).collect())
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Synced(last.map(Into::into)),
+            Err(AppendError::HigherVote(vote)) => Self::Deposed(vote.into()),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict {
+                previous: log_id.into(),
+                hint: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
+            },
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Synced(last) => Ok(last.map(Into::into)),
+            Appended::Deposed(vote) => Err(AppendError::HigherVote(vote.into())),
+            Appended::Conflict { previous, hint } => Err(AppendError::Conflict {
+                log_id: previous.into(),
+                hint: hint.map(|ids| ConflictHint::new(ids.into_iter().map(Into::into).collect())),
+            }),
+        }
+    }
+}
+
+pub fn canvass(request: VoteRequest<Types>, trial: bool) -> Canvass {
+    Canvass {
+        trial,
+        candidate: request.vote.into(),
+        last: request.last_log_id.map(Into::into),
+        handed_over_by: request.leadership_transfer_from.map(Into::into),
+    }
+}
+
+impl From<Canvass> for VoteRequest<Types> {
+    fn from(canvass: Canvass) -> Self {
+        Self {
+            vote: canvass.candidate.into(),
+            last_log_id: canvass.last.map(Into::into),
+            leadership_transfer_from: canvass.handed_over_by.map(Into::into),
+        }
+    }
+}
+
+impl From<VoteResponse<Types>> for Ballot {
+    fn from(response: VoteResponse<Types>) -> Self {
+        let last = response.last_log_id.map(Into::into);
+        Self { granted: response.vote_granted, vote: response.vote.into(), last }
+    }
+}
+
+impl From<Ballot> for VoteResponse<Types> {
+    fn from(ballot: Ballot) -> Self {
+        Self::new(Vote::from(ballot.vote), ballot.last.map(Into::into), ballot.granted)
+    }
+}

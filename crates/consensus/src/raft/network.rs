@@ -1,0 +1,153 @@
+//! Our calls as openraft's network.
+//!
+//! Its time-out hints are ignored throughout: they allow a batch one heartbeat interval.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::{self, BoxFuture};
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory};
+use rootbook_wire::Peer;
+
+use super::convert::{self, RaftSnapshot};
+use super::{Types, Vote};
+use crate::Settings;
+use crate::log::Manifest;
+use crate::node::Node;
+use crate::rpc::messages::{HandOver, Question, Snapshot};
+use crate::rpc::{ask, pipeline};
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+pub struct Network {
+    /// By voter id. Each looks up its address in the live roster whenever it dials.
+    peers: Vec<Peer>,
+    settings: Arc<Settings>,
+}
+
+impl Network {
+    pub fn new(node: &Node, voters: &[String]) -> Self {
+        let peers = voters.iter().map(|name| node.transport.peer(name)).collect();
+        Self { peers, settings: Arc::new(node.settings.clone()) }
+    }
+
+    fn link(&self, target: u64, heartbeats: bool) -> Link {
+        let peer = self.peers[target as usize].clone();
+        Link { peer, settings: self.settings.clone(), heartbeats }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, target: u64, _node: &EmptyNode) -> Link {
+        self.link(target, false)
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u64, _node: &EmptyNode) -> Link {
+        self.link(target, true)
+    }
+}
+
+pub struct Link {
+    peer: Peer,
+    settings: Arc<Settings>,
+    heartbeats: bool,
+}
+
+impl Link {
+    async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Answer, Unreachable<Types>> {
+        ask(&self.peer, question, self.settings.stall()).await.map_err(unreachable)
+    }
+}
+
+fn unreachable(error: io::Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}
+
+impl NetStreamAppend<Types> for Link {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _hint: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let Self { peer, settings, heartbeats } = &*self;
+        let requests = requests.map(convert::append_message);
+        let answers = match heartbeats {
+            // No other heartbeat goes out while one is under way, so a lost one must fail soon.
+            true => requests.then(|(append, _)| ask(peer, append, 2 * settings.election())).boxed(),
+            false => pipeline::replicate(peer, settings, requests).boxed(),
+        };
+        let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));
+        future::ok(results.boxed()).boxed()
+    }
+}
+
+impl NetVote<Types> for Link {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _hint: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        Ok(self.ask(convert::canvass(request, false)).await?.into())
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _hint: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        Ok(self.ask(convert::canvass(request, true)).await?.into())
+    }
+}
+
+impl NetSnapshot<Types> for Link {
+    type SnapshotData = Arc<Manifest>;
+
+    async fn full_snapshot(
+        &mut self,
+        leader: Vote,
+        snapshot: RaftSnapshot,
+        _cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _hint: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let manifest = Arc::unwrap_or_clone(snapshot.snapshot);
+        let vote = self.ask(Snapshot { leader: leader.into(), manifest }).await?;
+        Ok(SnapshotResponse::new(vote.into()))
+    }
+}
+
+impl NetTransferLeader<Types> for Link {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _hint: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        let hand_over = HandOver {
+            leader: (*request.from_leader()).into(),
+            to: *request.to_node_id(),
+            last: request.last_log_id().map(|&id| id.into()),
+        };
+        self.ask(hand_over).await?;
+        Ok(Ok(()))
+    }
+}
+
+impl NetBackoff<Types> for Link {
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}

@@ -1,0 +1,79 @@
+//! What a node does at every start before it votes, because it cannot tell that its disk is old.
+//!
+//! It finds a *floor*, an entry at or after everything that it may ever have acknowledged, and a
+//! term at or after any in which it may have voted. Then it copies the log up to the floor.
+//! `tests/model.rs` checks the rule, and `docs/consensus.md` explains it.
+
+mod copy;
+mod roll_call;
+
+use std::io;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::sleep;
+
+pub use self::copy::piece;
+pub use self::roll_call::presence;
+use crate::LogId;
+use crate::node::Node;
+use crate::rpc::ask;
+use crate::rpc::messages::Vouch;
+
+/// With fewer, a majority without this node is every other node, and the roll call works too.
+const SHORTCUT_VOTERS: usize = 5;
+
+#[derive(Debug, PartialEq, Eq)]
+struct Floor {
+    id: LogId,
+    term: u64,
+    /// A voter whose log holds `id`.
+    holder: String,
+}
+
+/// Raft must be stopped. `excused` voters are not waited for. Only this node's own disk can make
+/// it fail; other trouble makes it wait.
+pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
+    if !excused.is_empty() {
+        tracing::warn!(?excused, "the operator has given up on whatever only these voters hold");
+    }
+    let voters = roll_call::find_voters(node).await;
+    if let Some(stranger) = excused.iter().find(|name| !voters.contains(name)) {
+        return Err(io::Error::other(format!("{stranger:?} is named as absent but is no voter")));
+    }
+    let others: Vec<_> = voters.iter().filter(|name| *name != node.name()).cloned().collect();
+    loop {
+        let floor = tokio::select! {
+            biased;
+            floor = roll_call::call(node, &others, excused) => floor,
+            floor = shortcut(node, &others), if voters.len() >= SHORTCUT_VOTERS => floor,
+        };
+        node.log.save_term(floor.term).await?;
+        if copy::reach(node, &floor).await? {
+            node.log.flush().await?;
+            node.log.note_joined();
+            return Ok(());
+        }
+        sleep(node.settings.heartbeat()).await;
+    }
+}
+
+/// This node is silent, so an entry made from now on is committed only by a majority of the others.
+/// That entry is after all that was committed before, and no candidate that this node may once
+/// have voted for can win without it.
+async fn shortcut(node: &Node, others: &[String]) -> Floor {
+    loop {
+        sleep(node.settings.election()).await;
+        let requests = others.iter().map(|name| {
+            let vouch = async move {
+                let id =
+                    ask(&node.transport.peer(name), Vouch, 2 * node.settings.election()).await?;
+                io::Result::Ok(Floor { id, term: id.term, holder: name.clone() })
+            };
+            vouch.boxed()
+        });
+        if let Ok((floor, _)) = select_ok(requests).await {
+            return floor;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What voters say to each other. These are our own types, so that the bytes do not change with
+//! the Raft library.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::LogId;
+use crate::log::Manifest;
+
+/// A request, posted to the route of that name.
+pub trait Question: Serialize + DeserializeOwned {
+    const ROUTE: &str;
+    type Answer: Serialize + DeserializeOwned;
+}
+
+macro_rules! routes {
+    ($($route:literal: $question:ty => $answer:ty,)*) => {$(
+        impl Question for $question {
+            const ROUTE: &str = $route;
+            type Answer = $answer;
+        }
+    )*};
+}
+
+routes! {
+    "heartbeat": Append => Appended,
+    "vote": Canvass => Ballot,
+    "snapshot": Snapshot => Vote,
+    "may-lead": MayLead => bool,
+    "hand-over": HandOver => (),
+    "barrier": Barrier => LogId,
+    "roll": RollCall => Presence,
+    "vouch": Vouch => LogId,
+    "fetch": Fetch => Piece,
+}
+
+/// The route that is upgraded to a stream of [`Append`]s, each answered in order.
+pub const REPLICATE_ROUTE: &str = "replicate";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub term: u64,
+    pub voter: u64,
+    /// Whether a majority is known to have granted it.
+    pub won: bool,
+}
+
+/// Its frame carries the entries.
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub leader: Vote,
+    pub previous: Option<LogId>,
+    pub committed: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Synced(Option<LogId>),
+    Conflict { previous: LogId, hint: Option<Vec<LogId>> },
+    Deposed(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Canvass {
+    /// A pre-vote, which changes nothing.
+    pub trial: bool,
+    pub candidate: Vote,
+    pub last: Option<LogId>,
+    pub handed_over_by: Option<Vote>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ballot {
+    pub granted: bool,
+    pub vote: Vote,
+    pub last: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub leader: Vote,
+    pub manifest: Manifest,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MayLead;
+
+#[derive(Serialize, Deserialize)]
+pub struct HandOver {
+    pub leader: Vote,
+    pub to: u64,
+    pub last: Option<LogId>,
+}
+
+/// Asks the leader for a ReadIndex.
+#[derive(Serialize, Deserialize)]
+pub struct Barrier;
+
+#[derive(Serialize, Deserialize)]
+pub struct RollCall;
+
+/// Covers entries that were not yet synced when asked, and is sent once they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Presence {
+    pub boot: u64,
+    pub term: u64,
+    /// Empty on an empty disk.
+    pub voters: Vec<String>,
+    /// `None` on an empty disk.
+    pub last: Option<LogId>,
+    /// Above `last` if the disk is known to have lost entries.
+    pub reached: Option<LogId>,
+}
+
+/// Asks the leader to commit a fresh entry, and to name it.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch;
+
+/// Asks for the entries after `after`, from a log that holds `floor`.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    pub floor: LogId,
+    pub after: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Piece {
+    /// The frame carries them.
+    Entries,
+    /// They are purged. Start from here instead.
+    Checkpoint(Manifest),
+    /// This log has another entry in place of `after`, or none.
+    Mismatch,
+    FloorGone,
+}

@@ -1,0 +1,112 @@
+//! Keeps a running Raft in line with what the state machine has asked for.
+
+use std::cmp::Reverse;
+use std::io;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::node::{Node, Orders};
+use crate::raft::{Metrics, Raft};
+use crate::rpc::ask;
+use crate::rpc::messages::MayLead;
+use crate::{Phase, Status};
+
+/// Returns when this node leads and should not, and fails if Raft has.
+pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()> {
+    let mut metrics = raft.metrics();
+    let mut orders = node.orders.subscribe();
+    let mut ticks = interval(node.settings.heartbeat());
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut silence = Silence::default();
+    loop {
+        let Orders { may_lead, purge_index } = *orders.borrow_and_update();
+        if raft.runtime_config().is_elect_enabled() != may_lead {
+            raft.runtime_config().elect(may_lead);
+        }
+        let status = status(&metrics.borrow_and_update(), voters)?;
+        let leading = status.leading;
+        node.publish(|published| *published = status);
+        if leading && !may_lead && !hand_over(node, raft).await {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                let now = metrics.borrow_watched().clone();
+                if voters.len() > 1 && silence.is_too_long(node, &now) {
+                    tracing::warn!("no majority answers this leader, so it steps down");
+                    return Ok(());
+                }
+                trim(node, raft, &now, purge_index).await?;
+            }
+            _ = orders.changed() => {}
+            changed = metrics.changed() => changed.map_err(io::Error::other)?,
+        }
+    }
+}
+
+fn status(metrics: &Metrics, voters: &[String]) -> io::Result<Status> {
+    metrics.running_state.clone().map_err(io::Error::other)?;
+    Ok(Status {
+        phase: Phase::Voting,
+        term: metrics.current_term,
+        leading: metrics.state.is_leader(),
+        leader: metrics.current_leader.and_then(|id| voters.get(id as usize).cloned()),
+    })
+}
+
+/// How long a leader has gone without hearing from a majority. Left alone it would lead for ever,
+/// and if it can still send, keep the others from electing anyone.
+///
+/// It counts ticks and not time, so that a stall of the whole machine does not cost an election.
+#[derive(Default)]
+struct Silence {
+    last_heard: Option<openraft::TokioInstant>,
+    ticks: u32,
+}
+
+impl Silence {
+    fn is_too_long(&mut self, node: &Node, metrics: &Metrics) -> bool {
+        let heard = metrics.last_quorum_acked.map(|instant| instant.into_inner());
+        let silent = metrics.state.is_leader() && heard == self.last_heard;
+        *self = Self { last_heard: heard, ticks: if silent { self.ticks + 1 } else { 0 } };
+        node.settings.heartbeat() * self.ticks > 2 * node.settings.election()
+    }
+}
+
+/// Tells openraft of a new checkpoint, and once it knows, purges.
+async fn trim(node: &Node, raft: &Raft, metrics: &Metrics, purge_index: u64) -> io::Result<()> {
+    let checkpoint = node.log.look(|state| state.applied()).map(Into::into);
+    if metrics.snapshot < checkpoint {
+        raft.trigger().snapshot().await.map_err(io::Error::other)?;
+    }
+    let [covered, purged] =
+        [metrics.snapshot, metrics.purged].map(|id| id.map_or(0, |id| id.index()));
+    if purged < purge_index.min(covered) {
+        raft.trigger().purge_log(purge_index).await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+/// Offers the lead to the willing follower that has the most. False if this node still leads.
+pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let manifest = node.log.look(|state| state.manifest.clone());
+    let (Some(progress), Some(manifest)) = (metrics.replication, manifest) else { return true };
+    let patience = node.settings.election();
+
+    let mut followers: Vec<_> = progress.into_iter().filter(|(id, _)| *id != metrics.id).collect();
+    followers.sort_by_key(|(_, matched)| Reverse(*matched));
+    let willing = join_all(followers.iter().map(async |&(id, _)| {
+        let peer = node.transport.peer(&manifest.voters[id as usize]);
+        ask(&peer, MayLead, patience / 2).await.unwrap_or(false).then_some(id)
+    }));
+    let Some(heir) = willing.await.into_iter().flatten().next() else { return false };
+
+    // This node stays until the heir has won, because the heir may need its vote.
+    let succeeded = |now: &Metrics| now.current_leader.is_some_and(|leader| leader != now.id);
+    raft.trigger().transfer_leader(heir).await.is_ok()
+        && raft.wait(Some(patience)).metrics(succeeded, "hand-over").await.is_ok()
+}
