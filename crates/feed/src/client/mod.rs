@@ -180,14 +180,14 @@ impl FeedClient {
         self.0.workers.run(Lane::Compute, move || parts.into_iter().map(check).collect()).await
     }
 
-    /// Tries each source in turn, after passing over the first `skip`.
+    /// Tries each source in turn, after passing over the first `skip` of those in good standing.
     async fn ask<T, F>(&self, skip: usize, request: impl Fn(Peer) -> F) -> Result<T, FeedError>
     where
         F: Future<Output = Result<T, Miss>>,
     {
         let mut order = self.order();
-        let skip = skip.checked_rem(order.len()).unwrap_or(0);
-        order.rotate_left(skip);
+        let sound = order.len().saturating_sub(self.0.failed.lock().len());
+        order[..sound].rotate_left(skip.checked_rem(sound).unwrap_or(0));
         let mut round = Round::default();
         for source in order {
             match request(source.clone()).await {

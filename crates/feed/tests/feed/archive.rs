@@ -1,0 +1,164 @@
+//! What the archive keeps, and how it gets back what it lacks.
+
+use rootbook_feed::*;
+use rootbook_host::{Host, MemoryDisk};
+use rootbook_protocol::{Form, SliceRange};
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_readable_before_it_is_written() {
+    let (chain, disk) = (Chain::new(1), MemoryDisk::new());
+    let genesis = chain.batch(0);
+    Archive::found(&disk, (*genesis.published).clone(), (*genesis.assets).clone()).unwrap();
+    let archive = Archive::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
+
+    let calls = disk.calls();
+    archive.append(chain.batch(1)).await.unwrap();
+    chain.assert_has(1, &archive.batch(1, Form::Blind, None).await.unwrap());
+    assert_eq!(archive.headers(0, 9).await.unwrap(), [chain.signed(0), chain.signed(1)]);
+    assert_eq!((disk.calls(), *archive.durable().borrow()), (calls, Some(0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_batch_comes_back_from_disk_in_both_forms() {
+    let (chain, disk) = (Chain::new(7), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, 0..=7).await;
+    let kept = Kept::uncached(&disk.power_cut(0)).await;
+    for batch in 0..=7 {
+        for form in [Form::Open, Form::Blind] {
+            for range in [None, SliceRange::new(1, 2).ok()] {
+                chain.assert_has(batch, &kept.archive.batch(batch, form, range).await.unwrap());
+            }
+        }
+    }
+    assert_eq!(kept.archive.slice(3, Form::Open, 2).await.unwrap(), chain.batch(3).slices[2]);
+    assert_eq!(kept.archive.published(8).await, Err(ReadError::NotYet(8)));
+    for (batch, slice) in [(0, 0), (3, 4), (3, 256)] {
+        let missing = kept.archive.slice(batch, Form::Open, slice).await;
+        assert_eq!(missing, Err(ReadError::NoSuchSlice { batch, slice }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
+    let chain = Chain::new(20);
+    let by_age = ArchiveSettings { keep_ms: 2000, cache_bytes: 0, ..Default::default() };
+    let by_size = ArchiveSettings { keep_bytes: 1, ..by_age };
+    for (settings, oldest) in [(by_age, 16), (by_size, 20)] {
+        let disk = MemoryDisk::new();
+        let kept = Kept::open(&disk, settings).await.unwrap();
+        kept.add(&chain, 0..=20).await;
+        for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(u64::MAX), oldest)] {
+            floor.inspect(|&floor| kept.archive.set_floor(floor));
+            pass_seconds(1).await;
+            assert_eq!(kept.archive.oldest(), Some(oldest));
+            let files = disk.files().into_iter().filter(|(name, _)| name.ends_with(".batch"));
+            assert_eq!(files.count() as u64, 21 - oldest);
+        }
+        assert_eq!(kept.archive.published(3).await, Err(ReadError::Gone(3)));
+        assert_eq!(kept.archive.headers(0, 100).await.unwrap().len(), 21);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_are_found_by_id_and_a_gap_is_never_taken_for_absence() {
+    let chain = Chain::new(40);
+    let whole = Kept::uncached(&MemoryDisk::new()).await;
+    whole.add(&chain, 0..=40).await;
+    let gapped = Kept::uncached(&MemoryDisk::new()).await;
+    gapped.add(&chain, 0..=9).await;
+    gapped.add(&chain, 30..=40).await;
+
+    for id in 0..=420 {
+        let wanted = (0..=40).map(|batch| chain.signed(batch)).find(|one| one.header.id == id);
+        assert_eq!(whole.archive.header_by_id(id).await, Ok(wanted));
+        if let Ok(found) = gapped.archive.header_by_id(id).await {
+            assert_eq!(found, wanted);
+        }
+    }
+    assert!(gapped.archive.header_by_id(205).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_header_for_a_batch_is_refused_and_a_repeat_changes_nothing() {
+    let (chain, disk) = (Chain::new(5), MemoryDisk::new());
+    let kept = Kept::uncached(&disk).await;
+    kept.add(&chain, 0..=5).await;
+
+    let calls = disk.calls();
+    kept.add(&chain, 0..=5).await;
+    for batch in [2, 5] {
+        let other = chain.branch(batch - 1, |header| header.id += 1);
+        let Err(WriteError::Fork(both)) = kept.archive.append(other.batch(batch)).await else {
+            panic!("batch {batch} was taken twice");
+        };
+        assert_eq!(*both, [chain.signed(batch), other.signed(batch)]);
+    }
+    assert_eq!(disk.calls(), calls);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_of_key_are_found_after_a_restart_even_back_to_an_old_key() {
+    let mut chain = Chain::new(4);
+    for (signer, newest) in [(1, 5), (2, 20), (1, 30), (2, 35)] {
+        chain.hand_over(signer);
+        chain = chain.grown_to(newest);
+    }
+    let handovers = [5, 6, 21, 31].map(|batch| chain.signed(batch));
+    let disk = MemoryDisk::new();
+    Kept::uncached(&disk).await.add(&chain, 0..=15).await;
+
+    let disk = disk.kill();
+    let kept = Kept::uncached(&disk).await;
+    assert_eq!(kept.archive.handovers().await.unwrap(), handovers[..2]);
+    kept.add(&chain, 16..=35).await;
+    assert_eq!(kept.archive.handovers().await.unwrap(), handovers);
+
+    let kept = Kept::uncached(&disk.kill()).await;
+    let peers = Cluster::new(1, 0).client("ledger-1", Sources::Ledgers);
+    tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(5) => {} }
+    assert_eq!(kept.archive.handovers().await.unwrap(), handovers);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gaps_and_damage_are_mended_from_a_peer() {
+    let (cluster, chain, disk) = (Cluster::new(2, 0), Chain::new(30), MemoryDisk::new());
+    let kept = Kept::uncached(&disk).await;
+    kept.add(&chain, 0..=9).await;
+    kept.add(&chain, 20..=30).await;
+    kept.archive.set_floor(15);
+    disk.flip_bit("archive/000000000004.batch", 8 * 1500);
+    disk.flip_bit("archive/000000000000.headers", 8 * 365 * 25 + 100);
+    assert_eq!(check(&disk).unwrap().len(), 3);
+
+    let (archive, peers) = (kept.archive.clone(), cluster.client("ledger-1", Sources::Ledgers));
+    tokio::spawn(async move { archive.mend(&peers).await });
+    // The peer comes up late, so the first tries fail.
+    pass_seconds(5).await;
+    let _peer = cluster.hub("ledger-2", &chain, 0..=30).await;
+    pass_seconds(20).await;
+
+    let disk = disk.power_cut(0);
+    assert_eq!(check(&disk).unwrap(), []);
+    let kept = Kept::uncached(&disk).await;
+    assert_eq!(kept.archive.headers(0, 100).await.unwrap().len(), 31);
+    for batch in [4, 15, 19] {
+        chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.unwrap());
+    }
+    assert_eq!(kept.archive.published(14).await, Err(ReadError::Gone(14)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_is_not_filled_with_headers_from_another_branch() {
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(9));
+    let other = chain.branch(4, |header| header.id += 1).grown_to(9);
+    let _peer = cluster.hub("ledger-2", &other, 0..=9).await;
+    let kept = Kept::uncached(&MemoryDisk::new()).await;
+    kept.add(&chain, 0..=2).await;
+    kept.add(&chain, 8..=9).await;
+
+    let peers = cluster.client("ledger-1", Sources::Ledgers);
+    tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
+    assert_eq!(kept.archive.header(5).await, Err(ReadError::Gone(5)));
+}

@@ -1,0 +1,103 @@
+//! The board of cosignatures.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use rootbook_feed::hub::post_cosignatures;
+use rootbook_feed::*;
+use rootbook_host::{Aftermath, DiskFault, MemoryDisk};
+use rootbook_protocol::{Cosignature, Form, Header};
+use tokio_util::sync::CancellationToken;
+
+use crate::support::*;
+
+fn cosign(header: &Header, auditor: u8) -> Cosignature {
+    Cosignature::new(header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_enrolled_auditors_word_on_this_very_header_counts() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    let (board, header) = (cluster.board(&MemoryDisk::new()).await, chain.signed(1).header);
+    let forged = Cosignature { auditor: auditor_key(2).public(), ..cosign(&header, 1) };
+    let elsewhere = cosign(&Header { id: 99, ..header }, 3);
+    let good = cosign(&header, 4);
+
+    assert_eq!(board.add(vec![forged, good, elsewhere]).await, Err(Unaccepted::Forged));
+    assert_eq!(board.add(vec![cosign(&header, 77), good]).await, Err(Unaccepted::Stranger));
+    assert_eq!(board.cosignatures(&header), [good]);
+
+    cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors[3].last_batch = Some(0));
+    assert_eq!(board.cosignatures(&header), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_from_one_auditor_is_bounded_and_pushes_out_no_other() {
+    let (mut cluster, disk) = (Cluster::new(1, 0), MemoryDisk::new());
+    cluster.settings.board.keep_batches = 4;
+    let (board, header) = (cluster.board(&disk).await, Chain::new(1).signed(1).header);
+    let writing = board.clone();
+    tokio::spawn(async move { writing.run(CancellationToken::new()).await });
+    board.add(vec![cosign(&header, 1)]).await.unwrap();
+    for number in 0..1000 {
+        let flood = Header { batch: 5 + number.min(800), id: number, ..header };
+        board.add(vec![cosign(&flood, 2)]).await.unwrap();
+        pass_seconds(1).await;
+    }
+    assert_eq!(board.cosignatures(&header), [cosign(&header, 1)]);
+    assert!(disk.used_bytes() < 100 * 155);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cosignatures_survive_a_failure_at_every_call_and_then_a_power_cut() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(4));
+    for call in 0..12 {
+        for aftermath in [Aftermath::Lost, Aftermath::Landed, Aftermath::Short] {
+            let disk = MemoryDisk::new();
+            let board = cluster.board(&disk).await;
+            let writing = board.clone();
+            let writer = tokio::spawn(async move { writing.run(CancellationToken::new()).await });
+            disk.fail_after(call, DiskFault::Error(ErrorKind::Other, aftermath));
+            for batch in &chain.batches {
+                board
+                    .add(vec![cosign(batch.header(), 1), cosign(batch.header(), 2)])
+                    .await
+                    .unwrap();
+                pass_seconds(3).await;
+            }
+            writer.abort();
+
+            let disk = disk.power_cut(call);
+            assert_eq!(check(&disk).unwrap(), []);
+            disk.flip_bit("board/cosignatures", 900);
+            assert_eq!(check(&disk).unwrap()[0].file, "board/cosignatures");
+            let board = cluster.board(&disk).await;
+            let counts = chain.batches.iter().map(|batch| board.cosignatures(batch.header()).len());
+            assert_eq!(Vec::from_iter(counts), [1, 2, 2, 2, 2], "call {call}, {aftermath:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_server_gathers_from_every_hub_and_waits_for_enough() {
+    let (cluster, chain) = (Cluster::new(1, 2), Chain::new(2));
+    let [old, new] = [1, 2].map(|batch| chain.signed(batch).header);
+    let first = cluster.hub("relay-1", &chain, 0..=2).await;
+    first.board.add(vec![cosign(&old, 1), cosign(&new, 1)]).await.unwrap();
+
+    let board = cluster.board(&MemoryDisk::new()).await;
+    let (following, transport) = (board.clone(), cluster.transport("prover-1"));
+    tokio::spawn(async move { following.follow_hubs(&transport, Default::default(), || 2).await });
+    let post = async {
+        pass_seconds(10).await;
+        let second = cluster.hub("relay-2", &chain, 0..=2).await;
+        for (auditor, hub) in [(2, "relay-1"), (2, "relay-2"), (3, "relay-2")] {
+            let hub = cluster.peer(&format!("auditor-{auditor}"), hub);
+            post_cosignatures(&hub, &[cosign(&new, auditor)]).await.unwrap();
+        }
+        second
+    };
+    let (enough, _second) = tokio::join!(soon(board.wait_for(&new, |all| all.len() >= 3)), post);
+    assert_eq!((enough.len(), board.cosignatures(&old).len()), (3, 0));
+    assert_eq!(first.calls_to("prover-1"), 1, "heartbeats keep an idle stream open");
+}

@@ -1,0 +1,161 @@
+//! The archive under power cuts, failed calls, a full disk and flipped bits.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use rootbook_feed::*;
+use rootbook_host::{Aftermath, DiskFault, MemoryDisk};
+use rootbook_protocol::Form;
+use tokio::time::timeout;
+
+use crate::support::*;
+
+const NEWEST: u64 = 6;
+
+/// Appends in groups of one, two and four, and gives what the archive called durable.
+async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<u64> {
+    let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
+    let kept = Kept::open(disk, settings).await.ok()?;
+    kept.archive.set_floor(2);
+    for batch in 0..=NEWEST {
+        let _stopped = kept.archive.append(chain.batch(batch)).await;
+        if [0, 2, NEWEST].contains(&batch) {
+            pass_seconds(2).await;
+        }
+    }
+    *kept.archive.durable().borrow()
+}
+
+/// Nothing durable is lost, nothing is torn, there is no gap, and the archive takes more.
+async fn assert_recovers(disk: &MemoryDisk, chain: &Chain, durable: Option<u64>, case: &str) {
+    assert_eq!(check(disk).unwrap(), [], "{case}");
+    let kept = Kept::uncached(disk).await;
+    let head = kept.archive.head().map(|head| head.batch());
+    assert!(head >= durable, "{case}: {durable:?} was durable, but the head is {head:?}");
+    for batch in (2..=NEWEST).filter(|&batch| Some(batch) <= head) {
+        chain.assert_has(batch, &kept.archive.batch(batch, Form::Open, None).await.expect(case));
+    }
+    kept.add(chain, head.map_or(0, |head| head + 1)..=NEWEST + 1).await;
+    let headers = Vec::from_iter((0..=NEWEST + 1).map(|batch| chain.signed(batch)));
+    assert_eq!(kept.archive.headers(0, 100).await.unwrap(), headers, "{case}");
+}
+
+async fn calls_in_a_clean_run(chain: &Chain) -> u64 {
+    let disk = MemoryDisk::new();
+    assert_eq!(write_chain(&disk, chain).await, Some(NEWEST));
+    disk.calls()
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_is_cut_at_every_call_and_again_during_recovery() {
+    let chain = Chain::new(NEWEST + 1);
+    for call in 0..=calls_in_a_clean_run(&chain).await {
+        for seed in 0..12 {
+            let disk = MemoryDisk::new();
+            disk.fail_after(call, DiskFault::PowerOff);
+            let durable = write_chain(&disk, &chain).await;
+
+            let disk = disk.power_cut(seed);
+            disk.fail_after(seed % 6, DiskFault::PowerOff);
+            let durable = durable.max(write_chain(&disk, &chain).await);
+            let case = format!("call {call}, seed {seed}");
+            assert_recovers(&disk.power_cut(seed + 1), &chain, durable, &case).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_call_fails_in_every_way() {
+    let chain = Chain::new(NEWEST + 1);
+    let mut stopped = 0;
+    for call in 0..calls_in_a_clean_run(&chain).await {
+        for kind in [ErrorKind::Interrupted, ErrorKind::Other, ErrorKind::StorageFull] {
+            for aftermath in [Aftermath::Lost, Aftermath::Landed, Aftermath::Short] {
+                let disk = MemoryDisk::new();
+                disk.fail_after(call, DiskFault::Error(kind, aftermath));
+                let first = write_chain(&disk, &chain).await;
+                stopped += u32::from(first != Some(NEWEST));
+
+                // A restart that finds the failed writes still in the page cache.
+                let disk = disk.kill();
+                let durable = first.max(write_chain(&disk, &chain).await);
+                let case = format!("call {call}, {kind:?}, {aftermath:?}");
+                assert_eq!(durable, Some(NEWEST), "{case}");
+                assert_recovers(&disk.power_cut(call), &chain, durable, &case).await;
+            }
+        }
+    }
+    assert!(stopped > 0, "a failed sync should stop the writes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_bounds_the_backlog_says_why_and_heals() {
+    let (chain, disk) = (Chain::new(20), MemoryDisk::new());
+    let settings = ArchiveSettings { backlog_bytes: 5000, ..Default::default() };
+    let kept = Kept::open(&disk, settings).await.unwrap();
+    kept.add(&chain, 0..=2).await;
+
+    disk.set_capacity(Some(disk.used_bytes()));
+    let mut next = 3;
+    while timeout(Duration::from_secs(5), kept.archive.append(chain.batch(next))).await.is_ok() {
+        next += 1;
+    }
+    assert_eq!(next, 6);
+    assert!(kept.archive.is_full() && kept.archive.trouble().is_some());
+    assert_eq!(*kept.archive.durable().borrow(), Some(2));
+
+    disk.set_capacity(None);
+    kept.add(&chain, next..=20).await;
+    assert_eq!((kept.archive.trouble(), kept.archive.oldest()), (None, Some(0)));
+    assert_eq!(check(&disk.power_cut(0)).unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_disk_makes_room_by_dropping_what_the_floor_lets_go() {
+    let (chain, disk) = (Chain::new(30), MemoryDisk::new());
+    disk.set_capacity(Some(25_000));
+    let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
+    let kept = Kept::open(&disk, settings).await.unwrap();
+    kept.archive.set_floor(u64::MAX);
+    for batch in 0..=30 {
+        kept.add(&chain, batch..=batch).await;
+    }
+    assert!((20..30).contains(&kept.archive.oldest().unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_anywhere_is_named_and_never_read_as_data() {
+    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
+    let kept = Kept::uncached(&disk).await;
+    kept.add(&chain, 0..=2).await;
+    pass_seconds(1).await;
+
+    for (file, size) in disk.files() {
+        for byte in 0..size {
+            disk.flip_bit(&file, 8 * byte + byte % 8);
+            let [damage] = &check(&disk).unwrap()[..] else { panic!("{file}, byte {byte}") };
+            assert!(damage.file == file && damage.offset <= byte, "{damage} for byte {byte}");
+            for batch in 0..=2 {
+                if let Ok(read) = kept.archive.batch(batch, Form::Open, None).await {
+                    chain.assert_has(batch, &read);
+                }
+                if let Ok(signed) = kept.archive.header(batch).await {
+                    assert_eq!(signed, chain.signed(batch));
+                }
+            }
+            disk.flip_bit(&file, 8 * byte + byte % 8);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_newest_batch_is_replaced_when_it_is_appended_again() {
+    let (chain, disk) = (Chain::new(3), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, 0..=3).await;
+    disk.flip_bit("archive/000000000003.batch", 800);
+
+    let kept = Kept::uncached(&disk).await;
+    assert_eq!(*kept.archive.durable().borrow(), Some(2));
+    kept.add(&chain, 3..=3).await;
+    assert_eq!((check(&disk).unwrap(), *kept.archive.durable().borrow()), (vec![], Some(3)));
+}

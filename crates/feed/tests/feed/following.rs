@@ -1,0 +1,239 @@
+//! A follower against sources that fail, lag and lie. `auditor-1` starts on the first of them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rootbook_feed::*;
+use rootbook_protocol::*;
+
+use crate::support::*;
+
+async fn expect_batches(
+    follower: &mut Follower,
+    chain: &Chain,
+    batches: impl Iterator<Item = u64>,
+) {
+    for batch in batches {
+        chain.assert_has(batch, &soon(follower.next()).await.unwrap());
+    }
+}
+
+async fn expect_fault(cluster: &Cluster, follower: &mut Follower) -> Finding {
+    let Err(FeedError::Contradiction(evidence)) = soon(follower.next()).await else {
+        panic!("the contradiction went unnoticed");
+    };
+    evidence.check(&cluster.trust.borrow().keyring()).unwrap()
+}
+
+fn follow(cluster: &Cluster, chain: &Chain, after: u64) -> Follower {
+    cluster.client("auditor-1", Sources::Hubs).follow(chain.signed(after), Form::Open, None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_and_new_batches_arrive_in_each_form_and_range_and_show_what_was_seen() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(9));
+    let hub = cluster.hub("ledger-1", &chain, 0..=4).await;
+    let mut followers = Vec::new();
+    for form in [Form::Open, Form::Blind] {
+        for range in [None, SliceRange::new(2, 3).ok()] {
+            let client = cluster.client("auditor-1", Sources::Hubs);
+            followers.push(client.follow(chain.signed(1), form, range));
+        }
+    }
+    pass_seconds(30).await;
+    hub.kept.add(&chain, 5..=9).await;
+    for follower in &mut followers {
+        expect_batches(follower, &chain, 2..=9).await;
+    }
+    let shown = Vec::from_iter(hub.conduct.lock().calls.iter().map(|(_, seen)| *seen));
+    assert_eq!(shown, [Some(chain.signed(1)); 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_part_of_a_batch_is_corrupted_in_turn_and_fetched_elsewhere() {
+    // Large enough that the first slices are passed on before the last are read.
+    let chain = Chain::sized(3, 2, 3000);
+    for form in [Form::Open, Form::Blind] {
+        let honest = Cluster::new(1, 0).hub("ledger-1", &chain, 0..=3).await;
+        let batch = honest.kept.archive.batch(3, form, None).await.unwrap();
+        let mut parts = batch.slices.clone();
+        parts.push(batch.published.encode().into());
+        parts.extend((form == Form::Open).then(|| batch.assets.encode().into()));
+
+        for part in parts {
+            let cluster = Cluster::new(2, 0);
+            let liar = cluster.hub("ledger-1", &chain, 0..=3).await;
+            let other = cluster.hub("ledger-2", &chain, 0..=3).await;
+            let mut bad = part.to_vec();
+            bad[part.len() / 3] ^= 1;
+            liar.conduct.lock().swap = Some((part, Bytes::from(bad)));
+
+            let client = cluster.client("auditor-1", Sources::Hubs);
+            expect_batches(&mut client.follow(chain.signed(0), form, None), &chain, 1..=3).await;
+            assert_eq!(other.calls_to("stream"), 1);
+            let client = cluster.client("auditor-1", Sources::Hubs);
+            chain.assert_has(3, &client.batch(3, form, None).await.unwrap());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_ledger_or_key_is_never_believed_and_is_no_evidence() {
+    let chain = Chain::new(4);
+    let other_ledger = chain.branch(2, |header| header.ledger = LedgerId([8; 32]));
+    let mut stranger = chain.clone();
+    stranger.signer = 66;
+    let mut stranger = stranger.branch(2, |_| {});
+    stranger.hand_over(67);
+    for false_chain in [other_ledger.grown_to(4), stranger] {
+        let cluster = Cluster::new(2, 0);
+        let _liar = cluster.hub("ledger-1", &false_chain, 0..=4).await;
+        let client = cluster.client("auditor-1", Sources::Hubs);
+        assert!(matches!(client.published(3).await, Err(FeedError::Unavailable(_))));
+        assert!(matches!(client.headers(0, 5).await, Err(FeedError::Unavailable(_))));
+
+        let mut follower = client.follow(chain.signed(2), Form::Open, None);
+        assert!(tokio::time::timeout(Duration::from_secs(20), follower.next()).await.is_err());
+        let _honest = cluster.hub("ledger-2", &chain, 0..=4).await;
+        expect_batches(&mut follower, &chain, 3..=4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swapped_middle_header_is_caught() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(6));
+    let hub = cluster.hub("ledger-1", &chain, 0..=2).await;
+    hub.kept.add(&chain.branch(2, |header| header.id += 1), 3..=3).await;
+    hub.kept.add(&chain, 4..=6).await;
+    let headers = cluster.client("auditor-1", Sources::Hubs).headers(0, 7).await;
+    assert!(matches!(headers, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
+
+    let mut follower = follow(&cluster, &chain, 2);
+    soon(follower.next()).await.unwrap();
+    let fault = Fault::BrokenLink(LinkError::Previous);
+    assert_eq!(expect_fault(&cluster, &mut follower).await, Finding { batch: Some(4), fault });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_is_surfaced_whether_it_is_streamed_or_only_probed() {
+    let chain = Chain::new(3);
+    let other = chain.branch(2, |header| header.id += 1).grown_to(5);
+    let fork = Finding { batch: Some(3), fault: Fault::Fork };
+
+    let cluster = Cluster::new(1, 0);
+    let _hub = cluster.hub("ledger-1", &other, 0..=5).await;
+    assert_eq!(expect_fault(&cluster, &mut follow(&cluster, &chain, 3)).await, fork);
+
+    let cluster = Cluster::new(2, 0);
+    let _ours = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let _theirs = cluster.hub("ledger-2", &other, 0..=3).await;
+    assert_eq!(expect_fault(&cluster, &mut follow(&cluster, &chain, 3)).await, fork);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_signed_asset_list_that_belies_its_header_is_evidence() {
+    let cluster = Cluster::new(1, 0);
+    let chain = Chain::new(2).branch(2, |header| header.asset_count += 1);
+    let _hub = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let finding = expect_fault(&cluster, &mut follow(&cluster, &chain, 2)).await;
+    assert_eq!(finding, Finding { batch: Some(3), fault: Fault::BadAssets });
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_trust_file_follows_changes_of_key() {
+    let (cluster, mut chain) = (Cluster::new(1, 0), Chain::new(2));
+    chain.hand_over(1);
+    chain.hand_over(2);
+    let chain = chain.grown_to(8);
+    let hub = cluster.hub("ledger-1", &chain, 0..=8).await;
+
+    expect_batches(&mut follow(&cluster, &chain, 0), &chain, 1..=8).await;
+    assert_eq!(hub.calls_to("handovers"), 0);
+    let newcomer = cluster.client("auditor-2", Sources::Hubs);
+    assert_eq!(newcomer.head().await.unwrap().signed, chain.signed(8));
+    assert_eq!(newcomer.handovers().await.unwrap(), [chain.signed(3), chain.signed(4)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_moves_when_its_source_dies_stalls_or_lags() {
+    let chain = Chain::new(6);
+    for failure in ["dies", "stalls", "lags"] {
+        let cluster = Cluster::new(2, 0);
+        let first = cluster.hub("ledger-1", &chain, 0..=3).await;
+        let second = cluster.hub("ledger-2", &chain, 0..=3).await;
+        let mut follower = follow(&cluster, &chain, 0);
+        expect_batches(&mut follower, &chain, 1..=3).await;
+        assert_eq!(follower.source().unwrap(), "ledger-1");
+
+        if failure == "dies" {
+            first.stop.cancel();
+        } else if failure == "stalls" {
+            first.conduct.lock().hang_at = Some(chain.batch(4).slices[2].clone());
+            first.kept.add(&chain, 4..=6).await;
+        }
+        second.kept.add(&chain, 4..=6).await;
+        expect_batches(&mut follower, &chain, 4..=6).await;
+        assert_eq!(follower.source().unwrap(), "ledger-2", "when it {failure}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_source_is_left_but_a_slow_consumer_blames_nobody() {
+    let chain = Chain::new(60);
+    for (delay_ms, ends_on) in [(100, "ledger-2"), (0, "ledger-1")] {
+        let cluster = Cluster::new(2, 0);
+        let first = cluster.hub("ledger-1", &chain, 0..=0).await;
+        let second = cluster.hub("ledger-2", &chain, 0..=0).await;
+        first.conduct.lock().delay_per_chunk = Duration::from_millis(delay_ms);
+        let mut follower = follow(&cluster, &chain, 0);
+        let publish = async {
+            for batch in 1..=60 {
+                first.kept.add(&chain, batch..=batch).await;
+                second.kept.add(&chain, batch..=batch).await;
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+        };
+        let consume = async {
+            pass_seconds(if delay_ms == 0 { 14 } else { 0 }).await;
+            expect_batches(&mut follower, &chain, 1..=30).await;
+            follower.source().unwrap()
+        };
+        assert_eq!(tokio::join!(biased; publish, consume).1, ends_on);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pruned_batch_is_sought_elsewhere_and_given_up_only_on_good_word() {
+    let (cluster, chain) = (Cluster::new(3, 0), Chain::new(9));
+    let _first = cluster.hub("ledger-1", &chain, 7..=9).await;
+    let mut follower = follow(&cluster, &chain, 4);
+    assert!(tokio::time::timeout(Duration::from_secs(20), follower.next()).await.is_err());
+
+    let _second = cluster.hub("ledger-2", &chain, 5..=9).await;
+    expect_batches(&mut follower, &chain, 5..=9).await;
+    assert!(matches!(soon(follow(&cluster, &chain, 2).next()).await, Err(FeedError::Gone)));
+    let client = cluster.client("auditor-1", Sources::Hubs);
+    assert!(matches!(client.published(2).await, Err(FeedError::Gone)));
+    assert!(matches!(client.published(10).await, Err(FeedError::NotYet)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_server_falls_back_to_the_ledger_while_all_relays_lag_and_then_returns() {
+    let (cluster, chain) = (Cluster::new(1, 4), Chain::new(5));
+    let _ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    let mut relays = Vec::new();
+    for number in 1..=4 {
+        relays.push(cluster.hub(&format!("relay-{number}"), &chain, 0..=2).await);
+    }
+    let client = cluster.client("prover-1", Sources::RelaysThenLedgers);
+    let mut follower = client.follow(chain.signed(0), Form::Open, None);
+    expect_batches(&mut follower, &chain, 1..=5).await;
+    pass_seconds(30).await;
+    assert_eq!(follower.source().unwrap(), "ledger-1");
+
+    for relay in &relays {
+        relay.kept.add(&chain, 3..=5).await;
+    }
+    pass_seconds(30).await;
+    assert_eq!(follower.source().unwrap(), "relay-1");
+}

@@ -1,0 +1,10 @@
+//! The feed on a disk and a network in memory, under a paused clock, so every run is the same.
+
+mod support;
+
+mod archive;
+mod board;
+mod disks;
+mod following;
+mod relaying;
+mod serving;

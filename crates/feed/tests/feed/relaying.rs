@@ -1,0 +1,138 @@
+//! Real relays between ledger nodes and auditors.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use rootbook_feed::*;
+use rootbook_host::MemoryDisk;
+use rootbook_protocol::{Evidence, Form, Root};
+use rootbook_wire::{NodeStatus, State};
+
+use crate::support::*;
+
+async fn standing(cluster: &Cluster) -> (State, Option<u64>) {
+    pass_seconds(5).await;
+    let call = cluster.peer("exchange-1", "relay-1").get("/v1/status");
+    let status: NodeStatus = call.json().await.unwrap();
+    (status.state, status.batch)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ledger_sends_the_same_for_thirty_auditors_as_for_one() {
+    let chain = Chain::new(12);
+    let mut sent = Vec::new();
+    for auditors in [1, AUDITORS] {
+        let cluster = Cluster::new(1, 1);
+        let ledger = cluster.hub("ledger-1", &chain, 0..=6).await;
+        let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+        pass_seconds(1).await;
+        // They start from before the relay did, so it must fetch older batches too.
+        let follow = |number| {
+            let client = cluster.client(&format!("auditor-{number}"), Sources::Hubs);
+            client.follow(chain.signed(0), Form::Blind, None)
+        };
+        let mut followers = Vec::from_iter((1..=auditors).map(follow));
+        ledger.kept.add(&chain, 7..=12).await;
+        for follower in &mut followers {
+            for batch in 1..=12 {
+                chain.assert_has(batch, &soon(follower.next()).await.unwrap());
+            }
+        }
+        sent.push(ledger.conduct.lock().sent_bytes);
+    }
+    assert_eq!(sent[0], sent[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_another_node() {
+    let (cluster, chain) = (Cluster::new(2, 1), Chain::sized(1, 2, 6000));
+    let first = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+    assert_eq!(standing(&cluster).await, (State::Ready, Some(0)));
+    let client = cluster.client("auditor-2", Sources::Hubs);
+    let mut early = client.follow(chain.signed(0), Form::Blind, "0-1".parse().ok());
+    let mut whole = client.follow(chain.signed(0), Form::Blind, None);
+
+    first.conduct.lock().hang_at = Some(chain.batch(1).slices[2].clone());
+    first.kept.add(&chain, 1..=1).await;
+    chain.assert_has(1, &soon(early.next()).await.unwrap());
+    assert_eq!(client.head().await.unwrap().batch(), 0);
+
+    let _second = cluster.hub("ledger-2", &chain, 0..=1).await;
+    chain.assert_has(1, &soon(whole.next()).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
+    let (cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(20), MemoryDisk::new());
+    let relay = cluster.relay("relay-1", &disk);
+    assert_eq!(standing(&cluster).await, (State::Joining, None));
+    let ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    assert_eq!(standing(&cluster).await, (State::Ready, Some(5)));
+    relay.stop.cancel();
+    soon(relay.task).await.unwrap().unwrap();
+
+    ledger.kept.add(&chain, 6..=9).await;
+    let disk = disk.power_cut(0);
+    let _relay = cluster.relay("relay-1", &disk);
+    assert_eq!(standing(&cluster).await, (State::Ready, Some(9)));
+    ledger.stop.cancel();
+    assert_eq!(standing(&cluster).await, (State::Stale, Some(9)));
+
+    let _forgetful = cluster.hub("ledger-1", &chain, 18..=20).await;
+    assert_eq!(standing(&cluster).await, (State::Ready, Some(20)));
+    let client = cluster.client("auditor-1", Sources::Hubs);
+    assert_eq!(client.headers(0, 100).await.unwrap().len(), 10);
+    chain.assert_has(7, &client.batch(7, Form::Open, None).await.unwrap());
+    assert!(matches!(client.published(12).await, Err(FeedError::Gone)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_is_never_served_and_is_replaced() {
+    let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(4), MemoryDisk::new());
+    cluster.settings.archive.cache_bytes = 0;
+    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(1).await;
+    ledger.kept.add(&chain, 1..=4).await;
+    pass_seconds(1).await;
+
+    disk.flip_bit("archive/000000000002.batch", 8 * 1500);
+    let client = cluster.client("auditor-2", Sources::Hubs);
+    chain.assert_has(2, &client.batch(2, Form::Blind, None).await.unwrap());
+    pass_seconds(1).await;
+    assert_eq!(check(&disk).unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn asking_again_for_a_piece_reaches_another_ledger_node() {
+    let (cluster, chain) = (Cluster::new(2, 1), Chain::new(0));
+    let _first = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let _second = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+    pass_seconds(1).await;
+    let (client, mut pieces) = (cluster.client("auditor-2", Sources::Hubs), BTreeSet::new());
+    for attempt in 0..2 {
+        let piece = client.piece(Form::Blind, 3, attempt).await.unwrap();
+        let chunks: Vec<_> = piece.chunks.try_collect().await.unwrap();
+        pieces.insert(String::from_utf8(chunks.concat()).unwrap());
+    }
+    assert_eq!(Vec::from_iter(pieces), ["ledger-1 blind 3", "ledger-2 blind 3"]);
+    assert!(client.piece(Form::Open, 3, 0).await.is_err(), "a relay lends nobody its rights");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
+    let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
+    let chain = Chain::new(2).branch(2, |header| header.pre_root = Root::ZERO);
+    let ledger = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(1).await;
+    ledger.kept.add(&chain, 3..=3).await;
+    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+    assert!(disk.files().iter().any(|(name, _)| name.starts_with("evidence/relay-1.")));
+
+    let client = cluster.client("auditor-1", Sources::Hubs);
+    let ended = soon(client.follow(chain.signed(2), Form::Open, None).next()).await;
+    assert!(matches!(ended, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
+}

@@ -1,0 +1,143 @@
+//! Rights, refusals and limits of the feed server.
+
+use rootbook_feed::hub::{Report, Reported, post_evidence, post_report};
+use rootbook_feed::*;
+use rootbook_protocol::{Encoded, Evidence, Form};
+use rootbook_wire::{Call, State};
+
+use crate::support::*;
+
+async fn status(call: Call) -> u16 {
+    call.send_unchecked().await.unwrap().status().as_u16()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blind_key_reads_nothing_open() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
+    let _hub = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let [open, blind] = ["auditor-1", "auditor-2"].map(|name| cluster.peer(name, "ledger-1"));
+    for path in ["batches/1/FORM/0", "stream/FORM?from=1", "pieces/FORM/0"] {
+        let path = |form| format!("/v1/{path}").replace("FORM", form);
+        assert_eq!(status(blind.get(&path("open"))).await, 403);
+        assert_eq!(status(blind.get(&path("blind"))).await, 200);
+        assert_eq!(status(open.get(&path("open"))).await, 200);
+    }
+    assert_eq!(status(blind.get("/v1/assets/1")).await, 403);
+    assert_eq!(status(open.get("/v1/assets/1")).await, 200);
+    assert_eq!(status(open.get("/v1/evidence")).await, 403);
+    assert_eq!(status(blind.get("/v1/evidence/any")).await, 403);
+
+    let mut stream = blind.get("/v1/stream/blind?from=1").send().await.unwrap();
+    let mut sent = Vec::new();
+    while let Ok(Some(chunk)) = stream.chunk(std::time::Duration::from_millis(500)).await {
+        sent.extend(chunk);
+    }
+    let was_sent = |part: &[u8]| sent.windows(part.len()).any(|window| window == part);
+    let open_slice = &chain.batch(2).slices[3];
+    let (blinder, tag) = (&open_slice[21..53], &open_slice[53..69]);
+    assert!(was_sent(&chain.signed(2).encode()));
+    assert!(!was_sent(b"COIN") && !was_sent(blinder) && !was_sent(tag));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_requests_get_the_right_refusal() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(5));
+    let _hub = cluster.hub("ledger-1", &chain, 3..=5).await;
+    let peer = cluster.peer("auditor-1", "ledger-1");
+    for (path, wanted) in [
+        ("batches/6", 404),
+        ("batches/18446744073709551615/open/0", 404),
+        ("batches/2", 410),
+        ("batches/x", 400),
+        ("batches/4/open/4", 400),
+        ("batches/4/open/256", 400),
+        ("batches/4/OPEN/0", 400),
+        ("headers?from=3&count=4097", 400),
+        ("headers?from=3&count=4096", 200),
+        ("headers?from=18446744073709551615&count=9", 404),
+        ("headers?from=1", 410),
+        ("headers", 400),
+        ("assets/3", 404),
+        ("stream/open?from=0", 400),
+        ("stream/open?from=2", 410),
+        ("stream/open?from=18446744073709551615", 200),
+        ("stream/open?from=4&slices=0-4", 400),
+        ("stream/open?from=4&slices=2-1", 400),
+        ("pieces/open/4", 400),
+        ("nothing", 404),
+    ] {
+        assert_eq!(status(peer.get(&format!("/v1/{path}"))).await, wanted, "{path}");
+    }
+    let exchange = cluster.peer("exchange-1", "ledger-1");
+    for path in ["/v1/cosignatures", "/v1/reports", "/v1/evidence"] {
+        assert_eq!(status(peer.post(path, "nonsense")).await, 400, "{path}");
+        assert_eq!(status(exchange.post(path, "")).await, 403, "{path}");
+    }
+    assert_eq!(status(peer.post("/v1/reports", vec![b' '; 1 << 20])).await, 413);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
+    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(30, 2, 1000));
+    cluster.settings.archive.cache_bytes = 0;
+    let hub = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let stuck = cluster.peer("auditor-2", "ledger-1").get("/v1/stream/blind?from=1");
+    let _stuck = stuck.send().await.unwrap();
+    let client = cluster.client("auditor-3", Sources::Hubs);
+    let mut follower = client.follow(chain.signed(0), Form::Blind, None);
+
+    let start = tokio::time::Instant::now();
+    for batch in 1..=30 {
+        hub.kept.add(&chain, batch..=batch).await;
+        chain.assert_has(batch, &follower.next().await.unwrap());
+    }
+    assert!(start.elapsed().is_zero(), "the paused clock moves only when every task waits");
+    pass_seconds(1).await;
+    let pinned = chain.batches[1..].iter().filter(|batch| !batch.slices[3].is_unique());
+    assert!(pinned.count() <= 2, "the newest batch, and the stuck reader's");
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_are_limited_for_each_follower_and_freed_when_dropped() {
+    let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    cluster.settings.server.streams_per_follower = 2;
+    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let stream = |name| cluster.peer(name, "ledger-1").get("/v1/stream/blind?from=1");
+    let held =
+        [stream("auditor-2").send().await.unwrap(), stream("auditor-2").send().await.unwrap()];
+    assert_eq!(status(stream("auditor-2")).await, 503);
+    assert_eq!(status(stream("auditor-3")).await, 200);
+    drop(held);
+    pass_seconds(3).await;
+    assert_eq!(status(stream("auditor-2")).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_and_evidence_reach_the_operator() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let [auditor, operator] =
+        ["auditor-2", "exchange-1"].map(|name| cluster.peer(name, "ledger-1"));
+
+    let (header, detail) = (Some(chain.signed(1)), Some("two\nlines".into()));
+    let report = Report { state: State::Halted, batch: Some(1), root: None, header, detail };
+    post_report(&auditor, &report).await.unwrap();
+    pass_seconds(2).await;
+    let report = Report { detail: Some("two lines".into()), ..report };
+    let rows: Vec<Reported> = operator.get("/v1/reports").json().await.unwrap();
+    assert_eq!(rows, [Reported { name: "auditor-2".into(), age_ms: 2000, report }]);
+
+    let fork = |shift| {
+        let other = chain.branch(0, |header| header.id += shift);
+        Evidence::Fork(Box::new([chain.signed(1), other.signed(1)]))
+    };
+    for shift in [1, 1, 2, 3, 4, 1] {
+        post_evidence(&auditor, &fork(shift)).await.unwrap();
+    }
+    assert!(post_evidence(&auditor, &fork(5)).await.is_err());
+    let names: Vec<String> = operator.get("/v1/evidence").json().await.unwrap();
+    assert_eq!(names.len(), 4);
+    let kept = operator.get(&format!("/v1/evidence/{}", names[0])).bytes(4096).await.unwrap();
+    assert!((1..=4).any(|shift| kept == fork(shift).encode()));
+    assert_eq!(status(operator.get("/v1/evidence/..")).await, 404);
+}

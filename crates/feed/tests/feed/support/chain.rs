@@ -1,0 +1,115 @@
+//! A made-up ledger. The feed never replays a delta, so its roots need only link up.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_feed::Batch;
+use rootbook_protocol::*;
+
+pub const LEDGER: LedgerId = LedgerId([7; 32]);
+
+pub fn key(number: u8) -> SigningKey {
+    SigningKey::from_seed([number; 32])
+}
+
+#[derive(Clone)]
+pub struct Chain {
+    pub batches: Vec<Batch>,
+    slicing: Slicing,
+    records_per_slice: u64,
+    /// The number of the key that signs the next batch.
+    pub signer: u8,
+}
+
+impl Chain {
+    /// Genesis and `newest` more batches, of four small slices.
+    pub fn new(newest: u64) -> Self {
+        Self::sized(newest, 2, 3)
+    }
+
+    pub fn sized(newest: u64, slice_bits: u8, records_per_slice: u64) -> Self {
+        let slicing = Slicing::new(slice_bits).unwrap();
+        Self { batches: Vec::new(), slicing, records_per_slice, signer: 0 }.grown_to(newest)
+    }
+
+    pub fn grown_to(mut self, newest: u64) -> Self {
+        while self.batches.len() as u64 <= newest {
+            self.push(|_| {});
+        }
+        self
+    }
+
+    /// The same batches up to `last`, then one that `edit` alters before it is signed.
+    pub fn branch(&self, last: u64, edit: impl FnOnce(&mut Header)) -> Self {
+        let mut branch = Self { batches: self.batches[..=last as usize].to_vec(), ..*self };
+        branch.push(edit);
+        branch
+    }
+
+    pub fn hand_over(&mut self, signer: u8) {
+        self.push(|header| header.next_key = key(signer).public());
+        self.signer = signer;
+    }
+
+    /// Ids go up in tens, times by 500 ms, and every third batch names a new asset.
+    fn push(&mut self, edit: impl FnOnce(&mut Header)) {
+        let batch = self.batches.len() as u64;
+        let mut assets = AssetList::default();
+        for number in 0..=batch / 3 {
+            assets.insert(Asset::new(format!("COIN{number}").as_bytes()).unwrap()).unwrap();
+        }
+        let mut table = vec![SliceSummary::default(); self.slicing.count()];
+        let mut slices = Vec::new();
+        for (slice, summary) in table.iter_mut().enumerate().filter(|_| batch > 0) {
+            let records = Vec::from_iter((0..self.records_per_slice).map(|index| OpenRecord {
+                tag: Tag(sha256(&[&batch.to_be_bytes(), &[slice as u8], &index.to_be_bytes()])),
+                asset: (batch / 3) as u16,
+                amount: Amount(index.into()),
+            }));
+            let blinded = records.iter().map(|record| record.blind(&assets).unwrap());
+            summary.blind = Digest::of(&encode_slice(batch, slice, Blinder::ZERO, blinded));
+            let open = encode_slice(batch, slice, Blinder([9; 32]), records.into_iter());
+            summary.open = Digest::of(&open);
+            slices.push(Bytes::from(open));
+        }
+        let (before, signer) = (self.batches.last().map(Batch::header), key(self.signer));
+        let mut header = Header {
+            ledger: LEDGER,
+            batch,
+            id: 10 * batch + 10,
+            time_ms: 500 * batch,
+            previous: before.map_or(HeaderHash::ZERO, Header::hash),
+            pre_root: before.map_or(Root::ZERO, |before| before.post_root),
+            post_root: Root(sha256(&[&batch.to_be_bytes()])),
+            slicing: self.slicing,
+            table: SliceSummary::table_digest(&table),
+            asset_count: assets.count(),
+            assets: assets.digest(),
+            rows_mark: Digest::ZERO,
+            key_id: signer.public().id(),
+            next_key: signer.public(),
+        };
+        edit(&mut header);
+        let published = Published { signed: header.sign(&signer), table };
+        self.batches.push(Batch::whole(Arc::new(published), Arc::new(assets), slices));
+    }
+
+    pub fn batch(&self, batch: u64) -> Batch {
+        self.batches[batch as usize].clone()
+    }
+
+    pub fn signed(&self, batch: u64) -> SignedHeader {
+        self.batches[batch as usize].published.signed
+    }
+
+    /// Fails unless `got` is this chain's batch, in its form and range.
+    #[track_caller]
+    pub fn assert_has(&self, batch: u64, got: &Batch) {
+        let wanted = self.batch(batch);
+        assert_eq!(got.published, wanted.published);
+        let digests = got.range.slices().filter(|_| batch > 0);
+        let digests = digests.map(|slice| wanted.published.table[slice].digest(got.form));
+        assert!(got.slices.iter().map(|bytes| Digest::of(bytes)).eq(digests));
+        assert_eq!(got.assets, if got.form == Form::Open { wanted.assets } else { Arc::default() });
+    }
+}

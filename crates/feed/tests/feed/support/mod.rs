@@ -1,0 +1,228 @@
+//! A cluster whose hubs can be made to misbehave.
+
+mod chain;
+mod pipes;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, pending};
+use futures::{FutureExt, StreamExt, stream};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use rootbook_feed::*;
+use rootbook_host::{Host, MemoryDisk};
+use rootbook_protocol::{Auditor, Form, SignedHeader, SigningKey, Trust};
+use rootbook_wire::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub use chain::{Chain, LEDGER, key};
+use pipes::Pipes;
+
+pub const AUDITORS: u8 = 30;
+
+pub fn auditor_key(number: u8) -> SigningKey {
+    key(100 + number)
+}
+
+/// Fails a test that would hang. The clock is paused, so this costs no real time.
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), future).await.expect("it should not take a minute")
+}
+
+pub async fn pass_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+/// An archive with its writer running.
+pub struct Kept {
+    pub archive: Archive,
+    pub writer: JoinHandle<Result<(), WriteError>>,
+}
+
+impl Kept {
+    pub async fn open(disk: &MemoryDisk, settings: ArchiveSettings) -> std::io::Result<Self> {
+        let archive = Archive::open(&Host::inline(disk.clone()), settings).await?;
+        let writing = archive.clone();
+        let writer = tokio::spawn(async move { writing.run(CancellationToken::new()).await });
+        Ok(Self { archive, writer })
+    }
+
+    /// With no cache to speak of, so that reads go to the disk.
+    pub async fn uncached(disk: &MemoryDisk) -> Self {
+        Self::open(disk, ArchiveSettings { cache_bytes: 0, ..Default::default() }).await.unwrap()
+    }
+
+    pub async fn add(&self, chain: &Chain, batches: RangeInclusive<u64>) {
+        for batch in batches {
+            self.archive.append(chain.batch(batch)).await.unwrap();
+        }
+        soon(self.archive.flush()).await.unwrap();
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        self.writer.abort();
+    }
+}
+
+pub struct Cluster {
+    network: Arc<Pipes>,
+    roster: Roster,
+    pub trust: watch::Sender<Arc<Trust>>,
+    pub settings: Settings,
+}
+
+impl Cluster {
+    /// Every fifth auditor, from `auditor-1`, is open.
+    pub fn new(ledgers: u8, relays: u8) -> Self {
+        let form = |number: u8| if number % 5 == 1 { Form::Open } else { Form::Blind };
+        let mut roles = vec![(Role::Prover, 1), (Role::Exchange, 1)];
+        roles.extend((1..=ledgers).map(|number| (Role::Ledger, number)));
+        roles.extend((1..=relays).map(|number| (Role::Relay, number)));
+        roles.extend((1..=AUDITORS).map(|number| match form(number) {
+            Form::Open => (Role::OpenAuditor, number),
+            Form::Blind => (Role::BlindAuditor, number),
+        }));
+        let members = roles.into_iter().zip(0..).map(|((role, number), index)| {
+            let name = format!("{}-{number}", role.kind());
+            Member { address: Some(name.clone()), name, role, key: [index; 32], public_url: None }
+        });
+        let auditors = (1..=AUDITORS).map(|number| Auditor {
+            name: format!("auditor-{number}"),
+            key: auditor_key(number).public(),
+            form: form(number),
+            groups: Vec::new(),
+            last_batch: None,
+        });
+        Self {
+            network: Arc::default(),
+            roster: Roster::new(members.collect()).unwrap(),
+            trust: watch::Sender::new(Arc::new(Trust::new(
+                LEDGER,
+                key(0).public(),
+                auditors.collect(),
+            ))),
+            settings: Settings::default(),
+        }
+    }
+
+    pub fn transport(&self, name: &str) -> Transport {
+        Transport::plain(self.network.clone(), name, self.roster.clone())
+    }
+
+    pub fn peer(&self, caller: &str, server: &str) -> Peer {
+        self.transport(caller).peer(server)
+    }
+
+    pub fn client(&self, name: &str, sources: Sources) -> FeedClient {
+        let (host, trust) = (Host::inline(MemoryDisk::new()), self.trust.subscribe());
+        FeedClient::new(&host, self.transport(name), trust, sources, self.settings.client)
+    }
+
+    pub async fn board(&self, disk: &MemoryDisk) -> Board {
+        let host = Host::inline(disk.clone());
+        Board::open(&host, self.trust.subscribe(), self.settings.board).await.unwrap()
+    }
+
+    /// A feed server that has some of a chain.
+    pub async fn hub(&self, name: &str, chain: &Chain, batches: RangeInclusive<u64>) -> Hub {
+        let disk = MemoryDisk::new();
+        let kept = Kept::open(&disk, self.settings.archive).await.unwrap();
+        kept.add(chain, batches).await;
+        let (host, board) = (Host::inline(disk.clone()), self.board(&disk).await);
+        let (archive, pieces) = (kept.archive.clone(), Arc::new(NamedPieces(name.into())));
+        let server = FeedServer::new(&host, archive, board.clone(), pieces, self.settings.server);
+
+        let conduct = Arc::new(Mutex::new(Conduct::default()));
+        let watched = conduct.clone();
+        let handler = move |caller: Caller, request: Request| {
+            let (server, conduct) = (server.clone(), watched.clone());
+            async move {
+                let call = format!("{} {}", caller.name, request.uri());
+                conduct.lock().calls.push((call, seen_header(&request)));
+                let response = server.handle(caller, request).await?;
+                Ok(response.map(|body| Conduct::apply(conduct, body)))
+            }
+        };
+        let (port, stop) = (self.transport(name).listen().await.unwrap(), CancellationToken::new());
+        tokio::spawn(port.serve(handler, stop.clone()));
+        Hub { kept, board, conduct, stop }
+    }
+
+    /// A real relay.
+    pub fn relay(&self, name: &str, disk: &MemoryDisk) -> Relay {
+        let (host, stop) = (Host::inline(disk.clone()), CancellationToken::new());
+        let (transport, trust) = (self.transport(name), self.trust.subscribe());
+        let task = tokio::spawn(relay::run(host, transport, trust, self.settings, stop.clone()));
+        Relay { task, stop }
+    }
+}
+
+pub struct Relay {
+    pub task: JoinHandle<Result<(), relay::RelayError>>,
+    pub stop: CancellationToken,
+}
+
+pub struct Hub {
+    pub kept: Kept,
+    pub board: Board,
+    pub conduct: Arc<Mutex<Conduct>>,
+    pub stop: CancellationToken,
+}
+
+impl Hub {
+    pub fn calls_to(&self, part: &str) -> usize {
+        self.conduct.lock().calls.iter().filter(|(call, _)| call.contains(part)).count()
+    }
+}
+
+#[derive(Default)]
+pub struct Conduct {
+    /// Each caller and path, with the header that it showed.
+    pub calls: Vec<(String, Option<SignedHeader>)>,
+    /// Sends the second in place of the first.
+    pub swap: Option<(Bytes, Bytes)>,
+    /// Falls silent for ever rather than send this.
+    pub hang_at: Option<Bytes>,
+    pub delay_per_chunk: Duration,
+    pub sent_bytes: usize,
+}
+
+impl Conduct {
+    fn apply(conduct: Arc<Mutex<Self>>, body: Body) -> Body {
+        Body::stream(body.into_data_stream().then(move |chunk| {
+            let conduct = conduct.clone();
+            async move {
+                let (mut chunk, delay) = (chunk?, conduct.lock().delay_per_chunk);
+                if conduct.lock().hang_at.as_ref() == Some(&chunk) {
+                    pending::<()>().await;
+                } else if !delay.is_zero() {
+                    sleep(delay).await;
+                }
+                let mut conduct = conduct.lock();
+                if let Some((_, other)) = conduct.swap.as_ref().filter(|(this, _)| *this == chunk) {
+                    chunk = other.clone();
+                }
+                conduct.sent_bytes += chunk.len();
+                Ok(chunk)
+            }
+        }))
+    }
+}
+
+/// Each piece is a line that says whose it is.
+struct NamedPieces(String);
+
+impl Pieces for NamedPieces {
+    fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
+        let words = [self.0.clone(), format!(" {form} {slice}")];
+        async { Ok(stream::iter(words).map(|word| Ok(word.into())).boxed()) }.boxed()
+    }
+}
