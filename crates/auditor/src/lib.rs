@@ -1,16 +1,44 @@
 //! Replays every batch, then cosigns it or halts with evidence.
-#![allow(unused)]
+//!
+//! Replay, repair and the halt are the [`Follower`]'s. This crate signs what it accepts, and keeps
+//! every hub told. An auditor only dials out, and no hub can hold it up.
 
+mod courier;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use rootbook_feed::{ClientSettings, FeedClient, Sources};
 use rootbook_host::Host;
-use rootbook_protocol::{Form, SigningKey, Trust};
+use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord, PROVABLE_ROOTS};
+use rootbook_protocol::{SigningKey, Trust};
+use rootbook_replica::{Accepted, Follower, Kept, Reader};
 use rootbook_wire::Transport;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+use courier::Outbox;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// How often each hub hears where the auditor stands.
+    pub report_ms: u64,
+    /// How often each hub is sent all the recent cosignatures again, in case it lost them in a
+    /// restart too quick to notice.
+    pub repost_ms: u64,
+    /// An auditor proves nothing, so it keeps one version whatever this says.
     pub replica: rootbook_replica::Settings,
+    pub feed: ClientSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (replica, feed) = (rootbook_replica::Settings::retaining(1), ClientSettings::default());
+        Self { report_ms: 500, repost_ms: 10_000, replica, feed }
+    }
 }
 
 pub struct Identity {
@@ -18,9 +46,10 @@ pub struct Identity {
     pub form: Form,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {}
+/// An auditor never gives up. Whatever stops its work, it goes on reporting that to the operator.
+pub type Error = Infallible;
 
+/// Audits until `shutdown`.
 pub async fn run(
     host: Host,
     transport: Transport,
@@ -29,5 +58,59 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    todo!()
+    let Identity { key, form } = identity;
+    match form {
+        Form::Open => {
+            Auditor::<OpenRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+        }
+        Form::Blind => {
+            Auditor::<BlindRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+        }
+    }
+    Ok(())
+}
+
+/// An auditor of one form, for a caller that wants to look inside while it runs.
+pub struct Auditor<R> {
+    follower: Follower<R>,
+    key: SigningKey,
+    cosignatures: watch::Sender<VecDeque<Cosignature>>,
+    outbox: Outbox,
+}
+
+impl<R: Kept> Auditor<R> {
+    pub fn new(
+        host: Host,
+        transport: Transport,
+        trust: Trust,
+        key: SigningKey,
+        mut settings: Settings,
+    ) -> Self {
+        settings.replica.store.retained_versions = 1;
+        let trust = watch::channel(Arc::new(trust)).1;
+        let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
+        let follower = Follower::new(host, feed.clone(), settings.replica.clone());
+        let (cosignatures, signed) = watch::channel(VecDeque::new());
+        let outbox =
+            Outbox { transport, feed, progress: follower.progress(), cosignatures: signed, settings };
+        Self { follower, key, cosignatures, outbox }
+    }
+
+    pub fn reader(&self) -> Reader<R> {
+        self.follower.reader()
+    }
+
+    pub async fn run(self, shutdown: CancellationToken) {
+        let Self { follower, key, cosignatures, outbox } = self;
+        // Ed25519 is deterministic, so after a restart this makes the very same cosignatures.
+        let cosign = move |Accepted { signed, form, slices, since }| {
+            let cosignature = Cosignature::new(&signed.header, form, slices, since, &key);
+            cosignatures.send_modify(|recent| {
+                recent.push_back(cosignature);
+                recent.drain(..recent.len().saturating_sub(PROVABLE_ROOTS as usize));
+            });
+        };
+        let couriers = shutdown.run_until_cancelled(outbox.serve_hubs());
+        tokio::join!(follower.run(cosign, shutdown.clone()), couriers);
+    }
 }

@@ -1,0 +1,147 @@
+//! Keeping each hub told: cosignatures, reports and evidence.
+//!
+//! Nothing is queued. Each hub's courier sends whatever its hub lacks of the present state, so a
+//! dead or slow hub costs no memory and delays no other.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use rootbook_feed::FeedClient;
+use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
+use rootbook_protocol::Cosignature;
+use rootbook_replica::{Phase, Progress};
+use rootbook_wire::{Peer, State, Transport};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Settings;
+
+/// An auditor that has seen a header further ahead than this calls itself stale.
+const FRESH_WITHIN_BATCHES: u64 = 2;
+
+/// All that the hubs should know.
+#[derive(Clone)]
+pub struct Outbox {
+    pub transport: Transport,
+    pub feed: FeedClient,
+    pub progress: watch::Receiver<Progress>,
+    /// Those for the provable roots, oldest first.
+    pub cosignatures: watch::Receiver<VecDeque<Cosignature>>,
+    pub settings: Settings,
+}
+
+impl Outbox {
+    /// Runs a courier for each hub, as the roster changes.
+    pub async fn serve_hubs(self) -> Infallible {
+        let mut couriers = BTreeMap::new();
+        loop {
+            let roster = self.transport.roster();
+            couriers.retain(|name, _| roster.hubs().any(|hub| hub.name == *name));
+            for hub in roster.hubs() {
+                couriers.entry(hub.name.clone()).or_insert_with(|| {
+                    let hub = self.transport.peer(&hub.name);
+                    let courier = Courier { outbox: self.clone(), hub, is_back: Notify::new() };
+                    AbortOnDropHandle::new(tokio::spawn(courier.run()))
+                });
+            }
+            sleep(self.report_period()).await;
+        }
+    }
+
+    fn report_period(&self) -> Duration {
+        Duration::from_millis(self.settings.report_ms.max(1))
+    }
+
+    fn report(&self) -> Report {
+        let Progress { phase, accepted, detail, .. } = self.progress.borrow().clone();
+        let batch = accepted.map(|signed| signed.header.batch);
+        let seen = self.feed.newest_seen().map_or(0, |signed| signed.header.batch);
+        let behind = seen.saturating_sub(batch.unwrap_or(0));
+        let (state, detail) = match phase {
+            Phase::Joining => (State::Joining, detail),
+            Phase::Repairing => {
+                let step = detail.map_or(String::new(), |detail| format!(": {detail}"));
+                (State::Joining, Some(format!("repairing its own damage{step}")))
+            }
+            Phase::Following if behind > FRESH_WITHIN_BATCHES => {
+                (State::Stale, detail.or_else(|| Some(format!("{behind} batches behind"))))
+            }
+            Phase::Following => (State::Ready, detail),
+            Phase::Halted => (State::Halted, detail),
+        };
+        let root = accepted.map(|signed| signed.header.post_root);
+        Report { state, batch, root, header: accepted, detail }
+    }
+}
+
+struct Courier {
+    outbox: Outbox,
+    hub: Peer,
+    /// The hub answers again after a failure, and may have lost what it was sent.
+    is_back: Notify,
+}
+
+impl Courier {
+    async fn run(self) {
+        tokio::join!(self.send_cosignatures(), self.send_reports(), self.send_evidence());
+    }
+
+    async fn send_cosignatures(&self) -> Infallible {
+        let mut cosignatures = self.outbox.cosignatures.clone();
+        let repost_period = Duration::from_millis(self.outbox.settings.repost_ms.max(1));
+        let mut repost_at = Instant::now() + repost_period;
+        let mut delivered = None;
+        loop {
+            let mut unsent = Vec::from_iter(cosignatures.borrow_and_update().iter().copied());
+            unsent.retain(|cosignature| Some(cosignature.batch) > delivered);
+            if post_cosignatures(&self.hub, &unsent).await.is_err() {
+                delivered = None;
+                sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
+                continue;
+            }
+            delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
+            tokio::select! {
+                biased;
+                () = self.is_back.notified() => delivered = None,
+                () = sleep_until(repost_at) => {
+                    (delivered, repost_at) = (None, Instant::now() + repost_period);
+                }
+                // The sender goes when the auditor halts, and the hubs still need what it signed.
+                Ok(()) = cosignatures.changed() => {}
+            }
+        }
+    }
+
+    async fn send_reports(&self) -> Infallible {
+        let mut progress = self.outbox.progress.clone();
+        let mut was_failing = false;
+        loop {
+            let phase = progress.borrow().phase;
+            let posted = post_report(&self.hub, &self.outbox.report()).await;
+            match (&posted, was_failing) {
+                (Err(error), false) => tracing::info!(hub = self.hub.name(), %error, "lost a hub"),
+                (Ok(()), true) => self.is_back.notify_one(),
+                _ => {}
+            }
+            was_failing = posted.is_err();
+            tokio::select! {
+                biased;
+                () = sleep(self.outbox.report_period()) => {}
+                true = async { progress.wait_for(|now| now.phase != phase).await.is_ok() } => {}
+            }
+        }
+    }
+
+    async fn send_evidence(&self) {
+        let mut progress = self.outbox.progress.clone();
+        let halted = progress.wait_for(|progress| progress.evidence.is_some()).await;
+        let Some(evidence) = halted.ok().and_then(|progress| progress.evidence.clone()) else {
+            return;
+        };
+        while post_evidence(&self.hub, &evidence).await.is_err() {
+            sleep(self.outbox.report_period()).await;
+        }
+    }
+}

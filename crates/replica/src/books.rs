@@ -1,0 +1,69 @@
+//! What the open form adds to a slice: its totals by asset.
+
+use std::sync::Arc;
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::{BlindRecord, Blinder, Digest, Form, OpenRecord, Totals};
+use rootbook_store::Change;
+
+/// The kind of record that a replica keeps.
+pub trait Kept: Hashable {
+    fn as_open(&self) -> Option<&OpenRecord>;
+}
+
+impl Kept for OpenRecord {
+    #[inline]
+    fn as_open(&self) -> Option<&OpenRecord> {
+        Some(self)
+    }
+}
+
+impl Kept for BlindRecord {
+    #[inline]
+    fn as_open(&self) -> Option<&OpenRecord> {
+        None
+    }
+}
+
+/// Counts records into `totals`. Blind ones add nothing.
+pub fn count_in<R: Kept>(totals: &mut Totals, records: &[R]) {
+    records.iter().filter_map(R::as_open).for_each(|record| totals.add(record));
+}
+
+/// One slice's totals at one batch. In the blind form they stay empty.
+#[derive(Clone)]
+pub struct Books {
+    pub totals: Arc<Totals>,
+    /// Kept so that an untouched slice costs one hash a batch, however many assets there are.
+    digest: Digest,
+    /// `None` in the blind form, and at the batch of a segment from disk, which does not record it.
+    pub blinder: Option<Blinder>,
+}
+
+impl Books {
+    pub fn new(totals: Totals, blinder: Option<Blinder>) -> Self {
+        Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
+    }
+
+    pub fn after<R: Kept>(&self, changes: &[Change<R>], blinder: Option<Blinder>) -> Self {
+        if R::FORM == Form::Blind || changes.is_empty() {
+            return Self { blinder, ..self.clone() };
+        }
+        let mut totals = Totals::clone(&self.totals);
+        for Change { old, new, .. } in changes {
+            old.iter().filter_map(R::as_open).for_each(|old| totals.remove(old));
+            new.as_open().into_iter().for_each(|new| totals.add(new));
+        }
+        Self::new(totals, blinder)
+    }
+
+    /// What the slice table holds, if the blinder is known.
+    pub fn commitment(&self) -> Option<Digest> {
+        self.blinder.map(|blinder| Totals::commitment(&self.digest, &blinder))
+    }
+
+    /// Whether the blinder is known and does not open `signed` to these totals.
+    pub fn contradict(&self, signed: Digest) -> bool {
+        self.commitment().is_some_and(|ours| ours != signed)
+    }
+}

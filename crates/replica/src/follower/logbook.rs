@@ -1,0 +1,131 @@
+//! The headers that a follower has accepted, kept so that it never accepts a fork of them.
+//!
+//! The file is a ring of slots, so accepting a batch is one sync and no rename. Each entry is in the
+//! ring twice, far apart: losing the newest to a flipped bit would let the node accept another
+//! header for a batch that it has already cosigned.
+//!
+//! ```text
+//! entry = "RBl" 1 ‖ signed header ‖ u8 open ‖ u8 first slice ‖ u8 last slice ‖ u64 since ‖ SHA-256 of all that
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use rootbook_host::{Disk, File};
+use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
+
+const FILE: &str = "accepted";
+const PREAMBLE: [u8; 4] = *b"RBl\x01";
+/// More than the provable roots, whose cosignatures an auditor must be able to make again.
+const ENTRIES: usize = 128;
+/// One sector, so that a torn write harms no neighbour.
+const SLOT_BYTES: usize = 512;
+
+/// A batch that was replayed, and whose header is on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    pub signed: SignedHeader,
+    pub form: Form,
+    pub slices: SliceRange,
+    /// Where replay began.
+    pub since: u64,
+}
+
+impl Accepted {
+    pub fn batch(&self) -> u64 {
+        self.signed.header.batch
+    }
+
+    fn to_slot(self) -> Vec<u8> {
+        let mut slot = PREAMBLE.to_vec();
+        self.signed.write(&mut slot);
+        slot.push((self.form == Form::Open).into());
+        slot.extend([self.slices.first() as u8, self.slices.last() as u8]);
+        slot.extend(self.since.to_be_bytes());
+        slot.extend(sha256(&[&slot]));
+        slot.resize(SLOT_BYTES, 0);
+        slot
+    }
+
+    fn from_slot(slot: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(slot);
+        let preamble = reader.array()?;
+        let accepted = Self {
+            signed: SignedHeader::read(&mut reader)?,
+            form: if reader.flag()? { Form::Open } else { Form::Blind },
+            slices: SliceRange::new(reader.u8()?, reader.u8()?)?,
+            since: reader.u64()?,
+        };
+        let checksum = sha256(&[&slot[..slot.len() - reader.rest().len()]]);
+        let is_whole = preamble == PREAMBLE && reader.array()? == checksum;
+        is_whole.then_some(accepted).ok_or(DecodeError::Invalid("the entry fails its checksum"))
+    }
+
+    fn offsets(&self) -> [usize; 2] {
+        let place = (self.batch() % ENTRIES as u64) as usize;
+        [place * SLOT_BYTES, (ENTRIES + place) * SLOT_BYTES]
+    }
+}
+
+/// Every call blocks.
+pub struct Logbook {
+    disk: Arc<dyn Disk>,
+    /// `None` until the whole file has been written, and again after any failure.
+    file: Option<Arc<dyn File>>,
+    /// Oldest first.
+    entries: VecDeque<Accepted>,
+}
+
+impl Logbook {
+    /// Everything in it is durable on return, even if the last process died before its sync.
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let bytes = disk.read(FILE)?.unwrap_or_default();
+        let whole = bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok());
+        let by_batch: BTreeMap<_, _> = whole.map(|entry| (entry.batch(), entry)).collect();
+        let mut logbook = Self { disk, file: None, entries: by_batch.into_values().collect() };
+        if !logbook.entries.is_empty() {
+            logbook.rewrite(None)?;
+        } else if !bytes.is_empty() {
+            tracing::warn!("no accepted header can be read back, so this node joins afresh");
+        }
+        Ok(logbook)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Accepted> {
+        self.entries.iter()
+    }
+
+    pub fn last(&self) -> Option<Accepted> {
+        self.entries.back().copied()
+    }
+
+    /// Durably adds an entry. After an error it may be called again.
+    pub fn add(&mut self, accepted: Accepted) -> io::Result<()> {
+        // A file whose write or sync has failed can never be believed again, so it is replaced.
+        match self.file.take() {
+            None => self.rewrite(Some(accepted))?,
+            Some(file) => {
+                let slot = accepted.to_slot();
+                accepted.offsets().iter().try_for_each(|&at| file.write_at(at as u64, &slot))?;
+                file.sync()?;
+                self.file = Some(file);
+            }
+        }
+        self.entries.push_back(accepted);
+        self.entries.drain(..self.entries.len().saturating_sub(ENTRIES));
+        Ok(())
+    }
+
+    fn rewrite(&mut self, newest: Option<Accepted>) -> io::Result<()> {
+        let mut bytes = vec![0; 2 * ENTRIES * SLOT_BYTES];
+        for entry in self.entries.iter().chain(&newest) {
+            for offset in entry.offsets() {
+                bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
+            }
+        }
+        self.disk.replace(FILE, &bytes)?;
+        self.file = Some(self.disk.open(FILE)?);
+        Ok(())
+    }
+}

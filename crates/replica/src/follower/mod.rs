@@ -1,0 +1,248 @@
+//! The loop of every auditor and proof server: fetch, check, apply, compare.
+
+mod logbook;
+mod records;
+
+use std::sync::Arc;
+
+use rootbook_feed::{FeedClient, FeedError};
+use rootbook_host::{Host, Lane};
+use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub use logbook::Accepted;
+pub use records::EVIDENCE_FILE;
+use records::{Patient, Records};
+
+use crate::books::Kept;
+use crate::edition::Edition;
+use crate::replay::Mismatch;
+use crate::restore::{Goal, History};
+use crate::verdict::confirm;
+use crate::{Reader, Replica, RestoreError, Settings};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Joining,
+    Following,
+    Repairing,
+    /// It accepts no more batches. With evidence, that holds after a restart too.
+    Halted,
+}
+
+#[derive(Clone, Debug)]
+pub struct Progress {
+    pub phase: Phase,
+    /// The newest batch accepted.
+    pub accepted: Option<SignedHeader>,
+    /// Why it is in this phase, for people.
+    pub detail: Option<String>,
+    pub evidence: Option<Arc<Evidence>>,
+}
+
+/// Keeps a replica at the ledger's head, and runs its upkeep.
+pub struct Follower<R = OpenRecord> {
+    replica: Replica<R>,
+    feed: FeedClient,
+    progress: watch::Sender<Progress>,
+    /// Whether the sources have said that the next batch is no longer kept.
+    is_outdated: bool,
+}
+
+impl From<Box<Evidence>> for RestoreError {
+    fn from(evidence: Box<Evidence>) -> Self {
+        Self::Contradicted(evidence)
+    }
+}
+
+impl<R: Kept> Follower<R> {
+    pub fn new(host: Host, feed: FeedClient, settings: Settings) -> Self {
+        let start =
+            Progress { phase: Phase::Joining, accepted: None, detail: None, evidence: None };
+        let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
+        Self { replica, feed, progress, is_outdated: false }
+    }
+
+    pub fn reader(&self) -> Reader<R> {
+        self.replica.reader()
+    }
+
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Follows until `shutdown`, and waits for it if it halts.
+    ///
+    /// `on_accepted` must not block. It hears first of the last hundred or so batches that earlier
+    /// runs accepted, then of each new one as soon as its header is durable.
+    pub async fn run(
+        mut self,
+        on_accepted: impl FnMut(Accepted) + Send,
+        shutdown: CancellationToken,
+    ) {
+        let upkeep = self.replica.upkeep(None, shutdown.clone());
+        tokio::join!(upkeep, shutdown.run_until_cancelled(self.follow_until_halted(on_accepted)));
+    }
+
+    async fn follow_until_halted(&mut self, mut on_accepted: impl FnMut(Accepted) + Send) {
+        let (host, pause) = (self.replica.host.clone(), self.replica.settings.retry());
+        let disk = Patient { host, pause, progress: self.progress.clone() };
+        let old_evidence = disk.evidence().await;
+        let mut records = Records::open(disk).await;
+        if let Some(last) = records.last()
+            && self.feed.keyring().check(&last.signed) == Err(TrustError::OtherLedger)
+        {
+            return self.halt("its data folder belongs to another ledger".into(), None);
+        }
+        for accepted in records.accepted() {
+            // A fork among these would show again when the restore compares its chain.
+            let _ = self.feed.remember(&accepted.signed);
+            self.announce(accepted, &mut on_accepted);
+        }
+        if let Some(bytes) = old_evidence {
+            let evidence = Evidence::decode(&bytes).ok();
+            let finding = match &evidence {
+                Some(evidence) => self.confirm(evidence).await,
+                None => None,
+            };
+            return self.halt(describe(finding), evidence);
+        }
+
+        loop {
+            match self.restore_and_follow(&mut records, &mut on_accepted).await {
+                Ok(phase) => self.enter(phase),
+                Err(unfit @ RestoreError::Unfit { .. }) => {
+                    return self.halt(unfit.to_string(), None);
+                }
+                Err(RestoreError::Contradicted(evidence)) => {
+                    if let Some(finding) = self.confirm(&evidence).await {
+                        // Halting comes first: a failing disk must not keep the operator waiting.
+                        self.halt(describe(Some(finding)), Some(Evidence::clone(&evidence)));
+                        return records.keep_evidence(&evidence).await;
+                    }
+                    tracing::warn!("evidence did not hold, so the damage is this node's own");
+                    self.replica.slices.clear();
+                    self.enter(Phase::Repairing);
+                }
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// Follows until another restore is needed, and gives the phase to do that in.
+    async fn restore_and_follow(
+        &mut self,
+        records: &mut Records,
+        on_accepted: &mut (impl FnMut(Accepted) + Send),
+    ) -> Result<Phase, RestoreError> {
+        let mut last = self.restore(records, on_accepted).await?;
+        self.enter(Phase::Following);
+        let reader = self.reader();
+        let mut batches = self.feed.follow(last.signed, R::FORM, Some(last.slices));
+        loop {
+            // The feed has checked the signature, the link, the asset list and the digests.
+            let batch = tokio::select! {
+                biased;
+                () = reader.damaged() => return Ok(Phase::Repairing),
+                batch = batches.next() => batch,
+            };
+            let batch = match batch {
+                Ok(batch) => batch,
+                Err(FeedError::Contradiction(evidence)) => return Err(Box::new(evidence).into()),
+                Err(_) => {
+                    self.is_outdated = true;
+                    return Ok(Phase::Joining);
+                }
+            };
+            let edition = Edition::new(batch.published.clone(), batch.assets.clone())?;
+            if let Err(mismatches) = self.replica.replay(&batch).await {
+                if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs)) {
+                    // From here on no crash, outage or repair can carry the node past this batch.
+                    records.mark_unjudged(batch.number()).await;
+                }
+                self.replica.judge(&self.feed, &batch, &mismatches).await?;
+                return Ok(Phase::Repairing);
+            }
+            last.signed = edition.signed();
+            records.accept(last).await;
+            // A crash before this line cosigned nothing. After it, no fork of the batch can be.
+            self.replica.advance(&edition);
+            self.replica.show();
+            self.announce(last, on_accepted);
+        }
+    }
+
+    /// Lands on the last accepted batch, or failing that accepts the earliest later one.
+    async fn restore(
+        &mut self,
+        records: &mut Records,
+        on_accepted: &mut (impl FnMut(Accepted) + Send),
+    ) -> Result<Accepted, RestoreError> {
+        let before = records.last();
+        let goal = Goal {
+            batch: before.map_or(0, |before| before.batch()),
+            is_exact: records.is_next_unjudged(),
+            anchor: before.map(|before| before.signed),
+            is_outdated: std::mem::take(&mut self.is_outdated),
+        };
+        let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
+        let history = History::new(&self.feed, None, R::FORM);
+        let repaired = self.replica.reach(&history, &goal, &tell).await?;
+
+        let signed = self.replica.edition().signed();
+        let slices = self.replica.layout.as_ref().expect("it has been restored").range;
+        let mut landed = Accepted { signed, form: R::FORM, slices, since: signed.header.batch };
+        let resumed = before.filter(|before| before.batch() == landed.batch());
+        match resumed {
+            Some(before) if (before.form, before.slices) == (landed.form, slices) => {
+                landed = before
+            }
+            Some(_) => tracing::info!("the form or range has changed, so replay begins anew"),
+            None => {
+                if let Some(before) = before {
+                    let (from, to) = (before.batch() + 1, landed.batch());
+                    tracing::warn!(from, to, "these batches can no longer be replayed");
+                }
+                records.accept(landed).await;
+            }
+        }
+        self.replica.show_repaired(&repaired);
+        if resumed.is_none() {
+            self.announce(landed, on_accepted);
+        }
+        tracing::info!(batch = landed.batch(), since = landed.since, "restored");
+        Ok(landed)
+    }
+
+    async fn confirm(&self, evidence: &Evidence) -> Option<Finding> {
+        let (evidence, keyring) = (evidence.clone(), self.feed.keyring());
+        self.replica.host.workers.run(Lane::Compute, move || confirm(&evidence, &keyring)).await
+    }
+
+    fn announce(&self, accepted: Accepted, on_accepted: &mut impl FnMut(Accepted)) {
+        on_accepted(accepted);
+        self.progress.send_modify(|progress| progress.accepted = Some(accepted.signed));
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.progress.send_modify(|progress| (progress.phase, progress.detail) = (phase, None));
+    }
+
+    fn halt(&self, detail: String, evidence: Option<Evidence>) {
+        tracing::error!(detail, "halted");
+        self.progress.send_modify(|progress| {
+            (progress.phase, progress.detail) = (Phase::Halted, Some(detail));
+            progress.evidence = evidence.map(Arc::new);
+        });
+    }
+}
+
+fn describe(finding: Option<Finding>) -> String {
+    match finding {
+        Some(Finding { batch: Some(batch), fault }) => format!("batch {batch}: {fault}"),
+        Some(Finding { batch: None, fault }) => fault.to_string(),
+        None => format!("it halted earlier, and data/{EVIDENCE_FILE} no longer shows why"),
+    }
+}

@@ -1,0 +1,84 @@
+//! Serving snapshot pieces, straight from the segments.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, StreamExt, stream};
+use rootbook_feed::Chunks;
+use rootbook_host::{Host, Lane, Workers};
+use rootbook_lanes::Lanes;
+use rootbook_protocol::SliceHead;
+use rootbook_protocol::{AssetList, BlindRecord, Encoded, Form, OpenRecord, Record, Secret};
+use rootbook_store::{Error, Piece};
+use rootbook_wire::Refusal;
+
+use crate::Reader;
+
+/// Half a MiB at a time, so that a hundred downloads hold little memory.
+const CHUNK_RECORDS: usize = 8192;
+
+/// A ledger node's pieces. They trail its head by a whole window, because its folding does.
+pub struct Pieces {
+    workers: Arc<dyn Workers>,
+    reader: Reader,
+    secret: Secret,
+}
+
+impl Pieces {
+    pub fn new(host: &Host, reader: Reader, secret: Secret) -> Self {
+        Self { workers: host.workers.clone(), reader, secret }
+    }
+
+    fn start(&self, form: Form, slice: usize) -> Result<Chunks, Refusal> {
+        let newest = self.reader.newest();
+        let newest = newest.ok_or_else(|| Refusal::unavailable("this node holds no tree yet"))?;
+        let tree = self.reader.slice(slice).ok_or_else(|| Refusal::bad_request("no such slice"))?;
+        if self.reader.damaged_slices().contains(&slice) {
+            return Err(Refusal::unavailable("this node's slice is being repaired"));
+        }
+        let piece = tree.piece();
+        if piece.batch() > newest.published().batch() {
+            return Err(Refusal::unavailable("this node is catching up"));
+        }
+        let ledger = &newest.published().header().ledger;
+        let blinder =
+            (form == Form::Open).then(|| self.secret.blinder(ledger, piece.batch(), slice));
+        let head = SliceHead { batch: piece.batch(), slice, count: piece.count(), blinder };
+
+        let (workers, reader) = (self.workers.clone(), self.reader.clone());
+        let assets = newest.assets().clone();
+        let chunks = stream::iter((0..piece.count()).step_by(CHUNK_RECORDS)).map(move |first| {
+            let (piece, assets, reader) = (piece.clone(), assets.clone(), reader.clone());
+            workers.run(Lane::Background, move || {
+                encode_chunk(&piece, first, form, &assets)
+                    .inspect_err(|error| reader.found_damage(slice, error))
+                    .map_err(io::Error::other)
+            })
+        });
+        // One chunk is made while the one before is sent.
+        Ok(stream::once(ready(Ok(head.encode().into()))).chain(chunks.buffered(2)).boxed())
+    }
+}
+
+impl rootbook_feed::Pieces for Pieces {
+    fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
+        ready(self.start(form, slice)).boxed()
+    }
+}
+
+fn encode_chunk(
+    piece: &Piece<OpenRecord>,
+    first: u64,
+    form: Form,
+    assets: &AssetList,
+) -> Result<Bytes, Error> {
+    if form == Form::Open {
+        return Ok(piece.encoded(first, CHUNK_RECORDS)?);
+    }
+    let records = Lanes::fastest().blind(&piece.records(first, CHUNK_RECORDS)?, assets)?;
+    let mut chunk = Vec::with_capacity(records.len() * BlindRecord::BYTES);
+    records.iter().for_each(|record| record.write(&mut chunk));
+    Ok(chunk.into())
+}

@@ -1,0 +1,192 @@
+//! Reading published batches from any thread, without waiting for the writer.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use rootbook_protocol::{AssetList, OpenRecord, Path, PathProof, Published};
+use rootbook_store::Error;
+use tokio::sync::watch;
+
+use crate::books::Kept;
+use crate::edition::Edition;
+
+/// What readers see. The writer swaps in a new one for each batch.
+pub(crate) struct View<R> {
+    /// Consecutive slices, never none.
+    pub slices: Vec<rootbook_store::Reader<R>>,
+    /// Consecutive batches, never none.
+    pub editions: Vec<Arc<Edition>>,
+}
+
+impl<R: Kept> View<R> {
+    fn window(&self) -> RangeInclusive<u64> {
+        self.editions[0].batch()..=self.editions[self.editions.len() - 1].batch()
+    }
+
+    fn slice(&self, slice: usize) -> Option<&rootbook_store::Reader<R>> {
+        self.slices.get(slice.checked_sub(self.slices[0].slice())?)
+    }
+}
+
+struct Shared<R> {
+    view: ArcSwapOption<View<R>>,
+    retained_versions: usize,
+    newest: watch::Sender<Option<u64>>,
+    damaged: watch::Sender<BTreeSet<usize>>,
+}
+
+/// Cheap to clone, and stays good across restores.
+#[derive(Clone)]
+pub struct Reader<R = OpenRecord>(Arc<Shared<R>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PinError {
+    #[error("no batch is held yet")]
+    Empty,
+    #[error("the oldest batch held is {oldest}")]
+    TooOld { oldest: u64 },
+    #[error("the newest batch held is {newest}")]
+    NotYet { newest: u64 },
+}
+
+impl<R: Kept> Reader<R> {
+    pub(crate) fn new(retained_versions: usize) -> Self {
+        let (view, newest, damaged) = Default::default();
+        Self(Arc::new(Shared { view, retained_versions, newest, damaged }))
+    }
+
+    pub fn newest(&self) -> Option<Pinned<R>> {
+        let view = self.0.view.load_full()?;
+        Some(Pinned { reader: self.clone(), place: view.editions.len() - 1, view })
+    }
+
+    pub fn pin(&self, batch: u64) -> Result<Pinned<R>, PinError> {
+        let view = self.0.view.load_full().ok_or(PinError::Empty)?;
+        let (oldest, newest) = view.window().into_inner();
+        let place = batch.checked_sub(oldest).ok_or(PinError::TooOld { oldest })?;
+        if batch > newest {
+            return Err(PinError::NotYet { newest });
+        }
+        Ok(Pinned { reader: self.clone(), view, place: place as usize })
+    }
+
+    pub fn window(&self) -> Option<RangeInclusive<u64>> {
+        self.0.view.load().as_ref().map(|view| view.window())
+    }
+
+    /// Whether it holds as many versions as the settings ask for, or all since genesis.
+    pub fn holds_full_window(&self) -> bool {
+        self.0.view.load().as_ref().is_some_and(|view| {
+            view.editions.len() >= self.0.retained_versions || view.editions[0].batch() == 0
+        })
+    }
+
+    /// The newest published batch.
+    pub fn subscribe(&self) -> watch::Receiver<Option<u64>> {
+        self.0.newest.subscribe()
+    }
+
+    /// The batch of the oldest segment: a restart replays the deltas after it.
+    pub fn oldest_segment(&self) -> Option<u64> {
+        self.0.view.load().as_ref()?.slices.iter().map(|slice| slice.segment_batch()).min()
+    }
+
+    /// For fault tests: see [`rootbook_store::Reader::flip_bit`].
+    pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
+        let slice = self.newest().map(|newest| newest.edition().header().slicing.slice_of(path));
+        if let Some(tree) = slice.and_then(|slice| self.slice(slice)) {
+            tree.flip_bit(path, levels, bit);
+        }
+    }
+
+    pub(crate) fn slice(&self, slice: usize) -> Option<rootbook_store::Reader<R>> {
+        self.0.view.load().as_ref()?.slice(slice).cloned()
+    }
+
+    /// Asks for a slice to be repaired.
+    pub fn report_damage(&self, slice: usize) {
+        self.0.damaged.send_if_modified(|damaged| damaged.insert(slice));
+    }
+
+    /// Returns once some slice needs [`Replica::restore`](crate::Replica::restore). Safe to cancel.
+    pub async fn damaged(&self) {
+        let mut damaged = self.0.damaged.subscribe();
+        damaged.wait_for(|slices| !slices.is_empty()).await.expect("we hold the sender");
+    }
+
+    pub(crate) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {
+        if self.0.damaged.send_if_modified(|damaged| damaged.insert(slice)) {
+            tracing::warn!(slice, %cause, "a slice is damaged, and will be repaired");
+        }
+    }
+
+    pub(crate) fn damaged_slices(&self) -> BTreeSet<usize> {
+        self.0.damaged.borrow().clone()
+    }
+
+    pub(crate) fn forget_damage(&self, repaired: &BTreeSet<usize>) {
+        self.0.damaged.send_modify(|damaged| damaged.retain(|slice| !repaired.contains(slice)));
+    }
+
+    pub(crate) fn show(&self, view: Option<View<R>>) {
+        let newest = view.as_ref().map(|view| *view.window().end());
+        self.0.view.store(view.map(Arc::new));
+        self.0.newest.send_replace(newest);
+    }
+}
+
+/// A published batch: its header for as long as this is held, and its tree while it is retained.
+///
+/// The tree's version is pinned for each proof and no longer, so a slow reader holds back no
+/// memory. Once the batch has left the window, proofs are refused.
+#[derive(Clone)]
+pub struct Pinned<R = OpenRecord> {
+    reader: Reader<R>,
+    view: Arc<View<R>>,
+    place: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProveError {
+    #[error("slice {slice} is outside this node's range")]
+    NotHeld { slice: usize },
+    #[error("the batch is no longer retained")]
+    Pruned,
+    /// It has been reported, and will be repaired.
+    #[error("slice {slice} is damaged")]
+    Damaged { slice: usize },
+}
+
+impl<R: Kept> Pinned<R> {
+    pub fn published(&self) -> &Arc<Published> {
+        &self.edition().published
+    }
+
+    pub fn assets(&self) -> &Arc<AssetList> {
+        &self.edition().assets
+    }
+
+    /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
+    pub fn prove(&self, path: &Path) -> Result<(PathProof, Option<R>), ProveError> {
+        let edition = self.edition();
+        let walked = edition.crown.path_to_prove(path);
+        let slice = edition.header().slicing.slice_of(&walked);
+        let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
+        match tree.pin(edition.batch()).and_then(|tree| tree.prove(&walked, &edition.assets)) {
+            Ok((walk, entry)) => {
+                Ok((edition.crown.extend(path, walk), entry.filter(|_| walked == *path)))
+            }
+            Err(Error::NotRetained { .. }) => Err(ProveError::Pruned),
+            Err(error) => {
+                self.reader.found_damage(slice, &error);
+                Err(ProveError::Damaged { slice })
+            }
+        }
+    }
+
+    fn edition(&self) -> &Edition {
+        &self.view.editions[self.place]
+    }
+}

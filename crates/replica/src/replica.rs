@@ -1,0 +1,116 @@
+//! The writer's state, and the step from staged to published.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rootbook_host::Host;
+use rootbook_protocol::{AssetList, OpenRecord, Published, SignedHeader, SliceRange, SliceSummary};
+use rootbook_store::Store;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::books::Kept;
+use crate::edition::Edition;
+use crate::reader::View;
+use crate::slice::Slice;
+use crate::upkeep::Upkeep;
+use crate::{Pinned, Reader, Settings};
+
+/// The one writer. It holds nothing until [`Self::restore`] has run.
+pub struct Replica<R = OpenRecord> {
+    pub(crate) host: Host,
+    pub(crate) settings: Settings,
+    pub(crate) reader: Reader<R>,
+    pub(crate) upkeep: Upkeep<R>,
+    /// Known once some header has said how the ledger is sliced.
+    pub(crate) layout: Option<Layout>,
+    /// During a restore some are missing, and the rest are at different batches.
+    pub(crate) slices: BTreeMap<usize, Slice<R>>,
+    /// The newest published batches, as many as are retained.
+    editions: BTreeMap<u64, Arc<Edition>>,
+    /// The batches that a ledger node has staged, oldest first.
+    pub(crate) unpublished: VecDeque<Unpublished>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Layout {
+    pub store: Store,
+    pub range: SliceRange,
+}
+
+pub(crate) struct Unpublished {
+    pub batch: u64,
+    pub table: Vec<SliceSummary>,
+    pub assets: Arc<AssetList>,
+}
+
+impl<R: Kept> Replica<R> {
+    pub fn new(host: Host, settings: Settings) -> Self {
+        let reader = Reader::new(settings.retained_versions());
+        let upkeep = Upkeep::new(host.workers.clone(), reader.clone(), &settings);
+        let (slices, editions, unpublished) = Default::default();
+        Self { host, settings, reader, upkeep, layout: None, slices, editions, unpublished }
+    }
+
+    pub fn reader(&self) -> Reader<R> {
+        self.reader.clone()
+    }
+
+    /// Folds and scrubs until `shutdown`. Spawn it once. It never folds past the oldest retained
+    /// batch, nor past `fold_limit`.
+    pub fn upkeep(
+        &self,
+        fold_limit: Option<watch::Receiver<u64>>,
+        shutdown: CancellationToken,
+    ) -> impl Future<Output = ()> + Send + 'static + use<R> {
+        self.upkeep.clone().run(fold_limit, shutdown)
+    }
+
+    /// Drops the staged batches after `batch`.
+    pub fn discard_after(&mut self, batch: u64) {
+        self.slices.values_mut().for_each(|slice| slice.discard_after(batch));
+        self.unpublished.retain(|unpublished| unpublished.batch <= batch);
+    }
+
+    /// Makes the oldest staged batch readable. Panics unless the header names its slice table.
+    pub fn publish(&mut self, signed: SignedHeader) -> Pinned<R> {
+        let Unpublished { table, assets, .. } =
+            self.unpublished.pop_front().expect("only a staged batch is published");
+        assert_eq!(signed.header.table, SliceSummary::table_digest(&table));
+        let edition = Edition::new(Arc::new(Published { signed, table }), assets);
+        self.advance(&edition.expect("the header has the root that was staged"));
+        self.show()
+    }
+
+    /// Publishes `edition` in every slice that is just before it, and so has staged it.
+    pub(crate) fn advance(&mut self, edition: &Arc<Edition>) {
+        self.remember(edition);
+        let staged = self.slices.values_mut().filter(|slice| slice.batch() + 1 == edition.batch());
+        staged.for_each(|slice| slice.publish(edition));
+    }
+
+    pub(crate) fn remember(&mut self, edition: &Arc<Edition>) {
+        self.upkeep.learn_assets(&edition.assets);
+        self.editions.insert(edition.batch(), edition.clone());
+        if self.editions.len() > self.settings.retained_versions() {
+            self.editions.pop_first();
+        }
+    }
+
+    /// The newest published batch. Outside a restore, every slice is at it.
+    pub(crate) fn edition(&self) -> &Arc<Edition> {
+        self.slices.values().next().expect("the replica has been restored").edition()
+    }
+
+    /// Lets readers see the batches that every slice retains.
+    pub(crate) fn show(&mut self) -> Pinned<R> {
+        let slices: Vec<_> = self.slices.values().map(Slice::reader).collect();
+        let oldest = slices.iter().map(|slice| *slice.retained().start()).max().unwrap_or(0);
+        let window = (oldest..=self.edition().batch()).rev();
+        let mut editions: Vec<_> =
+            window.map_while(|batch| self.editions.get(&batch).cloned()).collect();
+        editions.reverse();
+        self.reader.show(Some(View { slices, editions }));
+        self.reader.newest().expect("a view has just been shown")
+    }
+}

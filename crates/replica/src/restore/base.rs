@@ -1,0 +1,115 @@
+//! Getting one slice at some batch, checked against that batch's signed slice table.
+
+use std::sync::Arc;
+
+use rootbook_feed::FeedError;
+use rootbook_host::{Lane, Workers};
+use rootbook_protocol::Totals;
+use rootbook_store::{Error, Store};
+
+use super::{Goal, History, PieceReader, Setback};
+use crate::books::{Books, Kept, count_in};
+use crate::slice::Slice;
+
+pub struct Bases<'a> {
+    pub workers: Arc<dyn Workers>,
+    pub store: Store,
+    pub history: &'a History<'a>,
+    pub goal: &'a Goal,
+}
+
+impl Bases<'_> {
+    /// From the node's own disk. A segment that is damaged, or too old to check, counts as missing.
+    pub async fn open<R: Kept>(&self, slice: usize) -> Result<Option<Slice<R>>, Setback> {
+        let unusable = |cause: &dyn std::fmt::Display| {
+            tracing::warn!(slice, %cause, "a segment is of no use, so its slice will be fetched");
+            Ok(None)
+        };
+        let store = self.store.clone();
+        let batch = match self.workers.run(Lane::Disk, move || store.piece::<R>(slice)).await {
+            Ok(piece) => piece.batch(),
+            Err(Error::NoSegment { .. }) => return Ok(None),
+            Err(error) => return unusable(&error),
+        };
+        let edition = match self.history.edition(batch).await {
+            Ok(edition) => edition,
+            Err(error @ FeedError::Gone) => return unusable(&error),
+            // Up to the goal the batch is known to exist, and the sources are merely behind.
+            Err(error @ FeedError::NotYet) if batch > self.goal.batch => return unusable(&error),
+            Err(error) => return Err(error.into()),
+        };
+
+        let (store, assets) = (self.store.clone(), edition.assets.clone());
+        let build = move || {
+            let mut totals = Totals::default();
+            let tree = store.open::<R>(slice, &assets, |records| count_in(&mut totals, records))?;
+            Ok::<_, Error>((tree, totals))
+        };
+        let signed = edition.published.table[slice].subtree;
+        match self.workers.run(Lane::Compute, build).await {
+            // The subtree binds every amount, so it vouches for the totals too.
+            Ok((tree, totals)) if (tree.batch(), tree.subtree()) == (batch, signed) => {
+                Ok(Some(Slice::new(tree, Books::new(totals, None), edition)))
+            }
+            Ok(_) => unusable(&"it is not the slice that the ledger signed"),
+            Err(error) => unusable(&error),
+        }
+    }
+
+    /// From a peer, at batch `earliest` or later. The old segment stays until the new is checked.
+    pub async fn fetch<R: Kept>(
+        &self,
+        slice: usize,
+        earliest: u64,
+        attempt: usize,
+    ) -> Result<Slice<R>, Setback> {
+        let mut piece = PieceReader::start(self.history.feed, R::FORM, slice, attempt).await?;
+        let head = piece.head;
+        if head.batch < earliest {
+            return Err(piece.refuse("is older than any delta that is kept").into());
+        } else if self.goal.is_exact && head.batch > self.goal.batch {
+            return Err(Setback::Passing(format!(
+                "batch {} is unjudged, and slice {slice} can only be had from after it",
+                self.goal.batch + 1
+            )));
+        }
+        let edition = self.history.edition(head.batch).await?;
+        let signed = edition.published.table[slice];
+        // Checked first, so that no source can fill the disk.
+        if head.count != signed.subtree.count {
+            return Err(piece.refuse("has another count than the ledger signed").into());
+        }
+
+        let store = self.store.clone();
+        let loader = self.workers.run(Lane::Disk, move || store.load::<R>(slice, head.batch));
+        let (mut loader, mut totals) = (loader.await.map_err(Setback::passing)?, Totals::default());
+        while let Some(bytes) = piece.next().await? {
+            let push = move || {
+                let records: Vec<_> = bytes.chunks_exact(R::BYTES).map(R::read).collect();
+                count_in(&mut totals, &records);
+                loader.push(&records).map(|()| (loader, totals))
+            };
+            let pushed = self.workers.run(Lane::Disk, push).await;
+            (loader, totals) = pushed.map_err(|error| not_loaded(&piece, error))?;
+        }
+        let assets = edition.assets.clone();
+        let loaded = self.workers.run(Lane::Compute, move || loader.finish(&assets)).await;
+        let loaded = loaded.map_err(|error| not_loaded(&piece, error))?;
+
+        let books = Books::new(totals, head.blinder);
+        if loaded.subtree() != signed.subtree {
+            return Err(piece.refuse("has another subtree than the ledger signed").into());
+        } else if books.contradict(signed.totals) {
+            return Err(piece.refuse("has other totals than the ledger signed").into());
+        }
+        let tree = self.workers.run(Lane::Disk, move || loaded.keep()).await;
+        Ok(Slice::new(tree.map_err(Setback::passing)?, books, edition))
+    }
+}
+
+fn not_loaded(piece: &PieceReader, error: Error) -> Setback {
+    match error {
+        Error::Io(_) | Error::Damaged(_) => Setback::passing(error),
+        flaw => piece.refuse(format_args!("is malformed: {flaw}")).into(),
+    }
+}

@@ -1,0 +1,135 @@
+//! Where the past comes from: the node's own archive first, then the feed.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
+use rootbook_protocol::{AssetList, Evidence, Form, Header, Published, SignedHeader, SliceRange};
+
+use crate::edition::{Edition, require_link, require_same};
+
+pub struct History<'a> {
+    pub feed: &'a FeedClient,
+    archive: Option<&'a Archive>,
+    form: Form,
+    /// The list last fetched, which nearly every other batch names too.
+    assets: Mutex<Option<Arc<AssetList>>>,
+}
+
+fn contradiction(evidence: Box<Evidence>) -> FeedError {
+    FeedError::Contradiction(*evidence)
+}
+
+impl<'a> History<'a> {
+    pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
+        Self { feed, archive, form, assets: Mutex::default() }
+    }
+
+    /// Any header of the ledger.
+    pub async fn some_header(&self) -> Result<Header, FeedError> {
+        match self.archive.and_then(Archive::head) {
+            Some(head) => Ok(*head.header()),
+            None => Ok(*self.feed.head().await?.header()),
+        }
+    }
+
+    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, FeedError> {
+        if let Some(archive) = self.archive
+            && let Ok(published) = archive.published(batch).await
+        {
+            return Ok(published);
+        }
+        self.feed.published(batch).await
+    }
+
+    pub async fn edition(&self, batch: u64) -> Result<Arc<Edition>, FeedError> {
+        let published = self.published(batch).await?;
+        let assets = match self.form {
+            Form::Open => self.assets(published.header()).await?,
+            Form::Blind => Arc::default(),
+        };
+        Edition::new(published, assets).map_err(contradiction)
+    }
+
+    async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
+        let at_hand = self.archive.and_then(Archive::assets).or_else(|| self.assets.lock().clone());
+        let earlier = at_hand.and_then(|assets| assets.prefix(header.asset_count));
+        if let Some(assets) = earlier.filter(|assets| assets.digest() == header.assets) {
+            return Ok(Arc::new(assets));
+        }
+        let assets = self.feed.assets(header).await?;
+        if assets.count() != header.asset_count {
+            return Err(FeedError::Unavailable("a header miscounts its asset list".into()));
+        }
+        *self.assets.lock() = Some(assets.clone());
+        Ok(assets)
+    }
+
+    /// Checks that an unbroken run of headers leads from `earlier` to `later`.
+    pub async fn join(&self, earlier: SignedHeader, later: SignedHeader) -> Result<(), FeedError> {
+        let mut reached = earlier;
+        while reached.header.batch < later.header.batch {
+            let count = later.header.batch - reached.header.batch + 1;
+            let count = count.min(rootbook_feed::MAX_HEADERS as u64) as usize;
+            // The feed has checked the links within the run.
+            let run = self.feed.headers(reached.header.batch, count).await?;
+            require_same(reached, run[0]).map_err(contradiction)?;
+            reached = *run[1..].last().ok_or(FeedError::NotYet)?;
+        }
+        require_same(reached, later).map_err(contradiction)
+    }
+
+    /// The batches after `last`, with at least the slices in `range`.
+    pub fn after(&self, last: SignedHeader, range: SliceRange) -> Deltas<'_> {
+        Deltas { history: self, last, range, stream: None }
+    }
+
+    /// Makes sure that the archive, if there is one, has `batch`.
+    pub async fn archive(&self, batch: u64) -> Result<(), FeedError> {
+        match self.archive {
+            Some(archive) if archive.published(batch).await.is_err() => {
+                self.keep(&self.feed.batch(batch, Form::Open, None).await?).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn keep(&self, batch: &Batch) -> Result<(), FeedError> {
+        let Some(archive) = self.archive else { return Ok(()) };
+        archive.append(batch.clone()).await.map_err(|error| match error {
+            WriteError::Fork(headers) => FeedError::Contradiction(Evidence::Fork(headers)),
+            stopped => FeedError::Unavailable(stopped.to_string()),
+        })
+    }
+}
+
+/// Batches in order, each linked to the one before and with the digests that it names.
+pub struct Deltas<'a> {
+    history: &'a History<'a>,
+    last: SignedHeader,
+    range: SliceRange,
+    stream: Option<Follower>,
+}
+
+impl Deltas<'_> {
+    pub async fn next(&mut self) -> Result<Batch, FeedError> {
+        let History { feed, archive, form, .. } = *self.history;
+        let batch = if let Some(archive) = archive
+            && let Ok(batch) =
+                archive.batch(self.last.header.batch + 1, form, Some(self.range)).await
+        {
+            self.stream = None;
+            require_link(self.last, batch.published.signed).map_err(contradiction)?;
+            batch
+        } else {
+            // An archive takes only whole batches.
+            let range = archive.is_none().then_some(self.range);
+            let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
+            let batch = stream.next().await?;
+            self.history.keep(&batch).await?;
+            batch
+        };
+        self.last = batch.published.signed;
+        Ok(batch)
+    }
+}

@@ -1,0 +1,353 @@
+//! The one way from whatever a node has to a checked tree at one batch.
+//!
+//! 1. Get each slice at *some* batch: from memory, else its own segment, else a peer's piece. Check
+//!    it against that batch's signed slice table.
+//! 2. Replay from the oldest of those batches to the newest, or on to the goal. Each slice joins in
+//!    once the replay reaches it, and is checked at every batch.
+//!
+//! That is a restart, a join, a catch-up and a repair. The only writes are whole, checked segments,
+//! so after a crash at any point the same procedure starts again, with more to start from.
+
+mod base;
+mod history;
+mod piece;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use rootbook_feed::{Archive, FeedClient, FeedError};
+use rootbook_host::Lane;
+use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
+use rootbook_store::Store;
+use tokio::time::sleep;
+
+use base::Bases;
+pub use history::History;
+pub use piece::PieceReader;
+
+use crate::books::Kept;
+use crate::edition::{Edition, require_same};
+use crate::replica::Layout;
+use crate::slice::Slice;
+use crate::{Pinned, Replica, SEGMENTS_FOLDER};
+
+/// After either, the node must halt and report it.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the ledger broke its rules")]
+    Contradicted(Box<Evidence>),
+    #[error("the settings ask for slices {range}, but the ledger has only {slices}")]
+    Unfit { range: SliceRange, slices: usize },
+}
+
+/// Where a restore should end.
+pub struct Goal {
+    pub batch: u64,
+    /// Whether to wait for ever rather than land on a later batch.
+    pub is_exact: bool,
+    /// That batch's header, if the node has accepted it. The result must descend from it.
+    pub anchor: Option<SignedHeader>,
+    /// Whether the batch after it is known to be gone, so that landing there would be no use.
+    pub is_outdated: bool,
+}
+
+/// Why one attempt at a restore ended early. Whatever it got, the next attempt keeps.
+enum Setback {
+    /// A source or the disk failed. Pause, and try again.
+    Passing(String),
+    /// No source keeps the delta that the oldest slices need next.
+    Outdated,
+    Final(RestoreError),
+}
+
+impl Setback {
+    fn passing(cause: impl ToString) -> Self {
+        Self::Passing(cause.to_string())
+    }
+}
+
+impl From<Box<Evidence>> for Setback {
+    fn from(evidence: Box<Evidence>) -> Self {
+        Self::Final(RestoreError::Contradicted(evidence))
+    }
+}
+
+impl From<FeedError> for Setback {
+    fn from(error: FeedError) -> Self {
+        match error {
+            FeedError::Contradiction(evidence) => Box::new(evidence).into(),
+            passing => Self::passing(passing),
+        }
+    }
+}
+
+/// One restore, over all its attempts.
+struct Restore<'a, R> {
+    replica: &'a mut Replica<R>,
+    history: &'a History<'a>,
+    goal: &'a Goal,
+    /// Told what is going on, for people.
+    tell: &'a (dyn Fn(String) + Sync),
+    /// Counts the attempts at each slice's piece, so that each begins with another source.
+    piece_attempts: BTreeMap<usize, usize>,
+    /// Slices whose own segment has been tried and is of no use.
+    without_segment: BTreeSet<usize>,
+    is_outdated: bool,
+}
+
+impl<R: Kept> Replica<R> {
+    /// Discards what is staged, and brings every slice to one published batch: `at_least`, or the
+    /// earliest later one that can be had. It starts a node, catches up, and repairs the slices
+    /// that were reported as damaged. What it fetches, it appends to `archive`.
+    ///
+    /// It retries failing sources and disks for ever. It may be dropped at any point, and the
+    /// replica is then of no use until another restore ends.
+    pub async fn restore(
+        &mut self,
+        feed: &FeedClient,
+        archive: Option<&Archive>,
+        at_least: u64,
+    ) -> Result<Pinned<R>, RestoreError> {
+        let goal = Goal { batch: at_least, is_exact: false, anchor: None, is_outdated: false };
+        let repaired = self.reach(&History::new(feed, archive, R::FORM), &goal, &drop).await?;
+        Ok(self.show_repaired(&repaired))
+    }
+
+    /// A restore that readers do not see yet. Gives the damaged slices that it replaced.
+    pub(crate) async fn reach(
+        &mut self,
+        history: &History<'_>,
+        goal: &Goal,
+        tell: &(dyn Fn(String) + Sync),
+    ) -> Result<BTreeSet<usize>, RestoreError> {
+        self.discard_after(0);
+        let damaged = self.reader.damaged_slices();
+        self.slices.retain(|slice, _| !damaged.contains(slice));
+        let (piece_attempts, without_segment) = Default::default();
+        let is_outdated = goal.is_outdated;
+        Restore {
+            replica: self,
+            history,
+            goal,
+            tell,
+            piece_attempts,
+            without_segment,
+            is_outdated,
+        }
+        .run()
+        .await?;
+        Ok(damaged)
+    }
+
+    pub(crate) fn show_repaired(&mut self, repaired: &BTreeSet<usize>) -> Pinned<R> {
+        let pinned = self.show();
+        // Only now: until the new view is up, readers go on finding the old damage.
+        self.reader.forget_damage(repaired);
+        pinned
+    }
+}
+
+impl<R: Kept> Restore<'_, R> {
+    async fn run(mut self) -> Result<(), RestoreError> {
+        let mut last_cause = None;
+        loop {
+            match self.attempt().await {
+                Ok(()) => return Ok(()),
+                Err(Setback::Final(error)) => return Err(error),
+                Err(Setback::Outdated) => self.is_outdated = true,
+                Err(Setback::Passing(cause)) => {
+                    if last_cause.replace(cause.clone()).as_ref() != Some(&cause) {
+                        tracing::info!(cause, "the restore is held up, and will try again");
+                    }
+                    (self.tell)(cause);
+                }
+            }
+            sleep(self.replica.settings.retry()).await;
+        }
+    }
+
+    async fn attempt(&mut self) -> Result<(), Setback> {
+        let Layout { store, range } = self.layout().await?;
+        let workers = self.replica.host.workers.clone();
+        let bases = Bases { workers, store, history: self.history, goal: self.goal };
+
+        let outdated = self.outdated_slices().await;
+        self.tend(&outdated).await;
+        self.open_segments(&bases, range).await?;
+        self.fetch_pieces(&bases, range, outdated).await?;
+        self.tend(&BTreeMap::new()).await;
+        self.replay().await
+    }
+
+    async fn layout(&mut self) -> Result<Layout, Setback> {
+        if let Some(layout) = &self.replica.layout {
+            return Ok(layout.clone());
+        }
+        let slicing = match self.goal.anchor {
+            Some(anchor) => anchor.header.slicing,
+            None => self.history.some_header().await?.slicing,
+        };
+        let Replica { host, settings, layout, .. } = &mut *self.replica;
+        let range = settings.slices.unwrap_or(slicing.all());
+        if !range.fits(slicing) {
+            return Err(Setback::Final(RestoreError::Unfit { range, slices: slicing.count() }));
+        }
+        let data = host.disk.clone();
+        let folder = host.workers.run(Lane::Disk, move || data.folder(SEGMENTS_FOLDER)).await;
+        let store =
+            Store::new(folder.map_err(Setback::passing)?, slicing, range, settings.store.clone());
+        Ok(layout.insert(Layout { store, range }).clone())
+    }
+
+    /// The slices that replay cannot move on, each with the batch that it lacks.
+    ///
+    /// They stay until a later piece is in hand, since the sources may yet think better of it.
+    async fn outdated_slices(&mut self) -> BTreeMap<usize, u64> {
+        let mut outdated = BTreeMap::new();
+        if !std::mem::take(&mut self.is_outdated) {
+            return outdated;
+        }
+        let slices = self.replica.slices.values();
+        let lacks: Vec<_> = slices.map(|slice| (slice.number(), slice.batch() + 1)).collect();
+        let refused = lacks.iter().map(|(_, next)| *next).min();
+        for (slice, next) in lacks {
+            let is_gone = Some(next) == refused
+                || matches!(self.history.published(next).await, Err(FeedError::Gone));
+            outdated.extend(is_gone.then_some((slice, next)));
+        }
+        outdated
+    }
+
+    /// Hands the slices to the upkeep, but for those whose segments are about to be replaced.
+    async fn tend(&mut self, except: &BTreeMap<usize, u64>) {
+        let slices = self.replica.slices.values();
+        let tended: Vec<_> = slices.filter(|slice| !except.contains_key(&slice.number())).collect();
+        tended.iter().for_each(|slice| self.replica.upkeep.learn_assets(&slice.edition().assets));
+        let readers = tended.into_iter().map(Slice::reader).collect();
+        self.replica.upkeep.tend_only(readers).await;
+    }
+
+    fn missing(&self, range: SliceRange) -> Vec<usize> {
+        range.slices().filter(|slice| !self.replica.slices.contains_key(slice)).collect()
+    }
+
+    async fn open_segments(&mut self, bases: &Bases<'_>, range: SliceRange) -> Result<(), Setback> {
+        let mut untried = self.missing(range);
+        untried.retain(|slice| !self.without_segment.contains(slice));
+        let mut opened = stream::iter(untried)
+            .map(|slice| async move { (slice, bases.open::<R>(slice).await) })
+            .buffer_unordered(bases.workers.compute_threads() + 1);
+        let mut outcome = Ok(());
+        while let Some((number, opened)) = opened.next().await {
+            match opened {
+                Ok(Some(slice)) => self.take(slice, range),
+                Ok(None) => _ = self.without_segment.insert(number),
+                Err(fatal @ Setback::Final(_)) => return Err(fatal),
+                Err(setback) => outcome = Err(setback),
+            }
+        }
+        outcome
+    }
+
+    async fn fetch_pieces(
+        &mut self,
+        bases: &Bases<'_>,
+        range: SliceRange,
+        mut wanted: BTreeMap<usize, u64>,
+    ) -> Result<(), Setback> {
+        wanted.extend(self.missing(range).into_iter().map(|slice| (slice, 0)));
+        let attempts = self.piece_attempts.clone();
+        let mut fetched = stream::iter(wanted)
+            .map(|(slice, earliest)| {
+                let attempt = attempts.get(&slice).copied().unwrap_or(0);
+                async move { (slice, bases.fetch::<R>(slice, earliest, attempt).await) }
+            })
+            .buffer_unordered(self.replica.settings.pieces_at_once.max(1));
+        // One failure does not end the others, which may be nearly done.
+        let mut outcome = Ok(());
+        while let Some((number, fetched)) = fetched.next().await {
+            match fetched {
+                Ok(slice) => self.take(slice, range),
+                Err(fatal @ Setback::Final(_)) => return Err(fatal),
+                Err(setback) => {
+                    *self.piece_attempts.entry(number).or_default() += 1;
+                    outcome = Err(setback);
+                }
+            }
+        }
+        outcome
+    }
+
+    fn take(&mut self, slice: Slice<R>, range: SliceRange) {
+        self.without_segment.remove(&slice.number());
+        if self.replica.slices.insert(slice.number(), slice).is_some() {
+            // The view would keep the outdated trees alive beside the new, in twice the memory.
+            self.replica.reader.show(None);
+        }
+        (self.tell)(format!(
+            "has {} of {} slices",
+            self.replica.slices.len(),
+            range.slices().count()
+        ));
+    }
+
+    fn oldest(&self) -> Arc<Edition> {
+        let oldest = self.replica.slices.values().min_by_key(|slice| slice.batch());
+        oldest.expect("a range has at least one slice").edition().clone()
+    }
+
+    fn target(&self) -> u64 {
+        self.replica.slices.values().map(Slice::batch).fold(self.goal.batch, u64::max)
+    }
+
+    async fn replay(&mut self) -> Result<(), Setback> {
+        let (oldest, target) = (self.oldest(), self.target());
+        if let Some(anchor) = self.goal.anchor.filter(|anchor| anchor.header.batch < oldest.batch())
+        {
+            self.history.join(anchor, oldest.signed()).await?;
+        }
+        self.check_landmarks(oldest.signed())?;
+        self.replica.remember(&oldest);
+
+        let behind = self.replica.slices.values().filter(|slice| slice.batch() < target);
+        let behind: Vec<_> = behind.map(|slice| slice.number() as u8).collect();
+        if let (Some(&first), Some(&last)) = (behind.first(), behind.last()) {
+            let range = SliceRange::new(first, last).expect("the slices are in order");
+            let mut deltas = self.history.after(oldest.signed(), range);
+            for number in oldest.batch() + 1..=target {
+                (self.tell)(format!("replaying batch {number} of {target}"));
+                let batch = deltas.next().await.map_err(|error| match error {
+                    FeedError::Gone => Setback::Outdated,
+                    other => other.into(),
+                })?;
+                self.replay_one(&batch).await?;
+            }
+        }
+        Ok(self.history.archive(target).await?)
+    }
+
+    async fn replay_one(&mut self, batch: &rootbook_feed::Batch) -> Result<(), Setback> {
+        let edition = Edition::new(batch.published.clone(), batch.assets.clone())?;
+        self.check_landmarks(edition.signed())?;
+        if let Err(mismatches) = self.replica.replay(batch).await {
+            self.replica.judge(self.history.feed, batch, &mismatches).await?;
+            let damaged = mismatches.iter().map(|(slice, _)| *slice).collect();
+            self.replica.slices.retain(|slice, _| !BTreeSet::contains(&damaged, slice));
+            self.replica.reader.forget_damage(&damaged);
+            return Err(Setback::passing("a slice was damaged during replay"));
+        }
+        self.replica.advance(&edition);
+        Ok(())
+    }
+
+    /// The chain must run through the anchor, and every header that a slice was checked against.
+    fn check_landmarks(&self, reached: SignedHeader) -> Result<(), Box<Evidence>> {
+        let of_slices = self.replica.slices.values().map(|slice| slice.edition().signed());
+        let mut landmarks = self.goal.anchor.into_iter().chain(of_slices);
+        landmarks.try_for_each(|landmark| match landmark.header.batch == reached.header.batch {
+            true => require_same(landmark, reached),
+            false => Ok(()),
+        })
+    }
+}

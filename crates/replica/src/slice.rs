@@ -1,0 +1,89 @@
+//! One slice: its tree and its totals, moving together from batch to batch.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use rootbook_protocol::{AssetList, Blinder, Leaf, Path, Subtree, encode_slice};
+use rootbook_store::{ApplyError, Change, Error};
+
+use crate::books::{Books, Kept};
+use crate::edition::Edition;
+
+pub struct Slice<R> {
+    number: usize,
+    tree: rootbook_store::Slice<R>,
+    /// The newest published batch, against which the slice has been checked.
+    edition: Arc<Edition>,
+    /// At that batch, then at each staged one.
+    books: VecDeque<Books>,
+}
+
+impl<R: Kept> Slice<R> {
+    pub fn new(tree: rootbook_store::Slice<R>, books: Books, edition: Arc<Edition>) -> Self {
+        assert_eq!(tree.batch(), edition.batch());
+        Self { number: tree.reader().slice(), tree, edition, books: [books].into() }
+    }
+
+    pub fn number(&self) -> usize {
+        self.number
+    }
+
+    pub fn edition(&self) -> &Arc<Edition> {
+        &self.edition
+    }
+
+    /// The newest published batch.
+    pub fn batch(&self) -> u64 {
+        self.edition.batch()
+    }
+
+    pub fn reader(&self) -> rootbook_store::Reader<R> {
+        self.tree.reader()
+    }
+
+    /// At the newest batch, staged or published.
+    pub fn subtree(&self) -> Subtree {
+        self.tree.subtree()
+    }
+
+    /// At the newest batch, staged or published.
+    pub fn books(&self) -> &Books {
+        self.books.back().expect("the published batch has books")
+    }
+
+    /// Stages the next batch, in which `resolve` gives each path's new record from its place in
+    /// `paths` and its old record. Returns what changed.
+    pub fn stage(
+        &mut self,
+        assets: &AssetList,
+        blinder: Option<Blinder>,
+        paths: &[Path],
+        mut resolve: impl FnMut(usize, Option<&R>) -> R,
+    ) -> Result<Vec<Change<R>>, Error> {
+        let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(Some(resolve(index, old)));
+        let applied = self.tree.apply(self.tree.batch() + 1, assets, paths, resolver);
+        let changes = applied.map_err(|ApplyError::Store(error)| error)?.changes;
+        self.books.push_back(self.books().after(&changes, blinder));
+        Ok(changes)
+    }
+
+    /// The blind form of the newest staged batch's changes.
+    pub fn encode_blind(&self, changes: &[Change<R>]) -> Vec<u8> {
+        let leaf = |change: &Change<R>| Leaf { path: change.path, value_hash: change.value_hash };
+        encode_slice(self.tree.batch(), self.number, Blinder::ZERO, changes.iter().map(leaf))
+    }
+
+    pub fn discard_after(&mut self, batch: u64) {
+        self.tree.discard_after(batch);
+        self.books.truncate(batch.saturating_sub(self.batch()).saturating_add(1) as usize);
+    }
+
+    /// Publishes the oldest staged batch, which `edition` describes.
+    pub fn publish(&mut self, edition: &Arc<Edition>) {
+        assert_eq!(edition.batch(), self.batch() + 1, "batches are published in order");
+        self.tree.publish(edition.batch()).expect("the batch was staged");
+        self.books.pop_front();
+        self.edition = edition.clone();
+    }
+}

@@ -1,0 +1,96 @@
+//! Deciding whose fault a mismatch is.
+//!
+//! We build the evidence from our own tree, and run it as a third party would, through code that
+//! shares nothing with the engine. It holds only if the touched paths hash to the signed pre-root
+//! and that second replay still differs. Anything less means that the damage is ours.
+
+use rootbook_feed::{Batch, FeedClient};
+use rootbook_host::Lane;
+use rootbook_lanes::Lanes;
+use rootbook_protocol::{Blinder, Encoded, Evidence, Finding, Form, Keyring, OpenBooks, Published};
+use rootbook_protocol::{Reader, SliceDispute, SliceHead, Witness, decode_slice};
+use rootbook_store::Error;
+
+use crate::Replica;
+use crate::books::{Books, Kept};
+use crate::replay::Mismatch;
+use crate::restore::PieceReader;
+
+/// What anybody who reads the evidence's bytes will find, if it shows a fault.
+pub fn confirm(evidence: &Evidence, keyring: &Keyring) -> Option<Finding> {
+    Evidence::decode(&evidence.encode()).ok()?.check(keyring).ok()
+}
+
+impl<R: Kept> Replica<R> {
+    /// Gives the evidence if `batch` is at fault. Otherwise the slices are reported as damaged.
+    pub(crate) async fn judge(
+        &self,
+        feed: &FeedClient,
+        batch: &Batch,
+        mismatches: &[(usize, Mismatch)],
+    ) -> Result<(), Box<Evidence>> {
+        for (slice, mismatch) in mismatches {
+            if let Mismatch::Differs = mismatch
+                && let Some(evidence) = self.accuse(feed, batch, *slice).await
+            {
+                return Err(Box::new(evidence));
+            }
+            self.reader.found_damage(*slice, mismatch);
+        }
+        Ok(())
+    }
+
+    async fn accuse(&self, feed: &FeedClient, batch: &Batch, slice: usize) -> Option<Evidence> {
+        let slice = &self.slices[&slice];
+        let (before, mut books) = (slice.edition().published.clone(), slice.books().clone());
+        if R::FORM == Form::Open && books.blinder.is_none() {
+            books.blinder = fetch_blinder(feed, &before, slice.number()).await;
+        }
+        let (tree, batch, keyring) = (slice.reader(), batch.clone(), feed.keyring());
+        let job = move || {
+            let dispute = dispute(&tree, &books, &before, &batch).ok()?;
+            let evidence = Evidence::BadSlice(Box::new(dispute));
+            confirm(&evidence, &keyring).map(|_| evidence)
+        };
+        self.host.workers.run(Lane::Compute, job).await
+    }
+}
+
+/// A wrong blinder can only make evidence unfounded, so it needs no check of its own.
+async fn fetch_blinder(feed: &FeedClient, published: &Published, slice: usize) -> Option<Blinder> {
+    if published.batch() == 0 {
+        return PieceReader::start(feed, Form::Open, slice, 0).await.ok()?.head.blinder;
+    }
+    let bytes = feed.slice(published, Form::Open, slice).await.ok()?;
+    SliceHead::read(&mut Reader::new(&bytes)).ok()?.blinder
+}
+
+fn dispute<R: Kept>(
+    tree: &rootbook_store::Reader<R>,
+    books: &Books,
+    before: &Published,
+    batch: &Batch,
+) -> Result<SliceDispute, Error> {
+    let (slicing, slice, assets) = (before.header().slicing, tree.slice(), &*batch.assets);
+    let tree = tree.pin(before.batch())?;
+    let delta = batch.slice(slice).expect("it has just been replayed");
+
+    // A slice that cannot be read is evidence as it stands, with a witness for no change.
+    let records: Vec<R> = decode_slice(delta).map_or(Vec::new(), |(_, records)| records.collect());
+    let changes = Lanes::fastest().blind(&records, assets).unwrap_or_default();
+    let walk = |path: &_| tree.prove(path, assets).map(|(walk, _)| walk);
+    let witness = Witness::gather(slicing, slice, &changes, walk)?;
+
+    let mut replaced = Vec::new();
+    for change in changes.iter().filter(|change| slicing.slice_of(&change.path) == slice) {
+        replaced.extend(tree.get(&change.path)?.as_ref().and_then(R::as_open));
+    }
+    let books = (R::FORM == Form::Open).then(|| OpenBooks {
+        assets: assets.clone(),
+        blinder: books.blinder.unwrap_or_default(),
+        totals: (*books.totals).clone(),
+        replaced,
+    });
+    let (before, after) = (before.clone(), Published::clone(&batch.published));
+    Ok(SliceDispute { before, after, slice, delta: delta.to_vec(), witness, books })
+}
