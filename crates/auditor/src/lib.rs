@@ -7,12 +7,11 @@ mod courier;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 
-use rootbook_feed::{ClientSettings, FeedClient, Sources};
+use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
+use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord, PROVABLE_ROOTS};
-use rootbook_protocol::{SigningKey, Trust};
 use rootbook_replica::{Accepted, Follower, Kept, Reader};
 use rootbook_wire::Transport;
 use serde::{Deserialize, Serialize};
@@ -53,7 +52,7 @@ pub type Error = Infallible;
 pub async fn run(
     host: Host,
     transport: Transport,
-    trust: Trust,
+    trust: LiveTrust,
     identity: Identity,
     settings: Settings,
     shutdown: CancellationToken,
@@ -82,17 +81,21 @@ impl<R: Kept> Auditor<R> {
     pub fn new(
         host: Host,
         transport: Transport,
-        trust: Trust,
+        trust: LiveTrust,
         key: SigningKey,
         mut settings: Settings,
     ) -> Self {
         settings.replica.store.retained_versions = 1;
-        let trust = watch::channel(Arc::new(trust)).1;
         let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
         let follower = Follower::new(host, feed.clone(), settings.replica.clone());
         let (cosignatures, signed) = watch::channel(VecDeque::new());
-        let outbox =
-            Outbox { transport, feed, progress: follower.progress(), cosignatures: signed, settings };
+        let outbox = Outbox {
+            transport,
+            feed,
+            progress: follower.progress(),
+            cosignatures: signed,
+            settings,
+        };
         Self { follower, key, cosignatures, outbox }
     }
 

@@ -6,6 +6,7 @@
 //! stages the ledger's deltas and compares. Other threads prove through a [`Reader`].
 
 mod books;
+mod check;
 mod edition;
 mod follower;
 mod genesis;
@@ -21,6 +22,7 @@ mod upkeep;
 mod verdict;
 
 pub use books::Kept;
+pub use check::check;
 pub use follower::{Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
 pub use genesis::GenesisSlice;
 pub use pieces::Pieces;

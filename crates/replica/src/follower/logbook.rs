@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use rootbook_feed::Damage;
 use rootbook_host::{Disk, File};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
@@ -66,6 +67,18 @@ impl Accepted {
         let place = (self.batch() % ENTRIES as u64) as usize;
         [place * SLOT_BYTES, (ENTRIES + place) * SLOT_BYTES]
     }
+}
+
+/// The slots that are neither unused nor whole.
+pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
+    let bytes = data.read(FILE)?.unwrap_or_default();
+    let slots = bytes.chunks(SLOT_BYTES).zip((0..).step_by(SLOT_BYTES));
+    let used = slots.filter(|(slot, _)| slot.iter().any(|&byte| byte != 0));
+    let damage = |(slot, offset)| {
+        let problem = Accepted::from_slot(slot).err()?.to_string();
+        Some(Damage { file: FILE.into(), offset, problem })
+    };
+    Ok(used.filter_map(damage).collect())
 }
 
 /// Every call blocks.

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-pub use logbook::Accepted;
+pub use logbook::{Accepted, check as check_logbook};
 pub use records::EVIDENCE_FILE;
 use records::{Patient, Records};
 

@@ -16,6 +16,7 @@ pub struct History<'a> {
     assets: Mutex<Option<Arc<AssetList>>>,
 }
 
+#[expect(clippy::boxed_local, reason = "the checks give their evidence boxed")]
 fn contradiction(evidence: Box<Evidence>) -> FeedError {
     FeedError::Contradiction(*evidence)
 }
