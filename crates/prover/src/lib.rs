@@ -1,1 +1,96 @@
 //! Serves proofs under the latest roots.
+//!
+//! A proof server is a follower with a port for users. It answers once it has caught up, checks
+//! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
+
+mod api;
+mod freshness;
+mod gate;
+mod handovers;
+mod prover;
+mod proving;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
+use rootbook_host::Host;
+use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_replica::Follower;
+use rootbook_wire::{Exposure, Method, PublicServer, Refusal, Request, Transport, reply};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use prover::Prover;
+pub use settings::Settings;
+
+/// Runs a proof server until `shutdown`. It fails only if it cannot start.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    exposure: Exposure,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
+    let members = transport.listen().await?;
+    let users =
+        PublicServer::listen(&*host.network, &settings.public_address, &exposure, settings.limits)
+            .await?;
+    let board = Board::open(&host, trust.clone(), settings.board).await?;
+    let sources = Sources::RelaysThenLedgers;
+    let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
+    let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
+    let prover = Arc::new(Prover::new(&host, trust, &follower, board.clone(), &settings));
+
+    // Every request waits on the rounds, so they have a task to themselves.
+    let _rounds = AbortOnDropHandle::new(tokio::spawn({
+        let (prover, transport) = (prover.clone(), transport.clone());
+        let period = Duration::from_millis(settings.round_period_ms);
+        let timeout = Duration::from_millis(settings.round_timeout_ms);
+        async move {
+            let held = prover.reader.subscribe();
+            prover.freshness.hold_rounds(transport, held, period, timeout).await
+        }
+    }));
+    let reader = prover.reader.clone();
+    let oldest_wanted =
+        move || reader.window().map_or(0, |held| held.end().saturating_sub(PROVABLE_ROOTS));
+    let keeping_up = async {
+        tokio::join!(
+            prover.catch_up(&feed),
+            prover.handovers.keep_current(&prover.reader, &feed),
+            board.follow_hubs(&transport, settings.feed, oldest_wanted),
+        )
+    };
+    let answer_user = {
+        let prover = prover.clone();
+        move |request| api::handle(prover.clone(), request)
+    };
+    let answer_member = {
+        let (prover, transport) = (prover.clone(), transport.clone());
+        move |_, request: Request| {
+            let (prover, transport) = (prover.clone(), transport.clone());
+            async move {
+                match (request.method(), request.uri().path()) {
+                    (&Method::GET, "/v1/status") => {
+                        Ok(reply::json(&prover.status(transport.name()).await))
+                    }
+                    _ => Err(Refusal::no_route()),
+                }
+            }
+        }
+    };
+    tokio::join!(
+        follower.run(|_| {}, shutdown.clone()),
+        shutdown.run_until_cancelled(keeping_up),
+        board.run(shutdown.clone()),
+        users.serve(answer_user, shutdown.clone()),
+        members.serve(answer_member, shutdown.clone()),
+    );
+    Ok(())
+}

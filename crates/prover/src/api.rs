@@ -1,0 +1,171 @@
+//! The users' port, as `docs/proof-api.md` describes it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::body::Body as _;
+use rootbook_host::Lane;
+use rootbook_protocol::{Attested, Encoded, ProofRequest};
+use rootbook_replica::Reader;
+use rootbook_wire::header::{self, HeaderName, HeaderValue};
+use rootbook_wire::{Method, Refusal, Request, Response};
+use rootbook_wire::{parse, query, read_body, reply};
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::freshness::Verdict;
+use crate::prover::{Prover, catching_up};
+use crate::proving::prove;
+
+/// Room for the most tags as indented JSON.
+const BODY_LIMIT_BYTES: usize = 128 * 1024;
+const SMALL_BODY_BYTES: u64 = 2048;
+/// A few proofs take less time than handing them to another thread would.
+const INLINE_TAGS: usize = 16;
+const LONGEST_WAIT_MS: u64 = 10_000;
+
+pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, Refusal> {
+    let is_from_page = request.headers().contains_key(header::ORIGIN);
+    let answer = match (request.method(), request.uri().path()) {
+        (&Method::POST, "/v1/proofs") => proofs(&prover, request).await,
+        (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
+        (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
+        (&Method::GET, "/readyz") => {
+            prover.readiness().map(|()| reply::typed("text/plain", "ready\n"))
+        }
+        (&Method::OPTIONS, _) => Ok(reply::empty()),
+        (&Method::GET, path) if let Some(batch) = path.strip_prefix("/v1/roots/") => {
+            Box::pin(root(&prover, batch, &request)).await
+        }
+        _ => Err(Refusal::no_route()),
+    };
+    let mut response = answer.unwrap_or_else(Refusal::into_response);
+    if is_from_page {
+        allow_any_page(&mut response);
+    }
+    Ok(response)
+}
+
+async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    let _under_way = prover.requests.enter()?;
+    let is_small = request.body().size_hint().upper().is_some_and(|size| size <= SMALL_BODY_BYTES);
+    let large = if is_small { None } else { Some(prover.large_requests.enter()?) };
+    let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
+    let format = Format::named_by(&request, header::CONTENT_TYPE);
+    let ProofRequest { batch, tags } =
+        format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
+
+    // Pinned before the round, during which the oldest root could leave the window.
+    let named = match batch {
+        Some(batch) => Some(prover.pin_by(batch, Instant::now() + prover.batch_wait).await?),
+        None => None,
+    };
+    let verdict = prover.verdict(catch_up).await;
+    let pinned = match (named, verdict) {
+        (Some(pinned), _) => pinned,
+        (None, Verdict::Fresh { ledger_at_most }) if catch_up => {
+            // That seal may never commit, and the answer is fresh without it.
+            let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
+            prover.newest()?
+        }
+        (None, _) => prover.newest()?,
+    };
+
+    let is_inline = tags.len() <= INLINE_TAGS;
+    let job = move |reader: &Reader| match prove(reader, &pinned, &tags, verdict == Verdict::Stale)
+    {
+        Ok(answer) => Ok(format.reply(&answer, large)),
+        Err(error) => Err(Refusal::unavailable(format!("{error}: ask another proof server"))),
+    };
+    if is_inline {
+        return job(&prover.reader);
+    }
+    // Not the compute lane: a flood of these must not delay the next batch.
+    let reader = prover.reader.clone();
+    prover.workers.run(Lane::Disk, move || job(&reader)).await
+}
+
+async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Response, Refusal> {
+    prover.require_caught_up()?;
+    let cosigners = query(request.uri(), "cosigners")?.unwrap_or(0);
+    let wait_ms = query(request.uri(), "wait_ms")?.unwrap_or(0).min(LONGEST_WAIT_MS);
+    let _waiting = if wait_ms == 0 { None } else { Some(prover.root_waits.enter()?) };
+    let deadline = Instant::now() + Duration::from_millis(wait_ms);
+    // Only the header is kept, since a pin would hold its version in memory through the wait.
+    let signed = match batch {
+        "latest" => prover.newest()?.published().signed,
+        number => prover.pin_by(parse(number, "the batch")?, deadline).await?.published().signed,
+    };
+    let header = &signed.header;
+    let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
+    let handovers = handovers.map_err(|_| catching_up())?;
+    let enough = prover.board.wait_for(header, |held| held.len() >= cosigners);
+    let cosignatures =
+        timeout_at(deadline, enough).await.unwrap_or_else(|_| prover.board.cosignatures(header));
+    let attested = Attested { header: signed, handovers, cosignatures };
+    Ok(Format::named_by(request, header::ACCEPT).reply(&attested, None))
+}
+
+/// A verifier saved as a file must be able to ask. No answer depends on who asks, so there is
+/// nothing for another site to borrow.
+fn allow_any_page(response: &mut Response) {
+    for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_ALLOW_HEADERS] {
+        response.headers_mut().insert(name, HeaderValue::from_static("*"));
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Format {
+    Binary,
+    Json,
+}
+
+impl Format {
+    fn named_by(request: &Request, name: HeaderName) -> Self {
+        let is_binary = request.headers().get(name).is_some_and(|value| value == reply::BINARY);
+        if is_binary { Self::Binary } else { Self::Json }
+    }
+
+    fn decode(self, body: &[u8]) -> Result<ProofRequest, Refusal> {
+        let request: ProofRequest = match self {
+            Self::Binary => ProofRequest::decode(body).map_err(Refusal::bad_request)?,
+            Self::Json => serde_json::from_slice(body).map_err(Refusal::bad_request)?,
+        };
+        request.validate().map_err(Refusal::bad_request)?;
+        Ok(request)
+    }
+
+    /// `permit` is given back when the last byte has left, so unread answers count as under way.
+    fn reply(
+        self,
+        value: &(impl Encoded + Serialize),
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Response {
+        let (content_type, bytes) = match self {
+            Self::Binary => (reply::BINARY, value.encode()),
+            Self::Json => {
+                (reply::JSON, serde_json::to_vec(value).expect("answers have string keys"))
+            }
+        };
+        match permit {
+            Some(_permit) => {
+                reply::typed(content_type, Bytes::from_owner(Counted { bytes, _permit }))
+            }
+            None => reply::typed(content_type, bytes),
+        }
+    }
+}
+
+struct Counted {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

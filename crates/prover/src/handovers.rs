@@ -1,0 +1,70 @@
+//! The headers that changed the ledger's key, which users with an older trust file need.
+
+use std::time::Duration;
+
+use rootbook_feed::FeedClient;
+use rootbook_protocol::{Header, SignedHeader};
+use rootbook_replica::Reader;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Handovers(watch::Sender<Option<Chain>>);
+
+/// Every change of key before `reaches`.
+struct Chain {
+    reaches: Header,
+    handovers: Vec<SignedHeader>,
+}
+
+impl Chain {
+    fn leads_to(&self, header: &Header) -> bool {
+        header.batch <= self.reaches.batch || header.key_id == self.reaches.key_id
+    }
+}
+
+impl Handovers {
+    /// Waits until the changes up to `header` are known. Later ones are given too, since a user's
+    /// certificate may be under a newer key than the batch that they ask about.
+    pub async fn leading_to(&self, header: &Header) -> Vec<SignedHeader> {
+        let mut chain = self.0.subscribe();
+        let is_enough = |chain: &Option<Chain>| chain.iter().any(|chain| chain.leads_to(header));
+        let chain = chain.wait_for(is_enough).await.expect("the sender is ours");
+        chain.as_ref().map_or(Vec::new(), |chain| chain.handovers.clone())
+    }
+
+    /// Fetches them at the start, and again whenever the newest header is under another key.
+    pub async fn keep_current(&self, reader: &Reader, feed: &FeedClient) {
+        let mut batches = reader.subscribe();
+        loop {
+            let newest = reader.newest().map(|pinned| pinned.published().signed);
+            let is_new = |signed: &SignedHeader| {
+                !self.0.borrow().iter().any(|chain| chain.leads_to(&signed.header))
+            };
+            if let Some(signed) = newest.filter(is_new) {
+                let Some(handovers) = fetch(feed, &signed.header).await else {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                };
+                self.0.send_replace(Some(Chain { reaches: signed.header, handovers }));
+            }
+            if batches.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// `None` if the source that answered has not yet seen the change to `header`'s key.
+async fn fetch(feed: &FeedClient, header: &Header) -> Option<Vec<SignedHeader>> {
+    let handovers = feed.handovers().await.ok()?;
+    let first = match handovers.first() {
+        Some(first) => *first,
+        None => feed.headers(0, 1).await.ok()?[0],
+    };
+    let later_keys = handovers.iter().map(|handover| handover.header.next_key.id());
+    let is_complete = later_keys.chain([first.header.key_id]).any(|key| key == header.key_id);
+    is_complete.then_some(handovers)
+}

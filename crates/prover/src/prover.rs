@@ -1,0 +1,164 @@
+//! What a running proof server holds, and whether it is fit to answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rootbook_feed::{Board, FeedClient, LiveTrust};
+use rootbook_host::{Host, Workers};
+use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, Reader};
+use rootbook_wire::{NodeStatus, Refusal, Role, State};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Settings;
+use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
+use crate::gate::Gate;
+use crate::handovers::Handovers;
+
+/// A batch further ahead than this is refused without a wait.
+const JUST_AHEAD: u64 = 10;
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Prover {
+    pub reader: Reader,
+    pub board: Board,
+    pub handovers: Handovers,
+    pub freshness: Freshness,
+    pub trust: LiveTrust,
+    pub workers: Arc<dyn Workers>,
+    pub requests: Gate,
+    pub large_requests: Gate,
+    pub root_waits: Gate,
+    pub batch_wait: Duration,
+    progress: watch::Receiver<Progress>,
+    has_caught_up: AtomicBool,
+}
+
+impl Prover {
+    pub fn new(
+        host: &Host,
+        trust: LiveTrust,
+        follower: &Follower,
+        board: Board,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            reader: follower.reader(),
+            board,
+            handovers: Handovers::default(),
+            freshness: Freshness::default(),
+            trust,
+            workers: host.workers.clone(),
+            requests: Gate::new(settings.requests_at_once, "requests"),
+            large_requests: Gate::new(settings.large_requests_at_once, "large requests"),
+            root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
+            batch_wait: Duration::from_millis(settings.batch_wait_ms),
+            progress: follower.progress(),
+            has_caught_up: AtomicBool::new(false),
+        }
+    }
+
+    /// Opens the server once it holds a full window that ends at the feed's head. The feed decides,
+    /// not the ledger nodes, so that a server can start while they are down and answer `stale`.
+    pub async fn catch_up(&self, feed: &FeedClient) {
+        loop {
+            if self.reader.holds_full_window()
+                && let Ok(head) = feed.head().await
+                && let Some(held) = self.reader.window()
+                && head.batch().saturating_sub(*held.end()) <= ALLOWED_LAG
+            {
+                self.until_held(head.batch()).await;
+                self.handovers.leading_to(head.header()).await;
+                self.has_caught_up.store(true, Ordering::Release);
+                return tracing::info!(batch = head.batch(), "caught up, and serving proofs");
+            }
+            sleep(CATCH_UP_PAUSE).await;
+        }
+    }
+
+    pub fn require_caught_up(&self) -> Result<(), Refusal> {
+        if self.has_caught_up.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        Err(if self.is_halted() { halted() } else { catching_up() })
+    }
+
+    /// Whether a load balancer should send users here.
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        self.require_caught_up()?;
+        match (self.is_halted(), self.reader.holds_full_window()) {
+            (true, _) => Err(halted()),
+            (false, false) => Err(catching_up()),
+            (false, true) => Ok(()),
+        }
+    }
+
+    /// A `patient` caller waits for a round even while the last ones failed.
+    pub async fn verdict(&self, patient: bool) -> Verdict {
+        // After a fork, the ledger's batch numbers say nothing about our batches.
+        if self.is_halted() {
+            Verdict::Stale
+        } else if patient {
+            self.freshness.next_round().await
+        } else {
+            self.freshness.verdict().await
+        }
+    }
+
+    pub fn newest(&self) -> Result<Pinned, Refusal> {
+        self.reader.newest().ok_or_else(catching_up)
+    }
+
+    /// Pins `batch`, waiting until `deadline` if it is just ahead.
+    pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
+        let mut pinned = self.reader.pin(batch);
+        if matches!(pinned, Err(PinError::NotYet { newest }) if batch - newest <= JUST_AHEAD) {
+            let _ = timeout_at(deadline, self.until_held(batch)).await;
+            pinned = self.reader.pin(batch);
+        }
+        pinned.map_err(|error| match error {
+            PinError::NotYet { .. } => {
+                Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
+            }
+            PinError::TooOld { .. } if self.reader.holds_full_window() => {
+                Refusal::gone(format!("batch {batch} is too old to prove: {error}"))
+            }
+            // It may well be among the latest roots, and another server will have it.
+            PinError::TooOld { .. } | PinError::Empty => catching_up(),
+        })
+    }
+
+    pub async fn until_held(&self, batch: u64) {
+        let _ = self.reader.subscribe().wait_for(|held| *held >= Some(batch)).await;
+    }
+
+    pub async fn status(&self, name: &str) -> NodeStatus {
+        let state = match self.readiness() {
+            Err(_) if self.is_halted() => State::Halted,
+            Err(_) => State::Joining,
+            Ok(()) if self.verdict(false).await == Verdict::Stale => State::Stale,
+            Ok(()) => State::Ready,
+        };
+        let header = self.reader.newest().map(|pinned| *pinned.published().header());
+        NodeStatus {
+            batch: header.map(|header| header.batch),
+            root: header.map(|header| header.post_root.to_hex()),
+            id: header.map(|header| header.id),
+            detail: self.progress.borrow().detail.clone(),
+            ..NodeStatus::new(name, Role::Prover, state)
+        }
+    }
+
+    fn is_halted(&self) -> bool {
+        self.progress.borrow().phase == Phase::Halted
+    }
+}
+
+pub fn catching_up() -> Refusal {
+    Refusal::unavailable("the proof server is catching up with the ledger")
+}
+
+fn halted() -> Refusal {
+    Refusal::unavailable("the proof server has halted: the ledger signed a contradiction")
+}

@@ -1,0 +1,44 @@
+//! From tags to an answer that has been checked as its user will check it.
+
+use rootbook_protocol::{Amount, Asset, Proof, ProofAnswer, Tag};
+use rootbook_replica::{Pinned, ProveError, Reader};
+
+/// The proof for `tags`, which are not empty. Memory and disks rot, so nothing leaves unchecked,
+/// and a slice that gives a bad proof is reported to `reader` for repair.
+pub fn prove(
+    reader: &Reader,
+    pinned: &Pinned,
+    tags: &[Tag],
+    stale: bool,
+) -> Result<ProofAnswer, ProveError> {
+    if let Some(answer) = checked(pinned, tags, stale)? {
+        return Ok(answer);
+    }
+    let culprit = tags.iter().find(|&&tag| matches!(checked(pinned, &[tag], stale), Ok(None)));
+    let published = pinned.published();
+    let path = published.crown().path_to_prove(&culprit.unwrap_or(&tags[0]).path());
+    let slice = published.header().slicing.slice_of(&path);
+    reader.report_damage(slice);
+    Err(ProveError::Damaged { slice })
+}
+
+/// `None` if what the tree gave does not verify.
+fn checked(pinned: &Pinned, tags: &[Tag], stale: bool) -> Result<Option<ProofAnswer>, ProveError> {
+    let unnamed = Asset::new(b"-").expect("that is a valid name");
+    let mut walks = Vec::with_capacity(tags.len());
+    let mut entries = Vec::with_capacity(tags.len());
+    let mut balances = Vec::with_capacity(tags.len());
+    for &tag in tags {
+        let path = tag.path();
+        let (walk, record) = pinned.prove(&path)?;
+        // An absence does not depend on the asset, and a balance under the wrong one fails below.
+        let asset = record.and_then(|record| pinned.assets().get(record.asset).copied());
+        walks.push((path, walk));
+        entries.push((tag, asset.unwrap_or(unnamed)));
+        balances.push(record.map_or(Amount::ZERO, |record| record.amount));
+    }
+    let header = pinned.published().header();
+    let (batch, root) = (header.batch, header.post_root);
+    let answer = ProofAnswer { batch, root, stale, balances, proof: Proof::join(&walks) };
+    Ok(answer.verify(&root, &entries).is_ok().then_some(answer))
+}
