@@ -1,1 +1,160 @@
-//! Orders, recomputes, seals and signs batches.
+//! A ledger node: orders, recomputes, seals and signs batches.
+//!
+//! Whatever the exchange asks becomes a *motion* in the replicated log. Every node *judges* it for
+//! itself, on an unpublished version of its tree. When a majority reports the same *verdict*, the
+//! leader logs a *seal*, and the seal's commit is publication. Start with `Reign::commit` in
+//! `reign.rs` for the leader's part, and `machine.rs` for every node's.
+
+// What the log holds, and what it comes to.
+mod docket;
+mod fences;
+mod record;
+mod state;
+mod verdict;
+
+// From a motion to a verdict.
+mod entries;
+mod judge;
+mod net;
+
+// Every node.
+mod checkpoints;
+mod halt;
+mod history;
+mod machine;
+mod node;
+mod witness;
+
+// The leader.
+mod intake;
+mod reign;
+mod tally;
+
+// The outside.
+mod genesis;
+mod routes;
+mod settings;
+mod status;
+mod timings;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use rootbook_consensus::Consensus;
+use rootbook_feed::{Board, FeedServer, LiveTrust, WriteError};
+use rootbook_host::{Host, Lane};
+use rootbook_protocol::{Secret, SigningKey};
+use rootbook_replica::{Pieces, Replica};
+use rootbook_wire::Transport;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+pub use genesis::{Genesis, MAX_ROWS, found};
+pub use settings::Settings;
+pub use status::Status;
+pub use timings::{BatchTimings, Stage};
+
+use crate::history::History;
+use crate::node::Node;
+
+#[derive(Clone, Debug)]
+pub struct Keys {
+    pub secret: Secret,
+    /// The key that the chain is under, and any that it may move to.
+    pub signing: Vec<SigningKey>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the ledger node cannot start: {0}")]
+    Start(#[from] io::Error),
+    /// A restart recovers from what is durable.
+    #[error(transparent)]
+    Archive(#[from] WriteError),
+}
+
+/// Runs until `shutdown`, or until the archive's disk fails a sync. A node that halts keeps
+/// running, to say why.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    keys: Keys,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let replica = Replica::new(host.clone(), settings.replica.clone());
+    run_on(replica, host, transport, keys, trust, settings, shutdown).await
+}
+
+/// [`run`], on a new replica that the caller has kept a reader of, to inspect it or damage it.
+pub async fn run_on(
+    replica: Replica,
+    host: Host,
+    transport: Transport,
+    keys: Keys,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let port = transport.listen().await?;
+    let history = History::open(&host, &transport, trust.clone(), &settings).await?;
+    let board = Board::open(&host, trust.clone(), settings.feed.board).await?;
+    let disk = host.disk.clone();
+    let remembered = host.workers.run(Lane::Disk, move || witness::remembered(&*disk)).await?;
+    let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
+
+    let pieces = Arc::new(Pieces::new(&host, replica.reader(), keys.secret));
+    let archive = history.archive.clone();
+    let feed = FeedServer::new(&host, archive.clone(), board.clone(), pieces, settings.feed.server);
+    let node = Node::new(host, transport, keys, trust, settings, log, history);
+    if let Some(halt) = remembered {
+        node.halt(&halt);
+    }
+
+    // Dropping the set ends every task, so a node that is dropped is a node that crashed.
+    let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
+    let _stop_when_dropped = stop.clone().drop_guard();
+    let (fold_limit, fold_limits) = watch::channel(0);
+    tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
+    tasks.spawn(port.serve(routes::handler(node.clone(), feed), stop.clone()));
+    tasks.spawn(
+        stop.clone()
+            .run_until_cancelled_owned(take_part(node.clone(), replica, events, fold_limit))
+            .map(drop),
+    );
+
+    let hand_over = async {
+        stop.run_until_cancelled(shutdown.cancelled()).await;
+        node.log.shutdown().await;
+        stop.cancel();
+    };
+    let archiving = archive.run(stop.clone()).inspect(|_| stop.cancel());
+    let (written, ..) = tokio::join!(biased; archiving, board.run(stop.clone()), hand_over);
+    tasks.join_all().await;
+    Ok(written?)
+}
+
+/// All that a node stops doing when it halts.
+async fn take_part(
+    node: Arc<Node>,
+    replica: Replica,
+    events: rootbook_consensus::Events,
+    fold_limit: watch::Sender<u64>,
+) {
+    let reader = replica.reader();
+    tokio::select! {
+        biased;
+        () = node.until_halted() => {}
+        ended = machine::run(node.clone(), replica, events) => {
+            if let Err(halt) = ended {
+                node.halt(&halt);
+            }
+        }
+        () = reign::lead(&node) => {}
+        never = checkpoints::run(&node, reader, fold_limit) => match never {},
+        never = node.history.mend() => match never {},
+    }
+}

@@ -1,0 +1,100 @@
+//! What makes "rejected" final.
+//!
+//! Every rejection leaves a fence on its id, at its index in the log. A submit takes its ticket
+//! once, from the index of the newest sealed motion, and no attempt passes a fence newer than its
+//! ticket. So delayed copies and retries stop at the fence, and a submit begun after it does not.
+
+use std::collections::BTreeMap;
+
+use rootbook_client::submit::Reason;
+use rootbook_client::submit::request::Request;
+use serde::{Deserialize, Serialize};
+
+/// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
+const MAX_FENCES: usize = 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fences {
+    by_id: BTreeMap<u64, Fence>,
+    /// The fence that stands on every id.
+    floor: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Fence {
+    index: u64,
+    rejection: Option<Rejection>,
+}
+
+/// Kept so that a retry whose first answer was lost, and `outcome`, can still give the reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    pub reason: Reason,
+    ticket: u64,
+    /// Enough of the rows' digest to tell two submits apart. It only picks the message.
+    rows: u32,
+}
+
+impl Rejection {
+    pub fn of(request: &Request, reason: Reason) -> Self {
+        let [a, b, c, d, ..] = request.rows.digest();
+        Self { reason, ticket: request.attempt.ticket, rows: u32::from_be_bytes([a, b, c, d]) }
+    }
+}
+
+impl Fences {
+    /// Whether a submit of `id` with this ticket has been ended.
+    pub fn stops(&self, id: u64, ticket: u64) -> bool {
+        ticket < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket < fence.index)
+    }
+
+    /// What to tell a request that a fence has stopped.
+    pub fn reason_for(&self, request: &Request) -> Reason {
+        self.rejection(request.id)
+            .filter(|earlier| *earlier == Rejection::of(request, earlier.reason))
+            .map_or(Reason::Fenced, |earlier| earlier.reason)
+    }
+
+    pub fn rejection(&self, id: u64) -> Option<Rejection> {
+        self.by_id.get(&id)?.rejection
+    }
+
+    pub fn raise(&mut self, id: u64, index: u64, rejection: Option<Rejection>) {
+        self.by_id.insert(id, Fence { index, rejection });
+        if self.by_id.len() > MAX_FENCES
+            && let Some((&oldest, fence)) = self.by_id.iter().min_by_key(|(_, fence)| fence.index)
+        {
+            self.floor = fence.index;
+            self.by_id.remove(&oldest);
+        }
+    }
+
+    /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
+    pub fn drop_below(&mut self, saved_id: u64) {
+        self.by_id = self.by_id.split_off(&saved_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fence_stops_older_tickets_of_its_own_id_only() {
+        let mut fences = Fences::default();
+        fences.raise(7, 10, None);
+        assert!(fences.stops(7, 9));
+        assert!(!fences.stops(7, 10));
+        assert!(!fences.stops(8, 9));
+    }
+
+    #[test]
+    fn a_fence_that_is_crowded_out_still_stops_its_tickets() {
+        let mut fences = Fences::default();
+        for id in 1..=2 * MAX_FENCES as u64 {
+            fences.raise(id, 10 * id, None);
+        }
+        assert_eq!(fences.by_id.len(), MAX_FENCES);
+        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, 10 * id - 1)));
+    }
+}

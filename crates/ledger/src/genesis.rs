@@ -1,0 +1,69 @@
+//! Batch 0.
+
+use std::io;
+use std::sync::Arc;
+
+use rootbook_feed::Archive;
+use rootbook_host::Disk;
+use rootbook_protocol::{AssetList, Crown, Digest, Header, HeaderHash, LedgerId, Published};
+use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
+
+use crate::fences::Fences;
+use crate::state::State;
+
+/// The most that [`Genesis::max_rows`] may be.
+pub const MAX_ROWS: u32 = 1_000_000;
+
+/// All that is fixed when a ledger begins.
+pub struct Genesis {
+    pub ledger: LedgerId,
+    /// The exchange's id for batch 0.
+    pub id: u64,
+    pub time_ms: u64,
+    pub slicing: Slicing,
+    pub assets: AssetList,
+    /// What [`rootbook_replica::GenesisSlice::finish`] gave for each slice.
+    pub table: Vec<SliceSummary>,
+    pub max_rows: u32,
+    /// The ledger nodes' roster names.
+    pub voters: Vec<String>,
+}
+
+/// Signs header 0 and completes a data folder whose slices are written. Blocks.
+///
+/// The folder depends on the arguments alone, and serves for any of the voters.
+pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Result<Published> {
+    let Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters } = genesis;
+    if !(1..=MAX_ROWS).contains(&max_rows) {
+        let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let header = Header {
+        ledger,
+        batch: 0,
+        id,
+        time_ms,
+        previous: HeaderHash::ZERO,
+        pre_root: Root::ZERO,
+        post_root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+        slicing,
+        table: SliceSummary::table_digest(&table),
+        asset_count: assets.count(),
+        assets: assets.digest(),
+        rows_mark: Digest::ZERO,
+        key_id: key.public().id(),
+        next_key: key.public(),
+    };
+    let published = Published { signed: header.sign(key), table };
+    Archive::found(&**data, published.clone(), assets)?;
+    let state = State {
+        batch: 0,
+        last_id: id,
+        next_key: key.public(),
+        max_rows,
+        fences: Fences::default(),
+    };
+    // Last, since a folder with no log never starts a cluster.
+    rootbook_consensus::bootstrap(data, &voters, &state.encode())?;
+    Ok(published)
+}

@@ -1,0 +1,42 @@
+//! Why a node stops taking part. It goes on answering `status` and roll calls.
+
+use rootbook_consensus::LogId;
+use rootbook_feed::WriteError;
+use rootbook_protocol::{HeaderHash, KeyId};
+use rootbook_replica::RestoreError;
+
+use crate::verdict::Verdict;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    /// A restart rebuilds the tree from checked bytes and judges the motion again.
+    #[error(
+        "it disagrees with the majority on log entry {position}: they sealed {sealed}, and it computed {computed}"
+    )]
+    Disagreed { position: LogId, sealed: String, computed: String },
+    #[error("the log seals header {sealed} for batch {batch}, but its archive holds {held}")]
+    OtherHistory { batch: u64, sealed: HeaderHash, held: HeaderHash },
+    /// This one outlasts a restart, since carrying on could sign a second header for a batch.
+    #[error(
+        "a caller showed it a signed header for batch {batch} that is not in its history, so the ledger's disks may have been rolled back"
+    )]
+    Contradicted { batch: u64 },
+    #[error("it cannot restore its tree: {0}")]
+    Restore(#[from] RestoreError),
+    #[error("it does not hold the signing key {key}, which the chain has moved to")]
+    MissingKey { key: KeyId },
+    #[error("log entry {position} was written by a later version")]
+    UnreadableEntry { position: LogId },
+    #[error("{0}")]
+    Archive(#[from] WriteError),
+}
+
+impl Halt {
+    pub fn disagreed(position: LogId, sealed: Verdict, computed: Verdict) -> Self {
+        let describe = |verdict| match verdict {
+            Verdict::Publish { batch, header, .. } => format!("header {header} for batch {batch}"),
+            other => format!("{other:?}"),
+        };
+        Self::Disagreed { position, sealed: describe(sealed), computed: describe(computed) }
+    }
+}

@@ -1,0 +1,95 @@
+//! The published batches: this node's archive, with its peers' behind it.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use rootbook_feed::{Archive, FeedClient, LiveTrust, ReadError, Sources};
+use rootbook_host::Host;
+use rootbook_protocol::SignedHeader;
+use rootbook_replica::Replica;
+use rootbook_wire::Transport;
+use tokio::time::sleep;
+
+use crate::Settings;
+use crate::halt::Halt;
+
+pub struct History {
+    pub archive: Archive,
+    peers: FeedClient,
+    retry: Duration,
+}
+
+impl History {
+    pub async fn open(
+        host: &Host,
+        transport: &Transport,
+        trust: LiveTrust,
+        settings: &Settings,
+    ) -> io::Result<Self> {
+        let client = settings.feed.client;
+        Ok(Self {
+            archive: Archive::open(host, settings.feed.archive).await?,
+            peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
+            retry: Duration::from_millis(client.retry_ms),
+        })
+    }
+
+    /// Scrubs the archive, and fetches from peers the headers and deltas that it lacks.
+    pub async fn mend(&self) -> Infallible {
+        self.archive.mend(&self.peers).await
+    }
+
+    /// Brings the tree to batch `at_least` or a later one, and the archive at least as far. The
+    /// archive then fetches any older headers that it lacks by itself.
+    pub async fn restore(
+        &self,
+        replica: &mut Replica,
+        at_least: u64,
+    ) -> Result<SignedHeader, Halt> {
+        let newest =
+            replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
+        self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(0));
+        tracing::info!(batch = newest.header.batch, root = %newest.header.post_root, "restored");
+        Ok(newest)
+    }
+
+    /// The header of a published batch. Waits while a missing or damaged one is fetched.
+    pub async fn header(&self, batch: u64) -> SignedHeader {
+        self.patiently(|| self.archive.header(batch)).await
+    }
+
+    /// The header that has the exchange's `id`. A verdict rests on this, so it waits as long as
+    /// it takes to be sure.
+    pub async fn header_with_id(&self, id: u64) -> Option<SignedHeader> {
+        self.patiently(|| self.archive.header_by_id(id)).await
+    }
+
+    /// The newest batch that a power cut cannot take from the archive.
+    pub fn durable(&self) -> Option<u64> {
+        *self.archive.durable().borrow()
+    }
+
+    pub async fn until_durable(&self, batch: u64) {
+        let mut durable = self.archive.durable();
+        drop(
+            durable
+                .wait_for(|durable| *durable >= Some(batch))
+                .await
+                .expect("the archive holds the sender"),
+        );
+    }
+
+    async fn patiently<T, F>(&self, read: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        loop {
+            match read().await {
+                Ok(found) => return found,
+                Err(error) => tracing::debug!(%error, "waiting for a header"),
+            }
+            sleep(self.retry).await;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The exchange's calls: tickets, submits, outcomes and changes of key.
+//!
+//! A submit that is refused here is in no log, and never will be.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::stream;
+use rootbook_client::submit::Reason;
+use rootbook_client::submit::api::{Answer, KeyChange, OutcomeQuery, Ticket, TicketQuery};
+use rootbook_client::submit::request::Request;
+use rootbook_consensus::{Phase, Refused};
+use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body, reply};
+use tokio::time::{Instant, timeout};
+
+use crate::node::{Node, View};
+use crate::record::Motion;
+use crate::reign::{Ordered, Reign};
+use crate::status::{STATUS_PATH, Status};
+use crate::timings::Stage;
+use crate::verdict::Verdict;
+
+pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal> {
+    let (reign, _) = leading(node)?;
+    // A deposed leader's ticket would be safe, but might be stopped by a fence that it never saw.
+    if query.term != Some(reign.term) {
+        node.catch_up().await?;
+    }
+    let (reign, view) = leading(node)?;
+    Ok(reply::json(&Ticket {
+        ticket: view.sealed.index,
+        term: reign.term,
+        max_rows: view.state.max_rows,
+        fenced_ms_ago: reign.fence_age(query.id).map(|age| age.as_millis() as u64),
+    }))
+}
+
+/// Sends the status line once the request is in the log, which lets the client send the next, and
+/// the answer once it is sealed.
+pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, Refusal> {
+    let arrived = Instant::now();
+    let _place = node.doorway.try_acquire().map_err(|_| busy())?;
+    let (reign, view) = leading(node)?;
+    let encoded = read_body(call, Request::max_bytes(view.state.max_rows)).await?;
+    let received = Instant::now();
+    admit(&Request::decode(&encoded).map_err(Refusal::bad_request)?, &reign, &view)?;
+    check_archive(node, &view)?;
+    let motion = Motion::Submit { time_ms: node.host.clock.unix_ms(), request: encoded };
+    let ordered = start(node, reign, motion).await?;
+    if let Some(position) = ordered.position {
+        node.timings.reached_at(position, Stage::Arrived, arrived);
+        node.timings.reached_at(position, Stage::Received, received);
+    }
+    let node = node.clone();
+    let answer = async move {
+        let answer = answer(&node, ordered.verdict().await).await;
+        Ok(serde_json::to_vec(&answer)?.into())
+    };
+    Ok(reply::typed(reply::JSON, Body::stream(stream::once(answer))))
+}
+
+fn admit(request: &Request, reign: &Reign, view: &View) -> Result<(), Refusal> {
+    let limit = view.state.max_rows;
+    if request.rows.count() > limit {
+        Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, Reason::TooManyRows { limit }))
+    } else if request.attempt.term != reign.term {
+        Err(Refusal::unavailable("the attempt was meant for another term"))
+    } else if request.attempt.ticket > view.sealed.index {
+        Err(Refusal::bad_request("no such ticket has been issued"))
+    } else {
+        Ok(())
+    }
+}
+
+/// The log is trimmed only behind the archive, so a stuck archive must stop new batches.
+fn check_archive(node: &Node, view: &View) -> Result<(), Refusal> {
+    let archive = &node.history.archive;
+    let unarchived = view.state.batch.saturating_sub(node.history.durable().unwrap_or(0));
+    if unarchived <= node.settings.max_unarchived && !archive.is_full() {
+        return Ok(());
+    }
+    Err(archive
+        .trouble()
+        .map_or_else(busy, |trouble| Refusal::new(StatusCode::INSUFFICIENT_STORAGE, trouble)))
+}
+
+pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<Response, Refusal> {
+    let _place = node.doorway.try_acquire().map_err(|_| busy())?;
+    let (reign, _) = leading(node)?;
+    let verdict = start(node, reign.clone(), Motion::Fence { id }).await?.verdict().await;
+    if matches!(verdict, Some(Verdict::Fence { .. })) {
+        reign.note_fence(id);
+    }
+    Ok(reply::json(&answer(node, verdict).await))
+}
+
+/// A node that cannot sign with the chain's key halts, so every node is asked first.
+pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
+    let (reign, _) = leading(node)?;
+    let holds_key = |name: String| async move {
+        let status = node.transport.peer(&name).get(STATUS_PATH).json::<Status>().await;
+        let status = status.map_err(|error| Refusal::unavailable(format!("{name}: {error}")))?;
+        let lacks = || Refusal::new(StatusCode::CONFLICT, format!("{name} does not hold that key"));
+        status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
+    };
+    let voters = node.log.peers().into_iter().chain([node.transport.name().to_owned()]);
+    try_join_all(voters.map(holds_key)).await?;
+    let verdict = start(node, reign, Motion::ChangeKey { key }).await?.verdict().await;
+    verdict.map(|_| reply::empty()).ok_or_else(|| Refusal::unavailable("the leader changed"))
+}
+
+async fn start(node: &Node, reign: Arc<Reign>, motion: Motion) -> Result<Ordered, Refusal> {
+    let room = timeout(node.settings.queue_wait(), reign.room()).await.map_err(|_| busy())?;
+    reign.start(room, motion).await.map_err(|refused| match refused {
+        Refused::NotLeader => Refusal::unavailable(refused),
+        Refused::TooLarge => Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, refused),
+        Refused::DiskFull => Refusal::new(StatusCode::INSUFFICIENT_STORAGE, refused),
+    })
+}
+
+async fn answer(node: &Node, verdict: Option<Verdict>) -> Answer {
+    match verdict {
+        Some(Verdict::Publish { batch, .. } | Verdict::AlreadySaved { batch }) => {
+            node.history.archive.header(batch).await.map_or(Answer::Retry, |signed| Answer::Saved {
+                batch,
+                root: signed.header.post_root,
+                header: Box::new(signed),
+            })
+        }
+        Some(Verdict::Reject { rejection, .. }) => Answer::Rejected { reason: rejection.reason },
+        Some(Verdict::Fence { reason, .. } | Verdict::Stopped { reason }) => {
+            Answer::Rejected { reason }
+        }
+        Some(Verdict::ChangeKey { .. } | Verdict::Void) | None => Answer::Retry,
+    }
+}
+
+fn leading(node: &Node) -> Result<(Arc<Reign>, Arc<View>), Refusal> {
+    node.throne.reign().zip(node.view()).ok_or_else(|| {
+        let status = node.log.status().borrow().clone();
+        Refusal::unavailable(match (status.phase, status.leader) {
+            (Phase::Joining { waiting_for }, _) => {
+                format!("joining, and waiting for {waiting_for}")
+            }
+            (Phase::DiskFull, _) => "its disk is full".into(),
+            (_, Some(leader)) if !status.leading => format!("the leader is {leader}"),
+            _ => "there is no leader yet".into(),
+        })
+    })
+}
+
+fn busy() -> Refusal {
+    Refusal::new(StatusCode::TOO_MANY_REQUESTS, "the ledger's queue is full")
+}

@@ -1,0 +1,201 @@
+//! The ledger's rules: the verdict on one motion, given all that came before it.
+//!
+//! Every node must reach the same one, so nothing here reads a clock, a setting or the network.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rootbook_client::submit::request::Request;
+use rootbook_client::submit::{Malformed, Reason};
+use rootbook_host::Workers;
+use rootbook_protocol::{AssetList, Digest, Header, Secret, SliceSummary};
+use rootbook_replica::{Replica, StageError, Staged};
+
+use crate::entries::{Change, Entries, Tagged, Updates};
+use crate::fences::Rejection;
+use crate::record::Motion;
+use crate::state::State;
+use crate::timings::Stage;
+use crate::verdict::Verdict;
+
+/// A batch that is in the tree as an unpublished version.
+pub struct Candidate {
+    pub header: Header,
+    pub assets: Arc<AssetList>,
+    pub staged: Staged,
+}
+
+pub struct Judgement {
+    pub verdict: Verdict,
+    /// Present if the verdict is to publish.
+    pub candidate: Option<Candidate>,
+}
+
+impl From<Verdict> for Judgement {
+    fn from(verdict: Verdict) -> Self {
+        Self { verdict, candidate: None }
+    }
+}
+
+/// The node's own tree is at fault, so it has no verdict until that is repaired.
+pub struct Damaged {
+    pub slice: usize,
+}
+
+/// The ledger as it will stand if every earlier motion is sealed as this node expects.
+pub struct Judge<'a> {
+    pub workers: &'a (dyn Workers + 'static),
+    pub secret: &'a Secret,
+    pub replica: &'a mut Replica,
+    pub state: &'a State,
+    pub previous: &'a Header,
+    /// The header that already has the motion's id, if one does.
+    pub saved: Option<Header>,
+    pub reach: &'a dyn Fn(Stage),
+}
+
+/// The exchange's id that a motion is about.
+pub fn id_in(motion: &Motion) -> Option<u64> {
+    match motion {
+        Motion::Submit { request, .. } => Request::decode(request).ok().map(|request| request.id),
+        Motion::Fence { id } => Some(*id),
+        Motion::ChangeKey { .. } => None,
+    }
+}
+
+/// Why a request gets no batch.
+enum Failure {
+    Rejected(Reason),
+    Garbled,
+    Damaged(Damaged),
+}
+
+impl Judge<'_> {
+    /// Blocks, on all the compute threads.
+    pub fn judge(mut self, motion: &Motion) -> Result<Judgement, Damaged> {
+        match *motion {
+            Motion::Submit { time_ms, ref request } => self.submit(time_ms, request),
+            Motion::Fence { id } => Ok(self.fence(id).into()),
+            Motion::ChangeKey { key } => Ok(Verdict::ChangeKey { key }.into()),
+        }
+    }
+
+    fn fence(&self, id: u64) -> Verdict {
+        let earlier = self.state.fences.rejection(id).map(|rejection| rejection.reason);
+        match (self.saved, self.state.last_id) {
+            (Some(saved), _) => Verdict::AlreadySaved { batch: saved.batch },
+            (None, last_id) if id < last_id => {
+                Verdict::Stopped { reason: Reason::IdTooLow { last_id } }
+            }
+            (None, _) => Verdict::Fence { id, reason: earlier.unwrap_or(Reason::Fenced) },
+        }
+    }
+
+    fn submit(&mut self, time_ms: u64, request: &Bytes) -> Result<Judgement, Damaged> {
+        let Ok(request) = Request::decode(request) else { return Ok(Verdict::Void.into()) };
+        let (id, last_id) = (request.id, self.state.last_id);
+        let is_fenced = self.state.fences.stops(id, request.attempt.ticket);
+        let judged = match self.saved {
+            Some(saved) => self.repeat(&request, &saved).map(Judgement::from),
+            None if id < last_id => Err(Failure::Rejected(Reason::IdTooLow { last_id })),
+            None if is_fenced => Err(Failure::Rejected(self.state.fences.reason_for(&request))),
+            None => self.fresh(time_ms, &request),
+        };
+        Ok(match judged {
+            Ok(judgement) => judgement,
+            Err(Failure::Rejected(reason)) if is_fenced || id < last_id => {
+                Verdict::Stopped { reason }.into()
+            }
+            Err(Failure::Rejected(reason)) => {
+                Verdict::Reject { id, rejection: Rejection::of(&request, reason) }.into()
+            }
+            Err(Failure::Garbled) => Verdict::Void.into(),
+            Err(Failure::Damaged(damaged)) => return Err(damaged),
+        })
+    }
+
+    fn repeat(&self, request: &Request, saved: &Header) -> Result<Verdict, Failure> {
+        let batch = saved.batch;
+        match self.entries(request) {
+            Ok(entries) if self.rows_mark(request, &entries) == saved.rows_mark => {
+                Ok(Verdict::AlreadySaved { batch })
+            }
+            Ok(_) | Err(Failure::Rejected(_)) => {
+                Err(Failure::Rejected(Reason::SavedWithOtherRows { batch }))
+            }
+            Err(other) => Err(other),
+        }
+    }
+
+    fn fresh(&mut self, time_ms: u64, request: &Request) -> Result<Judgement, Failure> {
+        if let Some(reason) = self.state.out_of_turn(request) {
+            return Err(Failure::Rejected(reason));
+        }
+        let entries = self.entries(request)?;
+        let rows_mark = self.rows_mark(request, &entries);
+        let updates = entries.into_updates(self.replica.staged_assets());
+        let Updates { assets, by_slice } = updates.map_err(Failure::Rejected)?;
+        let by_slice: Vec<_> = by_slice.into_iter().map(Mutex::new).collect();
+        let take = |slice: usize| std::mem::take(&mut *by_slice[slice].lock());
+        let staged = self.replica.stage(assets.clone(), self.secret, take, Change::resolve)?;
+
+        let previous = self.previous;
+        let is_same_list = assets.count() == previous.asset_count;
+        let header = Header {
+            ledger: previous.ledger,
+            batch: previous.batch + 1,
+            id: request.id,
+            time_ms: time_ms.max(previous.time_ms),
+            previous: previous.hash(),
+            pre_root: previous.post_root,
+            post_root: staged.root,
+            slicing: previous.slicing,
+            table: SliceSummary::table_digest(&staged.table),
+            asset_count: assets.count(),
+            assets: if is_same_list { previous.assets } else { assets.digest() },
+            rows_mark,
+            key_id: previous.next_key.id(),
+            next_key: self.state.next_key,
+        };
+        let verdict =
+            Verdict::Publish { id: header.id, batch: header.batch, header: header.hash() };
+        Ok(Judgement { verdict, candidate: Some(Candidate { header, assets, staged }) })
+    }
+
+    fn entries(&self, request: &Request) -> Result<Entries, Failure> {
+        let tagged = Tagged::new(self.workers, self.secret, self.previous.slicing, &request.rows)?;
+        (self.reach)(Stage::Tagged);
+        let entries = tagged.net(self.workers, &self.replica.staged_assets());
+        (self.reach)(Stage::Netted);
+        Ok(entries)
+    }
+
+    fn rows_mark(&self, request: &Request, entries: &Entries) -> Digest {
+        self.secret.rows_mark(&self.previous.ledger, request.id, &entries.rows_digest())
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(malformed: Malformed) -> Self {
+        Self::Rejected(match malformed {
+            Malformed::Checksum => return Self::Garbled,
+            Malformed::Format => Reason::Unreadable,
+            Malformed::Account { row } => Reason::BadAccount { row },
+            Malformed::Asset { row } => Reason::BadAsset { row },
+            Malformed::NegativeBalance { row } => Reason::NegativeBalance { row },
+        })
+    }
+}
+
+impl From<StageError<Reason>> for Failure {
+    fn from(error: StageError<Reason>) -> Self {
+        match error {
+            StageError::Damaged { slice } => Self::Damaged(Damaged { slice }),
+            StageError::Refused(reasons) => {
+                let first = reasons.into_iter().min_by_key(Reason::row);
+                Self::Rejected(first.expect("a refusal has at least one reason"))
+            }
+        }
+    }
+}

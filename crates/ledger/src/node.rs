@@ -1,0 +1,150 @@
+//! What a node's tasks share.
+
+use std::sync::Arc;
+
+use rootbook_consensus::{Consensus, LogId, Phase};
+use rootbook_feed::LiveTrust;
+use rootbook_host::Host;
+use rootbook_protocol::{Keyring, SignedHeader};
+use rootbook_wire::{Refusal, Transport};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+
+use crate::halt::Halt;
+use crate::history::History;
+use crate::record::Seal;
+use crate::reign::Throne;
+use crate::state::State;
+use crate::tally::Reports;
+use crate::timings::Timings;
+use crate::{Keys, Settings};
+
+/// How far the log has taken effect on this node.
+#[derive(Clone)]
+pub struct View {
+    /// The newest motion that has taken effect.
+    pub sealed: LogId,
+    /// Every seal up to this committed entry has taken effect.
+    pub settled: LogId,
+    /// As of `sealed`.
+    pub state: Arc<State>,
+    /// The tree's newest published batch.
+    pub newest: SignedHeader,
+    /// The size of all requests read from the log since the process started.
+    pub request_bytes: u64,
+}
+
+pub struct Node {
+    pub host: Host,
+    pub transport: Transport,
+    pub keys: Keys,
+    pub settings: Settings,
+    pub log: Consensus,
+    pub history: History,
+    pub reports: watch::Sender<Reports>,
+    pub throne: Throne,
+    /// One permit for each motion that is arriving or waiting for room.
+    pub doorway: Semaphore,
+    pub timings: Timings,
+    trust: LiveTrust,
+    /// `None` while the tree is being restored.
+    view: watch::Sender<Option<Arc<View>>>,
+    halted: watch::Sender<Option<String>>,
+}
+
+impl Node {
+    pub fn new(
+        host: Host,
+        transport: Transport,
+        keys: Keys,
+        trust: LiveTrust,
+        settings: Settings,
+        log: Consensus,
+        history: History,
+    ) -> Arc<Self> {
+        let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
+        let (reports, throne, timings, view, halted) = Default::default();
+        Arc::new(Self {
+            host,
+            transport,
+            keys,
+            settings,
+            log,
+            history,
+            reports,
+            throne,
+            doorway,
+            timings,
+            trust,
+            view,
+            halted,
+        })
+    }
+
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.view.borrow().clone()
+    }
+
+    pub async fn view_when(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
+        let mut views = self.view.subscribe();
+        let view = views.wait_for(|view| view.as_deref().is_some_and(&holds)).await;
+        view.ok().and_then(|view| view.clone()).expect("the node holds the sender")
+    }
+
+    pub fn show(&self, view: &View) {
+        self.view.send_replace(Some(Arc::new(view.clone())));
+    }
+
+    pub fn hide_view(&self) -> Option<Arc<View>> {
+        self.view.send_replace(None)
+    }
+
+    /// A view with everything that was committed before the call.
+    pub async fn catch_up(&self) -> Result<Arc<View>, Refusal> {
+        let barrier = self.log.barrier().await.map_err(Refusal::unavailable)?;
+        let caught_up = self.view_when(|view| view.settled.index >= barrier.index);
+        let waited = timeout(self.settings.queue_wait(), caught_up).await;
+        waited.map_err(|_| Refusal::unavailable("the node is still replaying the log"))
+    }
+
+    /// The newest batch whose seal is in this node's log, committed or not. Any published batch is
+    /// in a majority's. `None` until the node knows that its log is not an old one.
+    pub fn newest_seal(&self) -> Option<u64> {
+        let (head, checkpoint) = self.log.newest_flagged()?;
+        head.and_then(|head| Seal::published_batch(&head)).max(State::batch_of(&checkpoint.state))
+    }
+
+    /// Whether the node is no further behind its own log than a busy pipeline explains.
+    pub fn is_near_log_head(&self, view: &View) -> bool {
+        let slack = 2 * self.settings.max_unsealed as u64;
+        self.newest_seal().is_some_and(|newest| newest <= view.state.batch + slack)
+    }
+
+    /// The trust file's keys, and those that the operator has given this node.
+    pub fn keyring(&self) -> Keyring {
+        let mut keyring = self.trust.borrow().keyring();
+        self.keys.signing.iter().for_each(|key| keyring.learn(key.public()));
+        keyring
+    }
+
+    pub fn halt(&self, halt: &Halt) {
+        if self.halted.borrow().is_none() {
+            let reason = halt.to_string();
+            tracing::error!("this ledger node has halted: {reason}");
+            self.log.halt(&reason);
+            self.halted.send_replace(Some(reason));
+        }
+    }
+
+    /// Why the node has halted, if it has.
+    pub fn halted(&self) -> Option<String> {
+        self.halted.borrow().clone().or_else(|| match &self.log.status().borrow().phase {
+            Phase::Halted { reason } => Some(reason.clone()),
+            _ => None,
+        })
+    }
+
+    pub async fn until_halted(&self) {
+        drop(self.halted.subscribe().wait_for(Option::is_some).await);
+    }
+}

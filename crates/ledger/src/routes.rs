@@ -1,0 +1,99 @@
+//! A ledger node's one port, and who may use each path.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rootbook_client::submit::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH};
+use rootbook_consensus::ROUTE_PREFIX;
+use rootbook_feed::{FeedServer, seen_header};
+use rootbook_protocol::SignedHeader;
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
+use tokio::sync::Semaphore;
+
+use crate::node::Node;
+use crate::status::{STATUS_PATH, status};
+use crate::tally::{VERDICTS_PATH, own_reports};
+use crate::{intake, witness};
+
+const SEAL_PATH: &str = "/v1/seal";
+const MAX_JSON_BYTES: usize = 4096;
+/// How many followers' headers may be under examination at once. They present them again.
+const MAX_HEARINGS: usize = 64;
+
+struct Routes {
+    node: Arc<Node>,
+    feed: FeedServer,
+    hearings: Arc<Semaphore>,
+}
+
+type Answering = BoxFuture<'static, Result<Response, Refusal>>;
+
+pub fn handler(node: Arc<Node>, feed: FeedServer) -> impl Fn(Caller, Request) -> Answering {
+    let routes = Arc::new(Routes { node, feed, hearings: Arc::new(Semaphore::new(MAX_HEARINGS)) });
+    move |caller, request| routes.clone().answer(caller, request).boxed()
+}
+
+impl Routes {
+    async fn answer(
+        self: Arc<Self>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        let (node, method, uri) = (&self.node, request.method().clone(), request.uri().clone());
+        if uri.path().starts_with(ROUTE_PREFIX) {
+            return node.log.handle(caller, request).await;
+        } else if (&method, uri.path()) == (&Method::GET, STATUS_PATH) {
+            return Ok(reply::json(&status(node)));
+        } else if let Some(reason) = node.halted() {
+            return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
+        }
+        if let Some(seen) = seen_header(&request) {
+            self.hear(&caller, seen).await?;
+        }
+
+        let exchange = || caller.require(&[Role::Exchange]);
+        match (method, uri.path()) {
+            (Method::GET, SEAL_PATH) => {
+                let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
+                Ok(reply::bytes(batch.to_be_bytes().to_vec()))
+            }
+            (Method::POST, VERDICTS_PATH) => {
+                caller.require(&[Role::Ledger])?;
+                Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
+            }
+            (Method::POST, TICKET_PATH) => {
+                exchange()?;
+                intake::ticket(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            (Method::POST, SUBMIT_PATH) => {
+                exchange()?;
+                intake::submit(node, request).await
+            }
+            (Method::POST, OUTCOME_PATH) => {
+                exchange()?;
+                intake::outcome(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            (Method::POST, SIGNING_KEY_PATH) => {
+                exchange()?;
+                intake::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            _ => self.feed.handle(caller, request).await,
+        }
+    }
+
+    /// The exchange waits for the hearing, since its next call could fork the ledger. Followers
+    /// only read, and do not.
+    async fn hear(&self, caller: &Caller, seen: SignedHeader) -> Result<(), Refusal> {
+        if self.node.view().is_some_and(|view| view.newest == seen) {
+            return Ok(());
+        } else if caller.role == Role::Exchange {
+            return witness::hear(&self.node, seen).await;
+        }
+        if let Ok(place) = self.hearings.clone().try_acquire_owned() {
+            let node = self.node.clone();
+            tokio::spawn(async move { (witness::hear(&node, seen).await, place) }.map(drop));
+        }
+        Ok(())
+    }
+}

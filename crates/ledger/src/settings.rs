@@ -1,0 +1,49 @@
+//! Every size and period of a ledger node. None of them affects a verdict.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How many motions a leader keeps in its log unsealed, from 1 to 32.
+    pub max_unsealed: usize,
+    /// How many more may be arriving or waiting for room. Further ones are refused at once.
+    pub max_waiting: usize,
+    /// How long one may wait for room before it is refused.
+    pub queue_wait_ms: u64,
+    /// A leader takes no batch while its archive has more than this many still to sync.
+    pub max_unarchived: u64,
+    pub checkpoint_ms: u64,
+    /// Behind its checkpoint the log keeps this many entries for slow followers, two a batch,
+    /// unless `log_kept_bytes` of requests come to fewer.
+    pub log_kept_entries: u64,
+    pub log_kept_bytes: u64,
+    pub consensus: rootbook_consensus::Settings,
+    pub replica: rootbook_replica::Settings,
+    pub feed: rootbook_feed::Settings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_unsealed: 4,
+            max_waiting: 16,
+            queue_wait_ms: 2000,
+            max_unarchived: 64,
+            checkpoint_ms: 1000,
+            log_kept_entries: 1000,
+            log_kept_bytes: 256 << 20,
+            consensus: Default::default(),
+            replica: Default::default(),
+            feed: Default::default(),
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn queue_wait(&self) -> Duration {
+        Duration::from_millis(self.queue_wait_ms)
+    }
+}

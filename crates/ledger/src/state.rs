@@ -1,0 +1,76 @@
+//! All that the ledger knows apart from the tree and the headers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_client::submit::Reason;
+use rootbook_client::submit::request::Request;
+use rootbook_protocol::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::fences::Fences;
+use crate::verdict::Verdict;
+
+const VERSION: u8 = 1;
+
+/// Small enough to be the whole of a checkpoint, and a function of the sealed verdicts alone, so a
+/// node whose tree is ahead of its log can bring it up to date without computing anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The newest batch.
+    pub batch: u64,
+    pub last_id: u64,
+    /// The key that the next header names as the signer of the one after.
+    pub next_key: PublicKey,
+    pub max_rows: u32,
+    pub fences: Fences,
+}
+
+impl State {
+    /// The state after the verdict on the motion at `index` of the log.
+    pub fn after(&self, index: u64, verdict: Verdict) -> Arc<Self> {
+        let mut next = self.clone();
+        match verdict {
+            Verdict::Publish { id, batch, .. } => {
+                (next.batch, next.last_id) = (batch, id);
+                next.fences.drop_below(id);
+            }
+            Verdict::Reject { id, rejection } => next.fences.raise(id, index, Some(rejection)),
+            Verdict::Fence { id, .. } => next.fences.raise(id, index, self.fences.rejection(id)),
+            Verdict::ChangeKey { key } => next.next_key = key,
+            Verdict::AlreadySaved { .. } | Verdict::Stopped { .. } | Verdict::Void => {}
+        }
+        Arc::new(next)
+    }
+
+    /// Why a request cannot come next, going by the batch that it must follow.
+    pub fn out_of_turn(&self, request: &Request) -> Option<Reason> {
+        let after = request.after?;
+        if self.fences.stops(after.id, after.ticket) {
+            Some(Reason::AfterRejected { after: after.id })
+        } else {
+            let last_id = self.last_id;
+            (after.id != last_id).then_some(Reason::NotAfter { after: after.id, last_id })
+        }
+    }
+
+    /// The version, the batch where [`Self::batch_of`] finds it, and JSON.
+    pub fn encode(&self) -> Bytes {
+        let mut encoded = [&[VERSION][..], &self.batch.to_be_bytes()].concat();
+        serde_json::to_writer(&mut encoded, self).expect("every map has numbers for keys");
+        encoded.into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        serde_json::from_slice(split(encoded)?.1).ok()
+    }
+
+    pub fn batch_of(encoded: &[u8]) -> Option<u64> {
+        split(encoded).map(|(batch, _)| batch)
+    }
+}
+
+fn split(encoded: &[u8]) -> Option<(u64, &[u8])> {
+    let (batch, json) = encoded.strip_prefix(&[VERSION])?.split_first_chunk()?;
+    Some((u64::from_be_bytes(*batch), json))
+}

@@ -1,0 +1,58 @@
+//! The answer to `GET /v1/status`.
+
+use rootbook_consensus::Phase;
+use rootbook_protocol::PublicKey;
+use rootbook_wire::{NodeStatus, Role, State};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::timings::BatchTimings;
+
+pub const STATUS_PATH: &str = "/v1/status";
+
+/// What every node reports, and what only a ledger node has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub node: NodeStatus,
+    pub term: u64,
+    /// The newest batch that the archive has synced.
+    pub archived: Option<u64>,
+    /// The public halves of the keys that the node can sign with.
+    pub signing_keys: Vec<PublicKey>,
+    /// The newest batches first.
+    pub timings: Vec<BatchTimings>,
+}
+
+pub fn status(node: &Node) -> Status {
+    let (log, view) = (node.log.status().borrow().clone(), node.view());
+    let (state, detail) = match (&log.phase, &view) {
+        _ if let Some(reason) = node.halted() => (State::Halted, Some(reason)),
+        (Phase::Joining { waiting_for }, _) => {
+            (State::Joining, Some(format!("waiting for {waiting_for}")))
+        }
+        (Phase::DiskFull, _) => (State::Stale, Some("its disk is full".into())),
+        (_, None) => (State::Joining, Some("restoring its tree".into())),
+        _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
+        (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(view) => {
+            (State::Joining, Some("replaying the log".into()))
+        }
+        _ => (State::Ready, node.history.archive.trouble()),
+    };
+    let archived = node.history.archive.head().map(|head| head.signed.header);
+    let newest = view.map(|view| view.newest.header).or(archived);
+    Status {
+        node: NodeStatus {
+            batch: newest.map(|header| header.batch),
+            root: newest.map(|header| header.post_root.to_hex()),
+            id: newest.map(|header| header.id),
+            leader: state == State::Ready && node.throne.reign().is_some(),
+            detail,
+            ..NodeStatus::new(node.transport.name(), Role::Ledger, state)
+        },
+        term: log.term,
+        archived: node.history.durable(),
+        signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
+        timings: node.timings.batches(),
+    }
+}

@@ -1,0 +1,85 @@
+//! When each of the newest batches reached each stage on this node.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parking_lot::Mutex;
+use rootbook_consensus::LogId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+const KEPT_MOTIONS: usize = 64;
+
+/// The first two and `Agreed` are seen by the leader alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The request's first bytes came in.
+    Arrived,
+    Received,
+    /// This node read it from its log.
+    Logged,
+    /// The batches before it were computed, and work on it began.
+    Started,
+    Tagged,
+    /// Sorted by path, with each entry's rows netted.
+    Netted,
+    /// The tree was updated and the header's hash reported.
+    Computed,
+    Agreed,
+    /// The seal was seen committed.
+    Sealed,
+    /// The header was signed and handed to the feed.
+    Published,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchTimings {
+    pub batch: u64,
+    /// Microseconds from the first stage that this node saw.
+    pub stages_us: BTreeMap<Stage, u64>,
+}
+
+#[derive(Default)]
+pub struct Timings(Mutex<VecDeque<Trace>>);
+
+struct Trace {
+    position: LogId,
+    batch: Option<u64>,
+    stages: BTreeMap<Stage, Instant>,
+}
+
+impl Timings {
+    pub fn reach(&self, position: LogId, stage: Stage) {
+        self.reached_at(position, stage, Instant::now());
+    }
+
+    pub fn reached_at(&self, position: LogId, stage: Stage, time: Instant) {
+        self.update(position, |trace| _ = trace.stages.insert(stage, time));
+    }
+
+    pub fn publish(&self, position: LogId, batch: u64) {
+        self.reach(position, Stage::Published);
+        self.update(position, |trace| trace.batch = Some(batch));
+    }
+
+    /// Newest first.
+    pub fn batches(&self) -> Vec<BatchTimings> {
+        let summarize = |trace: &Trace| {
+            let first = *trace.stages.values().min()?;
+            let offsets = trace.stages.iter().map(|(&stage, &time)| (stage, time - first));
+            let stages_us = offsets.map(|(stage, offset)| (stage, offset.as_micros() as u64));
+            Some(BatchTimings { batch: trace.batch?, stages_us: stages_us.collect() })
+        };
+        self.0.lock().iter().filter_map(summarize).collect()
+    }
+
+    fn update(&self, position: LogId, change: impl FnOnce(&mut Trace)) {
+        let mut traces = self.0.lock();
+        let index = traces.iter().position(|trace| trace.position == position);
+        if index.is_none() {
+            traces.truncate(KEPT_MOTIONS - 1);
+            traces.push_front(Trace { position, batch: None, stages: BTreeMap::new() });
+        }
+        change(&mut traces[index.unwrap_or(0)]);
+    }
+}

@@ -1,0 +1,44 @@
+//! What a node concludes about a motion.
+
+use rootbook_client::submit::Reason;
+use rootbook_protocol::{HeaderHash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::fences::Rejection;
+
+/// A fixed function of the log up to the motion, so honest nodes reach the same one.
+///
+/// Rejections are agreed and sealed just as batches are: an overdraft that only one machine sees
+/// would split the ledger as surely as a wrong root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Publish {
+        id: u64,
+        batch: u64,
+        header: HeaderHash,
+    },
+    AlreadySaved {
+        batch: u64,
+    },
+    /// Raises a fence on the id.
+    Reject {
+        id: u64,
+        rejection: Rejection,
+    },
+    /// Raises a fence on an id that `outcome` found not saved.
+    Fence {
+        id: u64,
+        reason: Reason,
+    },
+    /// Rejected for good by what is already in place. It raises no fence, or a late copy of an old
+    /// attempt could end a fresh one.
+    Stopped {
+        reason: Reason,
+    },
+    ChangeKey {
+        key: PublicKey,
+    },
+    /// The request was damaged on its way to the log, and decides nothing.
+    Void,
+}
