@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Body as _;
-use rootbook_host::Lane;
 use rootbook_protocol::{Attested, Encoded, ProofRequest};
-use rootbook_replica::Reader;
 use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
 use rootbook_wire::{parse, query, read_body, reply};
@@ -17,13 +15,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::freshness::Verdict;
 use crate::prover::{Prover, catching_up};
-use crate::proving::prove;
 
 /// Room for the most tags as indented JSON.
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
 const SMALL_BODY_BYTES: u64 = 2048;
-/// A few proofs take less time than handing them to another thread would.
-const INLINE_TAGS: usize = 16;
 const LONGEST_WAIT_MS: u64 = 10_000;
 
 pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, Refusal> {
@@ -58,34 +53,23 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     let ProofRequest { batch, tags } =
         format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
 
-    // Pinned before the round, during which the oldest root could leave the window.
-    let named = match batch {
-        Some(batch) => Some(prover.pin_by(batch, Instant::now() + prover.batch_wait).await?),
-        None => None,
-    };
-    let verdict = prover.verdict(catch_up).await;
-    let pinned = match (named, verdict) {
-        (Some(pinned), _) => pinned,
-        (None, Verdict::Fresh { ledger_at_most }) if catch_up => {
+    let (mut answer, verdict) = if let Some(batch) = batch {
+        // Proved before the round, during which the oldest root could leave the window.
+        let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
+        (prover.prove(pinned, tags).await?, prover.verdict(catch_up).await)
+    } else {
+        let verdict = prover.verdict(catch_up).await;
+        if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
             // That seal may never commit, and the answer is fresh without it.
             let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
-            prover.newest()?
         }
-        (None, _) => prover.newest()?,
+        let answer = prover.prove(prover.newest()?, tags).await?;
+        // A repair may have set the server back since the round.
+        let verdict = verdict.holding(answer.batch);
+        (answer, verdict)
     };
-
-    let is_inline = tags.len() <= INLINE_TAGS;
-    let job = move |reader: &Reader| match prove(reader, &pinned, &tags, verdict == Verdict::Stale)
-    {
-        Ok(answer) => Ok(format.reply(&answer, large)),
-        Err(error) => Err(Refusal::unavailable(format!("{error}: ask another proof server"))),
-    };
-    if is_inline {
-        return job(&prover.reader);
-    }
-    // Not the compute lane: a flood of these must not delay the next batch.
-    let reader = prover.reader.clone();
-    prover.workers.run(Lane::Disk, move || job(&reader)).await
+    answer.stale = verdict == Verdict::Stale;
+    Ok(format.reply(&answer, large))
 }
 
 async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Response, Refusal> {
@@ -94,7 +78,6 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let wait_ms = query(request.uri(), "wait_ms")?.unwrap_or(0).min(LONGEST_WAIT_MS);
     let _waiting = if wait_ms == 0 { None } else { Some(prover.root_waits.enter()?) };
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
-    // Only the header is kept, since a pin would hold its version in memory through the wait.
     let signed = match batch {
         "latest" => prover.newest()?.published().signed,
         number => prover.pin_by(parse(number, "the batch")?, deadline).await?.published().signed,

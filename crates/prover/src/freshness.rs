@@ -35,6 +35,20 @@ pub enum Verdict {
     Stale,
 }
 
+impl Verdict {
+    /// The verdict on a server whose newest batch is `held`.
+    pub fn holding(self, held: u64) -> Self {
+        match self {
+            Self::Fresh { ledger_at_most }
+                if ledger_at_most.saturating_sub(held) <= ALLOWED_LAG =>
+            {
+                self
+            }
+            _ => Self::Stale,
+        }
+    }
+}
+
 /// Where requests wait for the next round.
 #[derive(Default)]
 pub struct Freshness {
@@ -148,11 +162,12 @@ impl Poll {
             roster.with_role(Role::Ledger).map(|node| (node.name.as_str(), None)).collect();
         let mut expired = std::pin::pin!(sleep(timeout));
         loop {
-            let newest_held = *held.borrow_and_update();
-            if let (Some(ledger_at_most), Some(newest_held)) = (majority_bound(&seals), newest_held)
-                && ledger_at_most.saturating_sub(newest_held) <= ALLOWED_LAG
+            if let Some(newest) = *held.borrow_and_update()
+                && let Some(ledger_at_most) = majority_bound(&seals)
+                && let fresh @ Verdict::Fresh { .. } =
+                    (Verdict::Fresh { ledger_at_most }).holding(newest)
             {
-                return Verdict::Fresh { ledger_at_most };
+                return fresh;
             }
             seals.iter().filter(|(_, seal)| seal.is_none()).for_each(|(node, _)| self.ask(node));
             tokio::select! {

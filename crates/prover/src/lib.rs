@@ -85,12 +85,13 @@ pub async fn run(
             }
         }
     };
+    // On a task of its own, so that a storm of new connections cannot hold up the follower.
+    let users = AbortOnDropHandle::new(tokio::spawn(users.serve(answer_user, shutdown.clone())));
     tokio::join!(
         follower.run(|_| {}, shutdown.clone()),
         shutdown.run_until_cancelled(keeping_up),
         board.run(shutdown.clone()),
-        users.serve(answer_user, shutdown.clone()),
         members.serve(answer_member, shutdown.clone()),
     );
-    Ok(())
+    Ok(users.await?)
 }

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust};
-use rootbook_host::{Host, Workers};
-use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, Reader};
+use rootbook_host::{Host, Lane, Workers};
+use rootbook_protocol::{ProofAnswer, Tag};
+use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_wire::{NodeStatus, Refusal, Role, State};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -15,9 +16,12 @@ use crate::Settings;
 use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::gate::Gate;
 use crate::handovers::Handovers;
+use crate::proving::prove;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
+/// A few proofs take less time than handing them to another thread would.
+const INLINE_TAGS: usize = 16;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Prover {
@@ -26,11 +30,11 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness: Freshness,
     pub trust: LiveTrust,
-    pub workers: Arc<dyn Workers>,
     pub requests: Gate,
     pub large_requests: Gate,
     pub root_waits: Gate,
     pub batch_wait: Duration,
+    workers: Arc<dyn Workers>,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
 }
@@ -117,7 +121,11 @@ impl Prover {
             let _ = timeout_at(deadline, self.until_held(batch)).await;
             pinned = self.reader.pin(batch);
         }
-        pinned.map_err(|error| match error {
+        pinned.map_err(|error| self.refuse(batch, error))
+    }
+
+    fn refuse(&self, batch: u64, error: PinError) -> Refusal {
+        match error {
             PinError::NotYet { .. } => {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
@@ -126,6 +134,21 @@ impl Prover {
             }
             // It may well be among the latest roots, and another server will have it.
             PinError::TooOld { .. } | PinError::Empty => catching_up(),
+        }
+    }
+
+    pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<ProofAnswer, Refusal> {
+        let batch = pinned.published().batch();
+        let proved = if tags.len() <= INLINE_TAGS {
+            prove(&self.reader, &pinned, &tags)
+        } else {
+            // Not the compute lane: a flood of these must not delay the next batch.
+            let reader = self.reader.clone();
+            self.workers.run(Lane::Disk, move || prove(&reader, &pinned, &tags)).await
+        };
+        proved.map_err(|error| match (error, self.reader.pin(batch)) {
+            (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
+            _ => Refusal::unavailable(format!("{error}: ask another proof server")),
         })
     }
 

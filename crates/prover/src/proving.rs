@@ -4,17 +4,13 @@ use rootbook_protocol::{Amount, Asset, Proof, ProofAnswer, Tag};
 use rootbook_replica::{Pinned, ProveError, Reader};
 
 /// The proof for `tags`, which are not empty. Memory and disks rot, so nothing leaves unchecked,
-/// and a slice that gives a bad proof is reported to `reader` for repair.
-pub fn prove(
-    reader: &Reader,
-    pinned: &Pinned,
-    tags: &[Tag],
-    stale: bool,
-) -> Result<ProofAnswer, ProveError> {
-    if let Some(answer) = checked(pinned, tags, stale)? {
+/// and a slice that gives a bad proof is reported to `reader` for repair. The answer is stale
+/// until its caller knows better.
+pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<ProofAnswer, ProveError> {
+    if let Some(answer) = checked(pinned, tags)? {
         return Ok(answer);
     }
-    let culprit = tags.iter().find(|&&tag| matches!(checked(pinned, &[tag], stale), Ok(None)));
+    let culprit = tags.iter().find(|&&tag| matches!(checked(pinned, &[tag]), Ok(None)));
     let published = pinned.published();
     let path = published.crown().path_to_prove(&culprit.unwrap_or(&tags[0]).path());
     let slice = published.header().slicing.slice_of(&path);
@@ -23,7 +19,7 @@ pub fn prove(
 }
 
 /// `None` if what the tree gave does not verify.
-fn checked(pinned: &Pinned, tags: &[Tag], stale: bool) -> Result<Option<ProofAnswer>, ProveError> {
+fn checked(pinned: &Pinned, tags: &[Tag]) -> Result<Option<ProofAnswer>, ProveError> {
     let unnamed = Asset::new(b"-").expect("that is a valid name");
     let mut walks = Vec::with_capacity(tags.len());
     let mut entries = Vec::with_capacity(tags.len());
@@ -39,6 +35,6 @@ fn checked(pinned: &Pinned, tags: &[Tag], stale: bool) -> Result<Option<ProofAns
     }
     let header = pinned.published().header();
     let (batch, root) = (header.batch, header.post_root);
-    let answer = ProofAnswer { batch, root, stale, balances, proof: Proof::join(&walks) };
+    let answer = ProofAnswer { batch, root, stale: true, balances, proof: Proof::join(&walks) };
     Ok(answer.verify(&root, &entries).is_ok().then_some(answer))
 }
