@@ -15,7 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
-use rootbook_protocol::{Asset, AssetIndex, AssetList, Crown, Root, Secret, Slicing, Subtree};
+use rootbook_protocol::{Asset, AssetIndex, AssetList, Crown, Root, Secret, Slicing};
+use rootbook_store::SubtreeHasher;
 
 use crate::{Error, Input};
 pub use runs::{Run, Runs};
@@ -136,18 +137,12 @@ pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment
     let sorted = Sorted::new(dump, secret, loading)?;
     let assets = sorted.assets().clone();
     let finest = Slicing::new(8).expect("8 bits are allowed");
-    let slices = sorted.slices(finest, |_, runs| {
-        // Runs are whole subtrees from left to right, so two at one depth are siblings.
-        let mut open: Vec<(usize, Subtree)> = Vec::new();
+    let slices = sorted.slices(finest, |slice, runs| {
+        let mut hasher = SubtreeHasher::new(finest, slice);
         for run in runs {
-            let run = run?;
-            let (mut depth, mut subtree) = (run.depth, run.subtree(&assets));
-            while let Some((_, left)) = open.pop_if(|(left_depth, _)| *left_depth == depth) {
-                (depth, subtree) = (depth - 1, Subtree::join(left, subtree));
-            }
-            open.push((depth, subtree));
+            hasher.push(&run?.records, &assets).expect("runs rise, and their assets are listed");
         }
-        Ok(open.pop().expect("every slice has a run").1)
+        Ok(hasher.finish())
     })?;
     let crown = Crown::new(finest, slices);
     Ok(Commitment { root: crown.root(), entries: crown.entries() })

@@ -2,7 +2,7 @@
 
 use indicatif::ProgressBar;
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{Amount, AssetList, Leaf, OpenRecord, Path, Subtree, Tag};
+use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
 
 use super::Sorted;
 use super::spill::{Pile, Spilled};
@@ -11,19 +11,10 @@ use crate::{Cause, Error};
 /// How many more bits of path a pile that is too large is split by.
 const SPLIT_BITS: usize = 4;
 
-/// All the entries of one subtree, in rising path order.
+/// Entries in rising path order.
 pub struct Run {
-    /// How many leading bits of path name the subtree.
-    pub depth: usize,
     pub paths: Vec<Path>,
     pub records: Vec<OpenRecord>,
-}
-
-impl Run {
-    pub(super) fn subtree(&self, assets: &AssetList) -> Subtree {
-        let leaf = |record: &OpenRecord| record.blind(assets).expect("its asset is on the list");
-        Subtree::of(&self.records.iter().map(leaf).collect::<Vec<Leaf>>(), self.depth)
-    }
 }
 
 /// One slice's runs, from left to right. Some may be empty.
@@ -44,7 +35,7 @@ impl<'a> Runs<'a> {
             self.sorted.loading.go_on()?;
             if pile.rows() <= self.run_rows() as u64 {
                 self.bar.inc(pile.rows());
-                return self.sort(depth, pile).map(Some);
+                return self.sort(pile).map(Some);
             }
             self.split(depth, &pile)?;
         }
@@ -55,14 +46,11 @@ impl<'a> Runs<'a> {
         self.sorted.loading.run_rows.max(2)
     }
 
-    fn sort(&self, depth: usize, pile: Pile) -> Result<Run, Error> {
+    fn sort(&self, pile: Pile) -> Result<Run, Error> {
         let (rows, paths) = self.read(&pile, 0)?;
         drop(pile);
-        let mut run = Run {
-            depth,
-            paths: Vec::with_capacity(rows.len()),
-            records: Vec::with_capacity(rows.len()),
-        };
+        let mut run =
+            Run { paths: Vec::with_capacity(rows.len()), records: Vec::with_capacity(rows.len()) };
         for index in path_order(&rows, &paths)? {
             let row = &rows[index];
             if row.amount() != 0 {

@@ -1,0 +1,121 @@
+//! The bulk load against the definition of the tree.
+
+use std::io::Cursor;
+
+use rootbook_books::{Commitment, Dump, Error, Generator, Input, Loading, Sorted, root};
+use rootbook_protocol::{Amount, Asset, Leaf, Secret, Slicing, Subtree, value_hash};
+
+fn secret() -> Secret {
+    Secret(std::array::from_fn(|index| index as u8))
+}
+
+fn dump(rows: &str) -> Dump<'static> {
+    Dump::File(Input::from_stream(Cursor::new(format!("account,asset,balance\n{rows}"))))
+}
+
+fn root_in_runs_of(run_rows: usize, dump: Dump) -> Result<Commitment, Error> {
+    root(dump, &secret(), &Loading { run_rows, ..Loading::default() })
+}
+
+/// This many rows, of which every seventh is zero.
+struct Counting(u64);
+
+impl Counting {
+    fn row(index: u64) -> (String, Asset, Amount) {
+        let asset = format!("A{}", index % 11).parse().unwrap();
+        ((index / 3).to_string(), asset, Amount(u128::from(index % 7) * u128::from(index)))
+    }
+
+    fn csv(&self) -> String {
+        let rows = (0..self.0).map(Self::row);
+        rows.map(|(account, asset, amount)| format!("{account},{asset},{amount}\n")).collect()
+    }
+
+    fn by_definition(&self) -> Commitment {
+        let rows = (0..self.0).map(Self::row).filter(|(_, _, amount)| !amount.is_zero());
+        let leaf = |(account, asset, amount): (String, Asset, Amount)| {
+            let tag = secret().tag(&account.parse().unwrap(), &asset);
+            Leaf { path: tag.path(), value_hash: value_hash(&tag, amount, &asset) }
+        };
+        let mut leaves: Vec<_> = rows.map(leaf).collect();
+        leaves.sort();
+        Commitment { root: Subtree::of(&leaves, 0).root(), entries: leaves.len() as u64 }
+    }
+}
+
+impl Generator for Counting {
+    fn parts(&self) -> u64 {
+        self.0.div_ceil(5000)
+    }
+
+    fn rows(&self, part: u64, emit: &mut dyn FnMut(&str, Asset, u128)) {
+        for (account, asset, amount) in (part * 5000..self.0).take(5000).map(Self::row) {
+            emit(&account, asset, amount.0);
+        }
+    }
+
+    fn rows_hint(&self) -> u64 {
+        self.0
+    }
+}
+
+#[test]
+fn the_worked_example_has_its_root() {
+    let found =
+        root_in_runs_of(100, dump("1001,BTC,0.5\n1001,USDT,1250.75\n1002,BTC,2\n")).unwrap();
+    let expected = "fda7e7d10d6f8b6d15083b50ad430be3648ee4074514e6b5751dacd195c33cfd";
+    assert_eq!((found.root.to_string().as_str(), found.entries), (expected, 3));
+}
+
+#[test]
+fn files_and_generators_give_the_defined_root_at_any_run_size() {
+    for books in [0, 1, 2, 3, 300, 20_000].map(Counting) {
+        let expected = books.by_definition();
+        for run_rows in [2, 50, 1 << 18] {
+            assert_eq!(root_in_runs_of(run_rows, dump(&books.csv())).unwrap(), expected);
+            assert_eq!(root_in_runs_of(run_rows, Dump::Generated(&books)).unwrap(), expected);
+        }
+    }
+}
+
+/// Enough rows that every pile overflows to its file, and reads straddle the file and the buffer.
+#[test]
+fn piles_that_reach_the_disk_give_the_defined_root_and_leave_nothing() {
+    let (books, scratch) = (Counting(1_300_000), tempfile::tempdir().unwrap());
+    let loading = Loading { scratch: scratch.path().into(), run_rows: 1000, ..Loading::default() };
+    assert_eq!(root(Dump::Generated(&books), &secret(), &loading).unwrap(), books.by_definition());
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+
+    let nowhere = Loading { scratch: scratch.path().join("missing"), ..loading };
+    assert!(matches!(root(Dump::Generated(&books), &secret(), &nowhere), Err(Error::Write(_))));
+}
+
+#[test]
+fn a_duplicate_names_both_lines_however_far_apart() {
+    let far = format!("kim,btc,0\n{}kim,BTC,2\n", Counting(100_000).csv());
+    let message = root_in_runs_of(1 << 18, dump(&far)).unwrap_err().to_string();
+    assert!(message.starts_with("line 100003: duplicate of line 2"), "{message}");
+
+    let message = root_in_runs_of(50, dump(&"kim,BTC,1\n".repeat(10_000))).unwrap_err().to_string();
+    assert!(message.starts_with("line 3: duplicate of line 2"), "{message}");
+}
+
+#[test]
+fn the_earliest_fault_is_reported_whichever_thread_finds_one_first() {
+    let file = format!("{}{}", Counting(100_000).csv(), "a,A,x\n".repeat(600_000));
+    let message = root_in_runs_of(1 << 18, dump(&file)).unwrap_err().to_string();
+    assert!(message.starts_with("line 100002: "), "{message}");
+}
+
+#[test]
+fn assets_are_listed_in_byte_order_and_only_with_a_balance() {
+    let sorted =
+        Sorted::new(dump("a,Z,1\nb,M,0\nc,B,2\n"), &secret(), &Loading::default()).unwrap();
+    assert_eq!(sorted.assets().names(), ["B", "Z"].map(|name| name.parse().unwrap()));
+    let records = sorted.slices(Slicing::new(0).unwrap(), |_, runs| {
+        Ok(runs.flat_map(|run| run.unwrap().records).collect::<Vec<_>>())
+    });
+    let mut held: Vec<_> = records.unwrap()[0].iter().map(|one| (one.asset, one.amount)).collect();
+    held.sort();
+    assert_eq!(held, [(0, "2".parse().unwrap()), (1, Amount::ONE)]);
+}
