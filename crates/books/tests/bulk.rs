@@ -113,9 +113,9 @@ fn assets_are_listed_in_byte_order_and_only_with_a_balance() {
         Sorted::new(dump("a,Z,1\nb,M,0\nc,B,2\n"), &secret(), &Loading::default()).unwrap();
     assert_eq!(sorted.assets().names(), ["B", "Z"].map(|name| name.parse().unwrap()));
     let records = sorted.slices(Slicing::new(0).unwrap(), |_, runs| {
-        Ok(runs.flat_map(|run| run.unwrap().records).collect::<Vec<_>>())
+        Ok(runs.flat_map(|run| run.unwrap()).collect::<Vec<_>>())
     });
-    let mut held: Vec<_> = records.unwrap()[0].iter().map(|one| (one.asset, one.amount)).collect();
+    let mut held: Vec<_> = records.unwrap()[0].iter().map(|(_, one)| (one.asset, one.amount)).collect();
     held.sort();
     assert_eq!(held, [(0, "2".parse().unwrap()), (1, Amount::ONE)]);
 }

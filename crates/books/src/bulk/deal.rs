@@ -152,9 +152,8 @@ impl<'a> Hand<'a> {
     fn tag(&mut self) {
         let names =
             self.untagged.iter().map(|row| (&self.accounts[row.account.clone()], row.asset));
-        let tags = Lanes::fastest().tags(self.table.secret, &names.collect::<Vec<_>>());
-        let paths = Lanes::fastest().paths(&tags);
-        for ((row, tag), path) in self.untagged.drain(..).zip(tags).zip(paths) {
+        let located = Lanes::fastest().locate(self.table.secret, &names.collect::<Vec<_>>());
+        for (row, (tag, path)) in self.untagged.drain(..).zip(located) {
             let spilled = Spilled::new(&tag.0, row.amount.0, row.asset_id, row.line);
             self.by_pile[usize::from(path.0[0])].push(spilled);
         }

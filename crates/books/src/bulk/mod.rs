@@ -140,7 +140,8 @@ pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment
     let slices = sorted.slices(finest, |slice, runs| {
         let mut hasher = SubtreeHasher::new(finest, slice);
         for run in runs {
-            hasher.push(&run?.records, &assets).expect("runs rise, and their assets are listed");
+            let records: Vec<_> = run?.into_iter().map(|(_, record)| record).collect();
+            hasher.push(&records, &assets).expect("runs rise, and their assets are listed");
         }
         Ok(hasher.finish())
     })?;

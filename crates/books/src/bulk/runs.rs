@@ -12,10 +12,7 @@ use crate::{Cause, Error};
 const SPLIT_BITS: usize = 4;
 
 /// Entries in rising path order.
-pub struct Run {
-    pub paths: Vec<Path>,
-    pub records: Vec<OpenRecord>,
-}
+pub type Run = Vec<(Path, OpenRecord)>;
 
 /// One slice's runs, from left to right. Some may be empty.
 pub struct Runs<'a> {
@@ -49,20 +46,13 @@ impl<'a> Runs<'a> {
     fn sort(&self, pile: Pile) -> Result<Run, Error> {
         let (rows, paths) = self.read(&pile, 0)?;
         drop(pile);
-        let mut run =
-            Run { paths: Vec::with_capacity(rows.len()), records: Vec::with_capacity(rows.len()) };
-        for index in path_order(&rows, &paths)? {
-            let row = &rows[index];
-            if row.amount() != 0 {
-                let asset = self.sorted.asset_indexes[usize::from(row.asset_id())];
-                run.paths.push(Path(paths[index]));
-                run.records.push(OpenRecord {
-                    tag: Tag(row.tag()),
-                    asset,
-                    amount: Amount(row.amount()),
-                });
-            }
-        }
+        let held = path_order(&rows, &paths)?.filter(|&index| rows[index].amount() != 0);
+        let mut run = Vec::with_capacity(rows.len());
+        run.extend(held.map(|index| {
+            let (tag, amount) = (Tag(rows[index].tag()), Amount(rows[index].amount()));
+            let asset = self.sorted.asset_indexes[usize::from(rows[index].asset_id())];
+            (Path(paths[index]), OpenRecord { tag, asset, amount })
+        }));
         Ok(run)
     }
 
@@ -72,7 +62,7 @@ impl<'a> Runs<'a> {
             let (rows, paths) = self.read(pile, first)?;
             // Copies of one row never come apart, so they must be caught before the next split.
             if first == 0 {
-                path_order(&rows, &paths)?;
+                drop(path_order(&rows, &paths)?);
             }
             for (row, path) in rows.iter().zip(paths) {
                 let part = usize::from(path[depth / 8] << (depth % 8) >> (8 - SPLIT_BITS));

@@ -1,0 +1,127 @@
+//! The main path: `init`, `up`, `submit`, `prove`, `verify`.
+
+use std::fs::File;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{ROOT, SECRET, Shell, eventually};
+
+fn reason(printed: &Value) -> &str {
+    assert_eq!(printed["outcome"], "rejected");
+    printed["reason"].as_str().unwrap()
+}
+
+#[test]
+fn a_batch_becomes_a_receipt_that_verifies_offline() {
+    let shell = Shell::with_cluster("--provers 2 --relays 2 --auditors 3 --genesis-id 40");
+    let up = shell.up();
+    let saved = shell.submit(41, "1001,BTC,-0.5\nkim,eth,3\nkim,ETH,-1E-8").json(0);
+    let after = "account,asset,balance\n1001,USDT,1250.75\n1002,BTC,2\nkim,ETH,2.99999999\n";
+    let root = &shell.pipe(after, "root - --secret-file secret --json").json(0)["root"];
+    assert_eq!((&saved["outcome"], &saved["batch"], &saved["root"]), (&json!("saved"), &json!(1), root));
+
+    let status = shell.run("status -c c --json").json(0);
+    assert_eq!((&status["batch"], &status["id"], &status["root"]), (&json!(1), &json!(41), root));
+    let nodes = status["nodes"].as_array().unwrap();
+    assert_eq!((nodes.len(), nodes.iter().filter(|node| node["leader"] == true).count()), (10, 1));
+    assert!(shell.start("status -c c --watch").next_line().starts_with("batch 1, id 41"));
+
+    let present = shell.run("prove -c c kim eth --from prover-2").json(0);
+    let absent = shell.run("prove -c c 1001 BTC").json(0);
+    let earlier = shell.run("prove -c c 1001 BTC --batch 0").json(0);
+    assert_eq!(present["stale"], false);
+    assert_eq!(up.stop(Signal::TERM), Some(0));
+
+    let verify = |receipt: &Value| shell.pipe(&receipt.to_string(), "verify - --trust c/trust.json --json");
+    for (receipt, balance, root) in [(&present, json!("2.99999999"), root), (&absent, json!(null), root), (&earlier, json!("0.5"), &json!(ROOT))] {
+        let facts = verify(receipt).json(0);
+        assert_eq!((&facts["balance"], &facts["root"]), (&balance, root));
+        assert!(facts["cosigners"].as_u64() >= Some(2));
+    }
+    for (field, lie) in [("balance", json!("3")), ("account", json!("Kim")), ("cosignatures", json!([]))] {
+        let mut forged = present.clone();
+        forged[field] = lie;
+        verify(&forged).fails_with("does not hold");
+    }
+    for node in nodes {
+        let log = shell.read(&format!("c/{}/node.log", node["name"].as_str().unwrap()));
+        assert!(log.trim_end().ends_with("stopped") && !log.contains("abandoned"), "{log}");
+        assert!(!log.contains(SECRET) && !log.contains("kim"), "{log}");
+    }
+}
+
+#[test]
+fn a_user_proves_with_a_key_and_no_cluster_folder() {
+    let shell = Shell::new();
+    let made = shell.run("init c --genesis books.csv --ledgers 1 --provers 1 --relays 0 --auditors 1 --json");
+    let url = made.json(0)["urls"][0].as_str().unwrap().to_owned();
+    let _up = shell.up();
+    let key = shell.run("key -c c 1001").succeeds();
+    shell.write("key.json", shell.run("key -c c 1001 --json").succeeds());
+    let prove = |what: &str, key: &str| shell.run(&format!("prove {what} --url {url} --trust c/trust.json --proof-key {key}"));
+    assert_eq!(prove("1001 USDT", &key).json(0)["balance"], "1250.75");
+    assert_eq!(prove("1001 DOGE", "key.json").json(0)["balance"], json!(null));
+    prove("1002 BTC", &key).fails_with("another account");
+    let mistyped = format!("{}{}{}", &key[..20], if &key[20..21] == "0" { 1 } else { 0 }, &key[21..]);
+    prove("1001 BTC", &mistyped).fails_with("mistyped");
+}
+
+#[test]
+fn rejections_name_the_line_and_ids_make_retries_safe() {
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    assert!(reason(&shell.submit(1, "kim,BTC,1\n\n1002,BTC,-2.1").json(1)).contains("line 4: overdraft"));
+    let twice = shell.pipe("account,asset,balance\na,A,1\na,a,2", "submit -c c - --id 1 --json");
+    assert!(reason(&twice.json(1)).contains("line 3: duplicate of line 2"));
+    assert_eq!(shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
+
+    let empty = shell.submit(1, "").json(0);
+    assert_eq!((&empty["batch"], &empty["root"]), (&json!(1), &json!(ROOT)));
+    let saved = shell.submit(5, "kim,BTC,1").json(0);
+    assert_eq!(shell.submit(5, "kim,BTC,1").json(0), saved);
+    assert_eq!(shell.run("outcome -c c --id 5 --json").json(0), saved);
+    assert!(reason(&shell.submit(5, "kim,BTC,2").json(1)).contains("different rows"));
+    assert!(reason(&shell.submit(4, "kim,BTC,2").json(1)).contains("last saved id is 5"));
+    assert!(reason(&shell.run("submit -c c books.csv --id 7 --after 6 --json").json(1)).contains("follow"));
+    assert_eq!(shell.run("submit -c c books.csv --id 7 --after 5 --json").json(0)["batch"], 3);
+}
+
+#[test]
+fn nodes_do_not_outlive_up_and_a_second_up_does_no_harm() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
+    let up = shell.up();
+    shell.run("up c").fails_with("in use by another process");
+    let saved = shell.submit(1, "kim,BTC,1").json(0);
+
+    up.stop(Signal::KILL);
+    for name in ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "auditor-1"] {
+        let data = shell.path(&format!("c/{name}/data"));
+        eventually("the node has let go of its data", || File::open(&data).unwrap().try_lock().is_ok());
+    }
+    shell.run("check c").succeeds();
+    let up = shell.up();
+    assert_eq!(shell.run("prove -c c kim BTC").json(0)["root"], saved["root"]);
+    assert_eq!(up.stop(Signal::INT), Some(0));
+}
+
+/// Every address in 127/8 is this machine, on Linux alone.
+#[cfg(target_os = "linux")]
+#[test]
+fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
+    let hosts = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3";
+    let shell = Shell::with_cluster(&format!("--provers 1 --relays 1 --auditors 1 --no-data {hosts}"));
+    shell.run("node c/ledger-1").fails_with("rootbook genesis");
+    shell.pipe("account,asset,balance\n", "genesis c/ledger-1 -").fails_with("not the books");
+    let reordered = "asset,account,balance\nBTC,1002,2\nUSDT,1001,1250.75\nBTC,1001,0.5\nX,9,0\n";
+    shell.pipe(reordered, "genesis c/ledger-1 -").succeeds();
+    shell.run("genesis c/ledger-2 books.csv").succeeds();
+    shell.run("genesis c/ledger-3 books.csv").succeeds();
+    shell.run("genesis c/ledger-3 books.csv").fails_with("not a ledger node that is waiting");
+
+    let _up = shell.up();
+    shell.submit(1, "kim,BTC,1").json(0);
+    for name in ["ledger-1", "ledger-2", "ledger-3"] {
+        shell.wait_for_node(name, "ready", Some(1));
+    }
+}

@@ -1,0 +1,6 @@
+//! The commands as a user types them, against real processes.
+
+mod cluster;
+mod members;
+mod offline;
+mod shell;

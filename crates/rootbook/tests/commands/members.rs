@@ -1,0 +1,94 @@
+//! Changing a running cluster.
+
+use std::fs;
+use std::net::TcpListener;
+
+use rustix::process::Signal;
+
+use crate::shell::{Shell, eventually};
+
+#[test]
+fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let _up = shell.up();
+    let made = shell.run("auditor keygen outside --name maker --json").json(0);
+    let key = made["key"].as_str().unwrap();
+    shell.run("node outside").fails_with("enrolment");
+    let enrol = |flags: &str| shell.run(&format!("auditor enrol -c c --key {key} {flags}"));
+    enrol("--name auditor-1").fails_with("two members");
+    enrol("--name ../maker").fails_with("the name");
+    enrol("--name maker --require 3").fails_with("no proof would verify");
+    enrol("--name maker --require 2").succeeds();
+    assert_eq!(shell.list("c/maker"), ["ca.pem", "roster.toml", "trust.json"]);
+    for file in shell.list("c/maker") {
+        fs::copy(shell.path(&format!("c/maker/{file}")), shell.path(&format!("outside/{file}"))).unwrap();
+    }
+
+    let _outside = shell.start("node outside");
+    shell.wait_for_node("maker", "ready", Some(0));
+    shell.submit(1, "kim,BTC,1").json(0);
+    shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
+    let cosigners = || shell.run("verify receipt.json --trust c/trust.json --json").json(0)["cosigners"].clone();
+    assert_eq!(cosigners(), 2);
+
+    shell.run("auditor revoke -c c --name maker").fails_with("--require");
+    shell.run("auditor revoke -c c --name auditor-1 --require 1").fails_with("open auditors");
+    shell.run("auditor revoke -c c --name maker --require 1").succeeds();
+    assert_eq!(cosigners(), 2);
+    assert!(!shell.run("status -c c").succeeds().contains("maker"));
+    shell.submit(2, "kim,BTC,1").json(0);
+    shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
+    assert_eq!(cosigners(), 1);
+}
+
+#[test]
+fn a_dead_ledger_node_is_replaced_by_an_empty_one_at_a_new_address() {
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let [first, _second, third] = [1, 2, 3].map(|n| shell.start(&format!("node c/ledger-{n}")));
+    shell.submit(1, "kim,BTC,1").json(0);
+    shell.wait_for_node("ledger-1", "ready", Some(1));
+    shell.wait_for_node("ledger-2", "ready", Some(1));
+    third.stop(Signal::KILL);
+    shell.submit(2, "kim,BTC,1").json(0);
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    shell.run(&format!("move -c c ledger-3 --to {address}")).succeeds();
+    fs::remove_dir_all(shell.path("c/ledger-3/data")).unwrap();
+    let _third = shell.start("node c/ledger-3");
+    shell.wait_for_node("ledger-3", "ready", Some(2));
+    assert_eq!(first.stop(Signal::TERM), Some(0));
+    assert_eq!(shell.submit(3, "kim,BTC,-2").json(0)["batch"], 3);
+}
+
+#[test]
+fn the_override_starts_a_cluster_whose_third_ledger_node_is_gone() {
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let _two = [1, 2].map(|n| shell.start(&format!("node c/ledger-{n} --absent ledger-3")));
+    assert_eq!(shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+}
+
+#[test]
+fn a_broken_roster_leaves_the_last_good_one_in_force() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    shell.write("c/ledger-1/roster.toml", "members = 7");
+    eventually("the node complains", || shell.read("c/ledger-1/node.log").contains("roster.toml"));
+    shell.submit(1, "kim,BTC,1").json(0);
+}
+
+/// Only Linux lists a process's children.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_killed_node_does_not_take_the_others_down() {
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let mut up = shell.up();
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", up.id())).unwrap();
+    let child = children.split_whitespace().next().unwrap().parse().unwrap();
+    let child = rustix::process::Pid::from_raw(child).unwrap();
+    rustix::process::kill_process(child, Signal::KILL).unwrap();
+    shell.wait_for_node("ledger-1", "down", None);
+    shell.submit(1, "kim,BTC,1").json(0);
+    assert!(up.is_running());
+    let _again = shell.start("node c/ledger-1");
+    shell.wait_for_node("ledger-1", "ready", Some(1));
+}

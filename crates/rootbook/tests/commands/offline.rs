@@ -1,0 +1,154 @@
+//! What needs no running cluster.
+
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use rootbook_protocol::{Credential, Encoded, Evidence, Secret, SigningKey, Trust};
+use rootbook_wire::NodeKey;
+use serde_json::json;
+
+use crate::shell::{BOOKS, ROOT, SECRET, Shell};
+
+const SMALL: &str = "--provers 1 --relays 1 --auditors 2";
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn root_reads_a_file_or_standard_input() {
+    let shell = Shell::new();
+    let expected = json!({ "root": ROOT, "entries": 3 });
+    assert_eq!(shell.run("root books.csv --secret-file secret --json").json(0), expected);
+    let european = BOOKS.replace(',', ";").replace('.', ",");
+    assert_eq!(shell.pipe(&european, "--json root - --secret-file secret").json(0), expected);
+    shell.pipe("account,asset,change\n", "root - --secret-file secret").fails_with("line 1");
+
+    shell.write("secret", &SECRET[1..]);
+    let refused = shell.run("root books.csv --secret-file secret");
+    refused.fails_with("64 hex digits");
+    assert!(!refused.stderr.contains(&SECRET[8..16]));
+}
+
+#[test]
+fn init_is_all_or_nothing() {
+    let shell = Shell::new();
+    let repeated = format!("{BOOKS}1001,btc,7\n");
+    shell.pipe(&repeated, "init c --genesis -").fails_with("line 5: duplicate of line 2");
+    shell.run("init c --genesis books.csv --ledgers 2").fails_with("--ledgers");
+    shell.run("init c --genesis books.csv --max-rows 1000001").fails_with("--max-rows");
+    shell.run("init c --genesis books.csv --base-port 65530").fails_with("--base-port");
+    assert_eq!(shell.list("."), ["books.csv", "secret"]);
+
+    std::fs::create_dir(shell.path("c")).unwrap();
+    shell.pipe(&repeated, "init c --genesis -").fails_with("line 5");
+    shell.run(&format!("init c --genesis books.csv {SMALL}")).succeeds();
+    let nodes = ["auditor-1", "auditor-2", "exchange", "ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "trust.json"];
+    assert_eq!(shell.list("c"), nodes);
+    let trust = shell.read("c/trust.json");
+    shell.run("init c --genesis books.csv").fails_with("already exists");
+    assert_eq!(shell.read("c/trust.json"), trust);
+}
+
+#[test]
+fn each_folder_holds_its_own_keys_and_no_others() {
+    let shell = Shell::with_cluster(SMALL);
+    let mut node_keys = Vec::new();
+    for path in files_under(&shell.path("c")) {
+        let (about, bytes) = (path.metadata().unwrap(), std::fs::read(&path).unwrap());
+        let text = String::from_utf8_lossy(&bytes).into_owned();
+        let name = path.strip_prefix(shell.path("c")).unwrap().to_str().unwrap();
+        assert_eq!(about.nlink(), 1, "{name} is a real copy");
+        if text.contains("PRIVATE KEY") || text.contains(SECRET) {
+            assert_eq!(about.permissions().mode() & 0o077, 0, "{name} is private");
+        }
+        if text.contains(SECRET) || name.contains("signing") || name.contains("/data/") {
+            assert!(name.starts_with("ledger-") || name.starts_with("exchange/"), "{name}");
+        }
+        if name.ends_with("/key.pem") {
+            assert!(!node_keys.contains(&text), "{name} is its own");
+            node_keys.push(text);
+        }
+    }
+    assert_eq!(node_keys.len(), 8);
+}
+
+#[test]
+fn a_usage_error_is_no_outcome() {
+    let shell = Shell::new();
+    for line in ["submit -c c books.csv --json", "submit -c c books.csv --id x --json"] {
+        let printed = shell.run(line).json(64);
+        assert!(printed["error"].as_str().unwrap().contains("--id") && printed["outcome"].is_null());
+    }
+    assert_eq!(shell.run("outcome -c missing --id 1 --json").json(2)["outcome"], "unknown");
+}
+
+#[test]
+fn with_every_node_down_a_bad_file_is_rejected_and_a_good_one_is_unknown() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --max-rows 2"));
+    for (rows, reason) in [("a,A,1\nb,A,x", "line 3"), ("a,A,1\nb,A,1\nc,A,1", "too many rows")] {
+        let printed = shell.submit(1, rows).json(1);
+        assert_eq!(printed["outcome"], "rejected");
+        assert!(printed["reason"].as_str().unwrap().contains(reason), "{printed}");
+    }
+    let printed = shell.pipe("account,asset,change\n", "submit -c c - --id 1 --timeout 1 --json").json(2);
+    assert_eq!((&printed["outcome"], &printed["root"]), (&json!("unknown"), &json!(null)));
+    let status = shell.run("status -c c --json").json(0);
+    let states: Vec<_> = status["nodes"].as_array().unwrap().iter().map(|node| &node["state"]).collect();
+    assert_eq!(states, ["down"; 7]);
+}
+
+#[test]
+fn a_configuration_error_names_its_field() {
+    let shell = Shell::with_cluster(SMALL);
+    let sound = shell.read("c/ledger-1/node.toml");
+    let faults = [
+        (format!("colour = 1\n{sound}"), "colour"),
+        (sound.replace("\nshare = ", "\nshare = -"), "machine.share"),
+        (sound.replace("ledger-1", "ledger-9"), "`name`"),
+        (format!("{sound}[settings.consensus]\nheartbeat_ms = \"soon\"\n"), "heartbeat_ms"),
+        (format!("{sound}[settings]\nheartbeat = 1\n"), "heartbeat"),
+    ];
+    for (config, field) in faults {
+        shell.write("c/ledger-1/node.toml", config);
+        shell.run("node c/ledger-1").fails_with(field);
+    }
+    shell.run("node c").fails_with("not a node's folder");
+    shell.run("node c/ledger-2 --absent prover-1").fails_with("--absent");
+}
+
+#[test]
+fn check_names_the_damaged_file() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --slice-bits 1"));
+    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+    let files = files_under(&shell.path("c/ledger-2/data"));
+    assert!(files.len() > 2);
+    for path in files {
+        let sound = std::fs::read(&path).unwrap();
+        let Some((first, rest)) = sound.split_first_chunk::<24>() else { continue };
+        std::fs::write(&path, [&first.map(|byte| byte ^ 4)[..], rest].concat()).unwrap();
+        let found = shell.run("check c --json").json(1);
+        let spot = found["damage"][0].to_string();
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert!(spot.contains("ledger-2") && spot.contains(name), "{name}: {found}");
+        std::fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn explain_says_who_is_wrong() {
+    let shell = Shell::with_cluster(SMALL);
+    let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
+    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let key = SigningKey::from_seed(key.seed());
+    let certificate = |secret| Credential::issue(trust.ledger, &Secret([secret; 32]), "kim".parse().unwrap(), &key).certificate;
+    for (other, code, wrong) in [(2, 0, "ledger"), (1, 1, "accuser")] {
+        let evidence = Evidence::TwoKeys(Box::new([certificate(1), certificate(other)]));
+        shell.write("c/auditor-1/data/evidence", evidence.encode());
+        assert_eq!(shell.run("explain c/auditor-1/data/evidence --json").json(code)["wrong"], wrong);
+    }
+    shell.run("explain books.csv --trust c/trust.json").fails_with("not evidence");
+}

@@ -1,0 +1,172 @@
+//! A folder to type commands in.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BOOKS: &str = "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\n1002,BTC,2\n";
+/// The root of `BOOKS`, from the worked example in `docs/spec.md`.
+pub const ROOT: &str = "fda7e7d10d6f8b6d15083b50ad430be3648ee4074514e6b5751dacd195c33cfd";
+pub const SECRET: &str = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Starts with `books.csv` and `secret`.
+pub struct Shell(TempDir);
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        let shell = Self(tempfile::tempdir().unwrap());
+        shell.write("books.csv", BOOKS);
+        shell.write("secret", format!("{SECRET}\n"));
+        shell
+    }
+
+    /// With a cluster folder named `c`, of three ledger nodes and whatever `flags` say.
+    pub fn with_cluster(flags: &str) -> Self {
+        let shell = Self::new();
+        let made = shell.run(&format!("init c --genesis books.csv --secret-file secret --json {flags}"));
+        assert_eq!(made.json(0)["root"], ROOT);
+        shell
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn list(&self, folder: &str) -> Vec<String> {
+        let entries = fs::read_dir(self.path(folder)).unwrap();
+        let mut names: Vec<_> = entries.map(|one| one.unwrap().file_name().into_string().unwrap()).collect();
+        names.sort();
+        names
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_rootbook"));
+        command.args(line.split_whitespace()).current_dir(self.0.path()).stdout(Stdio::piped());
+        command.env_remove("ROOTBOOK_CLUSTER").env_remove("ROOTBOOK_PROOF_KEY");
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        self.pipe("", line)
+    }
+
+    pub fn pipe(&self, input: &str, line: &str) -> Ran {
+        let mut child = self.command(line).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let _may_go_unread = child.stdin.take().unwrap().write_all(input.as_bytes());
+        let ended = child.wait_with_output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Ran { code: ended.status.code(), stdout: text(ended.stdout), stderr: text(ended.stderr) }
+    }
+
+    pub fn start(&self, line: &str) -> Running {
+        let mut child = self.command(line).stdin(Stdio::null()).spawn().unwrap();
+        let (sender, lines) = mpsc::channel();
+        let stdout = BufReader::new(child.stdout.take().unwrap());
+        std::thread::spawn(move || stdout.lines().try_for_each(|line| sender.send(line.unwrap())));
+        Running { child, lines }
+    }
+
+    pub fn up(&self) -> Running {
+        let up = self.start("up c");
+        assert!(up.next_line().starts_with("ready"));
+        up
+    }
+
+    pub fn submit(&self, id: u64, changes: &str) -> Ran {
+        self.pipe(&format!("account,asset,change\n{changes}\n"), &format!("submit -c c - --id {id} --json"))
+    }
+
+    pub fn wait_for_node(&self, name: &str, state: &str, batch: Option<u64>) {
+        eventually(&format!("{name} is {state} at {batch:?}"), || {
+            let status = self.run("status -c c --json").json(0);
+            let mut nodes = status["nodes"].as_array().unwrap().iter();
+            let node = nodes.find(|node| node["name"] == name).unwrap();
+            node["state"] == state && batch.is_none_or(|batch| node["batch"] == batch)
+        });
+    }
+}
+
+impl Ran {
+    /// All of standard output, which must be one JSON value.
+    #[track_caller]
+    pub fn json(&self, code: i32) -> Value {
+        assert_eq!(self.code, Some(code), "{self:?}");
+        serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:?}"))
+    }
+
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:?}");
+        self.stdout
+    }
+
+    #[track_caller]
+    pub fn fails_with(&self, message: &str) {
+        assert!(self.code == Some(1) && self.stderr.contains(message), "no {message:?} in {self:?}");
+    }
+}
+
+/// Killed when dropped.
+pub struct Running {
+    child: Child,
+    lines: mpsc::Receiver<String>,
+}
+
+impl Running {
+    pub fn next_line(&self) -> String {
+        self.lines.recv_timeout(PATIENCE).expect("the command prints another line")
+    }
+
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    /// Returns the exit code.
+    pub fn stop(mut self, signal: Signal) -> Option<i32> {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        eventually("the process ends", || !self.is_running());
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _already_gone = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
