@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use rootbook_wire::{Credentials, Exposure, Role};
 use serde::{Deserialize, Serialize};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
@@ -24,6 +25,9 @@ pub struct Config {
     #[serde(default)]
     pub machine: Machine,
     pub public: Option<Public>,
+    /// Changes to the role's own defaults.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub settings: toml::Table,
 }
 
 impl Config {
@@ -35,6 +39,7 @@ impl Config {
             listen: None,
             machine: Machine::default(),
             public: None,
+            settings: toml::Table::new(),
         }
     }
 
@@ -53,10 +58,9 @@ impl Config {
     fn check(&self) -> Result<()> {
         let Self { role, machine, .. } = self;
         ensure!(*role != Role::Exchange, "`role`: the exchange is not a node");
-        ensure!(
-            machine.share > 0.0 && machine.share <= 1.0,
-            "`machine.share` must be above 0 and at most 1"
-        );
+        for (field, share) in [("share", machine.share), ("memory_share", machine.memory_share)] {
+            ensure!(share > 0.0 && share <= 1.0, "`machine.{field}` must be above 0 and at most 1");
+        }
         ensure!(
             self.public.is_some() == (*role == Role::Prover),
             "`public`: proof servers, and only they, have this section"
@@ -69,14 +73,16 @@ impl Config {
 #[derive(Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Machine {
+    /// Of the cores.
     pub share: f64,
+    pub memory_share: f64,
     pub compute_threads: Option<usize>,
     pub network_threads: Option<NonZero<usize>>,
 }
 
 impl Default for Machine {
     fn default() -> Self {
-        Self { share: 1.0, compute_threads: None, network_threads: None }
+        Self { share: 1.0, memory_share: 1.0, compute_threads: None, network_threads: None }
     }
 }
 
@@ -84,6 +90,16 @@ impl Machine {
     /// Neighbours hash at different moments of a batch, so each may take twice its share.
     pub fn compute_threads(&self) -> usize {
         self.compute_threads.unwrap_or_else(|| cores(2.0 * self.share))
+    }
+
+    /// The node's part of the machine's memory, or of its control group's limit if that is less.
+    pub fn memory_mib(&self) -> u64 {
+        let (mut system, own) = (System::new(), Pid::from_u32(std::process::id()));
+        system.refresh_memory();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+        let limit = system.process(own).and_then(|process| process.cgroup_limits());
+        let bytes = limit.map_or(system.total_memory(), |limit| limit.total_memory);
+        (bytes as f64 * self.memory_share) as u64 >> 20
     }
 
     /// A proof server does its work on these. The others only move bytes, but one slow task must

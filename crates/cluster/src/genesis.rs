@@ -1,9 +1,13 @@
 //! A ledger node's first `data/` folder, made by `init` or later on the node's own machine.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_books::{Commitment, Dump, Loading};
+use rootbook_books::{Commitment, Dump, Error, Loading, Sorted};
+use rootbook_host::{Disk, OsDisk};
+use rootbook_ledger::Genesis;
+use rootbook_replica::GenesisSlice;
 use rootbook_protocol::{Root, Slicing};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +40,10 @@ pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()
     folder.write(PENDING, serde_json::to_string_pretty(&pending)? + "\n", Readers::Anyone)
 }
 
+pub(crate) fn is_pending(folder: &Folder) -> bool {
+    folder.file(PENDING).exists() && !folder.file(folder::DATA).exists()
+}
+
 /// Makes the `data/` folder that `init --no-data` left out, from the same books.
 ///
 /// It works once. A node that later loses its disk must learn the history from its peers.
@@ -45,7 +53,7 @@ pub fn make_genesis(node: &Path, dump: Dump, loading: Loading) -> Result<Commitm
     ensure!(order.exists(), "{} is not a ledger node that is waiting for genesis", node.display());
     let pending: Pending = files::parse(&order, |text| serde_json::from_str(text))?;
     let draft = Draft::of(&data)?;
-    let loading = Loading { scratch: draft.path().to_owned(), ..loading };
+    let loading = Loading { scratch: node.to_owned(), ..loading };
     let made = write(&folder, draft.path(), &pending.charter, dump, &loading)?;
     ensure!(
         made.root == pending.root,
@@ -66,5 +74,21 @@ pub(crate) fn write(
     dump: Dump,
     loading: &Loading,
 ) -> Result<Commitment> {
-    todo!()
+    let (secret, key) = (node.secret()?, node.signing_keys()?.swap_remove(0));
+    let (ledger, Charter { id, time_ms, slicing, max_rows, voters }) = (node.trust()?.ledger, charter.clone());
+    let sorted = Sorted::new(dump, &secret, loading)?;
+    let assets = Arc::new(sorted.assets().clone());
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
+    let table = sorted.slices(slicing, |slice, runs| {
+        let writer = GenesisSlice::create(&*disk, slicing, slice, assets.clone());
+        let mut writer = writer.map_err(Error::Write)?;
+        for run in runs {
+            writer.push(&run?).map_err(Error::Write)?;
+        }
+        writer.finish(&secret.blinder(&ledger, 0, slice)).map_err(Error::Write)
+    })?;
+    let assets = Arc::unwrap_or_clone(assets);
+    let genesis = Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters };
+    let crown = rootbook_ledger::found(&disk, genesis, &key).map_err(Error::Write)?.crown();
+    Ok(Commitment { root: crown.root(), entries: crown.entries() })
 }

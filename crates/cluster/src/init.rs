@@ -120,7 +120,7 @@ impl<'a> Founding<'a> {
         let folder = self.write_member(&seat.name, hosts, key)?;
         folder.write_trust(&self.trust)?;
         let mut config = Config::new(&seat.name, seat.role, &seat.host);
-        config.machine.share = seat.share;
+        (config.machine.share, config.machine.memory_share) = (seat.share, seat.memory_share);
         config.machine.compute_threads = self.plan.compute_threads;
         config.listen = seat.port.map(|port| listen_address(&seat.host, port));
         if let Some(port) = seat.public_port {

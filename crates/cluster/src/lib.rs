@@ -9,6 +9,7 @@
 //! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
 //! [`Supervisor`] runs them all. `docs/files.md` lists every file.
 
+mod check;
 mod cluster;
 mod config;
 mod files;
@@ -20,8 +21,10 @@ mod node;
 mod plan;
 mod process;
 mod readiness;
+mod roles;
 mod supervisor;
 
+pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
 pub use genesis::make_genesis;

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_host::Host;
-use rootbook_protocol::{SigningKey, Trust};
+use rootbook_protocol::Trust;
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
+use crate::roles::Part;
 use crate::process::{stop_signal, supervisor_gone};
 
 const RELOAD_PERIOD: Duration = Duration::from_millis(500);
@@ -73,6 +74,7 @@ impl Node {
     async fn run_until_stopped(self) -> Result<()> {
         let signal = stop_signal()?;
         let transport = self.transport()?;
+        let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
         let data = self.folder.file(folder::DATA);
         let host = Host::real(&data, self.config.machine.compute_threads())
             .with_context(|| format!("cannot use {}", data.display()))?;
@@ -90,7 +92,7 @@ impl Node {
         };
         tracing::info!(name = self.config.name, role = %self.config.role, "starting");
         tokio::select! {
-            ended = self.play_role(host, transport, watched_trust, shutdown.clone()) => ended?,
+            ended = part.play(host, transport, watched_trust, shutdown.clone()) => ended?,
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),
         }
         tracing::info!("stopped");
@@ -121,16 +123,6 @@ impl Node {
             Some(address) => transport.with_listen_address(address),
             None => transport,
         })
-    }
-
-    async fn play_role(
-        &self,
-        host: Host,
-        transport: Transport,
-        trust: watch::Receiver<Arc<Trust>>,
-        shutdown: CancellationToken,
-    ) -> Result<()> {
-        todo!()
     }
 }
 

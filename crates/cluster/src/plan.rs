@@ -96,8 +96,9 @@ pub(crate) struct Seat {
     pub host: String,
     pub port: Option<u16>,
     pub public_port: Option<u16>,
-    /// The node's part of its machine, from 0 to 1.
+    /// The node's parts of its machine's cores and memory, from 0 to 1.
     pub share: f64,
+    pub memory_share: f64,
 }
 
 impl Plan {
@@ -129,13 +130,17 @@ impl Plan {
                     port: port_if(!role.is_auditor()),
                     public_port: port_if(role == Role::Prover),
                     share: 1.0,
+memory_share: 1.0,
                 });
             }
         }
         for index in 0..seats.len() {
-            let neighbours = seats.iter().filter(|seat| seat.host == seats[index].host);
-            let total: f64 = neighbours.map(|seat| weight(seat.role)).sum();
-            seats[index].share = (weight(seats[index].role) / total * 1e4).round().max(1.0) / 1e4;
+            let share = |weight: fn(Role) -> f64| {
+                let neighbours = seats.iter().filter(|seat| seat.host == seats[index].host);
+                let total: f64 = neighbours.map(|seat| weight(seat.role)).sum();
+                (weight(seats[index].role) / total * 1e4).round().max(1.0) / 1e4
+            };
+            (seats[index].share, seats[index].memory_share) = (share(core_weight), share(memory_weight));
         }
         Ok(seats)
     }
@@ -186,11 +191,20 @@ impl Plan {
 }
 
 /// Every batch waits for the ledger nodes and users wait for proof servers, so they get the most.
-fn weight(role: Role) -> f64 {
+fn core_weight(role: Role) -> f64 {
     match role {
         Role::Ledger => 8.0,
         Role::Prover => 4.0,
         _ => 1.0,
+    }
+}
+
+/// Auditors hold the whole tree too, but not 100 versions of it. Relays hold none.
+fn memory_weight(role: Role) -> f64 {
+    match role {
+        Role::Ledger | Role::Prover => 8.0,
+        Role::Relay => 1.0,
+        _ => 4.0,
     }
 }
 

@@ -65,6 +65,8 @@ enum Command {
     Check(check::Check),
     /// Run an auditor's evidence again, and say who is wrong and where
     Explain(explain::Explain),
+    /// Run any verifier or auditor through the conformance suite
+    Conform(rootbook_conform::Conform),
     /// Measure a cluster under load
     #[command(subcommand)]
     Bench(rootbook_load::Bench),
@@ -89,6 +91,7 @@ impl Command {
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Check(check) => check.run(output),
             Self::Explain(explain) => explain.run(output),
+            Self::Conform(conform) => conform.run(output.json),
             Self::Bench(bench) => on_every_core(bench.run(output.json)),
         }
     }

@@ -5,8 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
+use rootbook_cluster::Damage;
 
-use crate::output::Output;
+use crate::output::{Output, counted};
 
 #[derive(Args)]
 pub struct Check {
@@ -17,6 +18,18 @@ pub struct Check {
 
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        todo!()
+        let checked = rootbook_cluster::check(&self.path)?;
+        let spot = |Damage { file, offset, problem, .. }: &Damage| {
+            format!("{} at byte {offset}: {problem}\n", file.display())
+        };
+        let nodes = counted(checked.nodes.len() as u64, "node", "nodes");
+        if checked.damage.is_empty() {
+            return output.print(&checked, format_args!("No damage in {nodes}."));
+        }
+        let spots: String = checked.damage.iter().map(spot).collect();
+        let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
+        let advice = "A node repairs itself from its peers when it runs.";
+        output.print(&checked, format_args!("{spots}{count} in {nodes}. {advice}"))?;
+        Ok(ExitCode::FAILURE)
     }
 }

@@ -1,0 +1,68 @@
+//! Looks for damage in a stopped node's data.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use rootbook_host::{Disk, OsDisk};
+use rootbook_wire::Role;
+use serde::Serialize;
+
+use crate::Cluster;
+use crate::config::Config;
+use crate::folder::{self, Folder};
+
+#[derive(Debug, Serialize)]
+pub struct Damage {
+    pub node: String,
+    pub file: PathBuf,
+    pub offset: u64,
+    pub problem: String,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    pub nodes: Vec<String>,
+    pub damage: Vec<Damage>,
+}
+
+/// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
+pub fn check(path: &Path) -> Result<Checked> {
+    let mut folders = vec![Folder(path.to_owned())];
+    if !path.join(folder::CONFIG).exists() {
+        let cluster = Cluster::open(path)?;
+        folders = cluster.nodes()?.iter().map(|name| cluster.folder(name)).collect();
+    }
+    let found: Vec<_> = folders.par_iter().map(check_node).collect::<Result<_>>()?;
+    let (nodes, damage): (_, Vec<_>) = found.into_iter().unzip();
+    Ok(Checked { nodes, damage: damage.into_iter().flatten().collect() })
+}
+
+fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
+    let Config { name, role, .. } = Config::read(folder)?;
+    let data = folder.file(folder::DATA);
+    let spots = if data.exists() { damaged_spots(&data, role) } else { Ok(Vec::new()) };
+    let damage = |(file, offset, problem)| Damage { node: name.clone(), file: data.join(file), offset, problem };
+    let damage = spots.with_context(|| format!("cannot check {name}"))?.into_iter().map(damage).collect();
+    Ok((name, damage))
+}
+
+/// Each spot's file, offset and problem.
+fn damaged_spots(data: &Path, role: Role) -> Result<Vec<(String, u64, String)>> {
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
+    let mut spots = Vec::new();
+    if role == Role::Ledger {
+        let found = rootbook_consensus::check(&disk)?.into_iter();
+        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+    }
+    if !role.is_auditor() {
+        let found = rootbook_feed::check(&*disk)?.into_iter();
+        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+    }
+    if role != Role::Relay {
+        let found = rootbook_replica::check(&*disk)?.into_iter();
+        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+    }
+    Ok(spots)
+}

@@ -1,0 +1,102 @@
+//! Hands each role its keys and settings.
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_auditor::Identity;
+use rootbook_feed::{LiveTrust, relay};
+use rootbook_host::Host;
+use rootbook_protocol::SigningKey;
+use rootbook_wire::{Exposure, Role, Transport};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
+use toml::{Table, Value};
+
+use crate::config::Config;
+use crate::folder::{self, Folder};
+use crate::genesis;
+use crate::init::form_of;
+
+/// A role with all that it takes from its folder, checked before anything starts.
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
+pub enum Part {
+    Ledger(rootbook_ledger::Keys, rootbook_ledger::Settings),
+    Prover(Exposure, rootbook_prover::Settings),
+    Relay(relay::Settings),
+    Auditor(Identity, rootbook_auditor::Settings),
+}
+
+impl Part {
+    pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
+        let size = |replica: &mut rootbook_replica::Settings| {
+            if replica.store.memory_mib == 0 {
+                replica.store.memory_mib = config.machine.memory_mib();
+            }
+        };
+        Ok(match (config.role, &config.public, form_of(config.role)) {
+            (Role::Ledger, ..) => {
+                ensure!(
+                    !genesis::is_pending(folder),
+                    "this node has no data yet; make it with `rootbook genesis`"
+                );
+                let mut settings: rootbook_ledger::Settings = settings(folder, config)?;
+                settings.consensus.absent_voters = absent_voters;
+                size(&mut settings.replica);
+                let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
+                Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
+            }
+            (Role::Prover, Some(public), _) => {
+                let mut settings: rootbook_prover::Settings = settings(folder, config)?;
+                settings.public_address = public.listen.clone();
+                size(&mut settings.replica);
+                Self::Prover(public.exposure(folder)?, settings)
+            }
+            (Role::Relay, ..) => Self::Relay(settings(folder, config)?),
+            (_, _, Some(form)) => {
+                let mut settings: rootbook_auditor::Settings = settings(folder, config)?;
+                size(&mut settings.replica);
+                let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
+                Self::Auditor(Identity { key, form }, settings)
+            }
+            (role, ..) => bail!("`role`: {role} cannot run as a node"),
+        })
+    }
+
+    pub async fn play(
+        self,
+        host: Host,
+        transport: Transport,
+        trust: LiveTrust,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        match self {
+            Self::Ledger(keys, settings) => {
+                rootbook_ledger::run(host, transport, keys, trust, settings, shutdown).await?
+            }
+            Self::Prover(exposure, settings) => {
+                rootbook_prover::run(host, transport, trust, exposure, settings, shutdown).await?
+            }
+            Self::Relay(settings) => relay::run(host, transport, trust, settings, shutdown).await?,
+            Self::Auditor(identity, settings) => {
+                rootbook_auditor::run(host, transport, trust, identity, settings, shutdown).await?
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The role's defaults with `[settings]` laid over them, key by key. Reading the table directly
+/// would give a half-written section its own type's defaults, in place of this role's.
+fn settings<T: Default + Serialize + DeserializeOwned>(folder: &Folder, config: &Config) -> Result<T> {
+    fn overlay(base: &mut Table, changes: &Table) {
+        for (key, change) in changes {
+            match (base.get_mut(key), change) {
+                (Some(Value::Table(base)), Value::Table(changes)) => overlay(base, changes),
+                _ => drop(base.insert(key.clone(), change.clone())),
+            }
+        }
+    }
+    let mut table = Table::try_from(T::default())?;
+    overlay(&mut table, &config.settings);
+    let place = || format!("in {}, under `settings`", folder.file(folder::CONFIG).display());
+    table.try_into().with_context(place)
+}
