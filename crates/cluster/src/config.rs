@@ -11,7 +11,7 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 
-const PREFACE: &str = "# One Rootbook node. docs/files.md lists every setting and its default.\n\n";
+const PREFACE: &str = "# One Rootbook node. `rootbook node FOLDER --settings` shows what else can be set.\n\n";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,8 +93,10 @@ impl Machine {
     }
 
     /// The node's part of the machine's memory, or of its control group's limit if that is less.
+    /// 0 if that is unknown.
     pub fn memory_mib(&self) -> u64 {
-        let (mut system, own) = (System::new(), Pid::from_u32(std::process::id()));
+        let Ok(mut system) = System::new() else { return 0 };
+        let own = Pid::from_u32(std::process::id());
         system.refresh_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
         let limit = system.process(own).and_then(|process| process.cgroup_limits());

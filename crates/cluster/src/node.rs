@@ -54,6 +54,11 @@ impl Node {
         Ok(Self { absent_voters, ..self })
     }
 
+    /// The role's settings as they would apply on this machine, defaults included.
+    pub fn settings(&self) -> Result<toml::Table> {
+        Part::read(&self.folder, &self.config, Vec::new())?.settings()
+    }
+
     /// Runs until SIGTERM or Ctrl-C, or until the node cannot go on.
     pub fn run(self) -> Result<()> {
         let Config { role, machine, .. } = &self.config;

@@ -61,6 +61,17 @@ impl Part {
         })
     }
 
+    /// Every setting, as `node.toml` would hold it.
+    pub fn settings(&self) -> Result<Table> {
+        let settings = match self {
+            Self::Ledger(_, settings) => Value::try_from(settings),
+            Self::Prover(_, settings) => Value::try_from(settings),
+            Self::Relay(settings) => Value::try_from(settings),
+            Self::Auditor(_, settings) => Value::try_from(settings),
+        };
+        Ok(Table::from_iter([("settings".to_owned(), settings?)]))
+    }
+
     pub async fn play(
         self,
         host: Host,

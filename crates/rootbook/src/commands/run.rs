@@ -79,10 +79,18 @@ pub struct Node {
     /// Which events to log, such as debug or info,rootbook_feed=debug
     #[arg(long, value_name = "FILTER", env = "ROOTBOOK_LOG", default_value = "info,openraft=off")]
     log: String,
+    /// Print every setting that the node would run with, and exit
+    #[arg(long)]
+    settings: bool,
 }
 
 impl Node {
     pub fn run(self, output: Output) -> Result<ExitCode> {
+        let node = rootbook_cluster::Node::open(&self.path)?;
+        if self.settings {
+            let settings = node.settings()?;
+            return output.print(&settings, &settings);
+        }
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log)?)
             .with_writer(std::io::stderr)
@@ -93,7 +101,7 @@ impl Node {
         } else {
             logs.init()
         }
-        rootbook_cluster::Node::open(&self.path)?.without_voters(self.absent)?.run()?;
+        node.without_voters(self.absent)?.run()?;
         Ok(ExitCode::SUCCESS)
     }
 }
