@@ -30,8 +30,10 @@ pub enum Cause {
         "a quote is out of place or left open; quote the whole value, and double any quote in it"
     )]
     StrayQuote,
-    #[error("there is no header; expected account,asset,balance or account,asset,change, \
-         or JSON Lines with nothing above the first object")]
+    #[error(
+        "there is no header; expected account,asset,balance or account,asset,change, \
+         or JSON Lines with nothing above the first object"
+    )]
     NoHeader,
     #[error("the header has no `{0}` column")]
     MissingColumn(&'static str),

@@ -115,7 +115,8 @@ fn assets_are_listed_in_byte_order_and_only_with_a_balance() {
     let records = sorted.slices(Slicing::new(0).unwrap(), |_, runs| {
         Ok(runs.flat_map(|run| run.unwrap()).collect::<Vec<_>>())
     });
-    let mut held: Vec<_> = records.unwrap()[0].iter().map(|(_, one)| (one.asset, one.amount)).collect();
+    let mut held: Vec<_> =
+        records.unwrap()[0].iter().map(|(_, one)| (one.asset, one.amount)).collect();
     held.sort();
     assert_eq!(held, [(0, "2".parse().unwrap()), (1, Amount::ONE)]);
 }

@@ -43,8 +43,14 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
     let data = folder.file(folder::DATA);
     let spots = if data.exists() { damaged_spots(&data, role) } else { Ok(Vec::new()) };
-    let damage = |(file, offset, problem)| Damage { node: name.clone(), file: data.join(file), offset, problem };
-    let damage = spots.with_context(|| format!("cannot check {name}"))?.into_iter().map(damage).collect();
+    let damage = |(file, offset, problem)| Damage {
+        node: name.clone(),
+        file: data.join(file),
+        offset,
+        problem,
+    };
+    let damage =
+        spots.with_context(|| format!("cannot check {name}"))?.into_iter().map(damage).collect();
     Ok((name, damage))
 }
 

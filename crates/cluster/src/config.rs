@@ -11,7 +11,8 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 
-const PREFACE: &str = "# One Rootbook node. `rootbook node FOLDER --settings` shows what else can be set.\n\n";
+const PREFACE: &str =
+    "# One Rootbook node. `rootbook node FOLDER --settings` shows what else can be set.\n\n";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -98,7 +99,11 @@ impl Machine {
         let Ok(mut system) = System::new() else { return 0 };
         let own = Pid::from_u32(std::process::id());
         system.refresh_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+        system.refresh_processes_specifics(
+            ProcessesToUpdate::Some(&[own]),
+            false,
+            ProcessRefreshKind::nothing(),
+        );
         let limit = system.process(own).and_then(|process| process.cgroup_limits());
         let bytes = limit.map_or(system.total_memory(), |limit| limit.total_memory);
         (bytes as f64 * self.memory_share) as u64 >> 20

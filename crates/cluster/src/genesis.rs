@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use rootbook_books::{Commitment, Dump, Error, Loading, Sorted};
 use rootbook_host::{Disk, OsDisk};
 use rootbook_ledger::Genesis;
-use rootbook_replica::GenesisSlice;
 use rootbook_protocol::{Root, Slicing};
+use rootbook_replica::GenesisSlice;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Draft, Readers};
@@ -75,7 +75,8 @@ pub(crate) fn write(
     loading: &Loading,
 ) -> Result<Commitment> {
     let (secret, key) = (node.secret()?, node.signing_keys()?.swap_remove(0));
-    let (ledger, Charter { id, time_ms, slicing, max_rows, voters }) = (node.trust()?.ledger, charter.clone());
+    let (ledger, Charter { id, time_ms, slicing, max_rows, voters }) =
+        (node.trust()?.ledger, charter.clone());
     let sorted = Sorted::new(dump, &secret, loading)?;
     let assets = Arc::new(sorted.assets().clone());
     let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);

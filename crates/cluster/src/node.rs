@@ -13,8 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::folder::{self, Folder};
-use crate::roles::Part;
 use crate::process::{stop_signal, supervisor_gone};
+use crate::roles::Part;
 
 const RELOAD_PERIOD: Duration = Duration::from_millis(500);
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.

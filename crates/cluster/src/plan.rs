@@ -130,7 +130,7 @@ impl Plan {
                     port: port_if(!role.is_auditor()),
                     public_port: port_if(role == Role::Prover),
                     share: 1.0,
-memory_share: 1.0,
+                    memory_share: 1.0,
                 });
             }
         }
@@ -140,7 +140,8 @@ memory_share: 1.0,
                 let total: f64 = neighbours.map(|seat| weight(seat.role)).sum();
                 (weight(seats[index].role) / total * 1e4).round().max(1.0) / 1e4
             };
-            (seats[index].share, seats[index].memory_share) = (share(core_weight), share(memory_weight));
+            (seats[index].share, seats[index].memory_share) =
+                (share(core_weight), share(memory_weight));
         }
         Ok(seats)
     }

@@ -97,7 +97,10 @@ impl Part {
 
 /// The role's defaults with `[settings]` laid over them, key by key. Reading the table directly
 /// would give a half-written section its own type's defaults, in place of this role's.
-fn settings<T: Default + Serialize + DeserializeOwned>(folder: &Folder, config: &Config) -> Result<T> {
+fn settings<T: Default + Serialize + DeserializeOwned>(
+    folder: &Folder,
+    config: &Config,
+) -> Result<T> {
     fn overlay(base: &mut Table, changes: &Table) {
         for (key, change) in changes {
             match (base.get_mut(key), change) {

@@ -55,7 +55,7 @@ impl Default for Loading {
     fn default() -> Self {
         Self {
             scratch: std::env::temp_dir(),
-            run_rows: 1 << 18,
+            run_rows: 1 << 17,
             show_progress: false,
             interrupt: Arc::default(),
         }

@@ -19,7 +19,10 @@ fn a_batch_becomes_a_receipt_that_verifies_offline() {
     let saved = shell.submit(41, "1001,BTC,-0.5\nkim,eth,3\nkim,ETH,-1E-8").json(0);
     let after = "account,asset,balance\n1001,USDT,1250.75\n1002,BTC,2\nkim,ETH,2.99999999\n";
     let root = &shell.pipe(after, "root - --secret-file secret --json").json(0)["root"];
-    assert_eq!((&saved["outcome"], &saved["batch"], &saved["root"]), (&json!("saved"), &json!(1), root));
+    assert_eq!(
+        (&saved["outcome"], &saved["batch"], &saved["root"]),
+        (&json!("saved"), &json!(1), root)
+    );
 
     let status = shell.run("status -c c --json").json(0);
     assert_eq!((&status["batch"], &status["id"], &status["root"]), (&json!(1), &json!(41), root));
@@ -33,13 +36,20 @@ fn a_batch_becomes_a_receipt_that_verifies_offline() {
     assert_eq!(present["stale"], false);
     assert_eq!(up.stop(Signal::TERM), Some(0));
 
-    let verify = |receipt: &Value| shell.pipe(&receipt.to_string(), "verify - --trust c/trust.json --json");
-    for (receipt, balance, root) in [(&present, json!("2.99999999"), root), (&absent, json!(null), root), (&earlier, json!("0.5"), &json!(ROOT))] {
+    let verify =
+        |receipt: &Value| shell.pipe(&receipt.to_string(), "verify - --trust c/trust.json --json");
+    for (receipt, balance, root) in [
+        (&present, json!("2.99999999"), root),
+        (&absent, json!(null), root),
+        (&earlier, json!("0.5"), &json!(ROOT)),
+    ] {
         let facts = verify(receipt).json(0);
         assert_eq!((&facts["balance"], &facts["root"]), (&balance, root));
         assert!(facts["cosigners"].as_u64() >= Some(2));
     }
-    for (field, lie) in [("balance", json!("3")), ("account", json!("Kim")), ("cosignatures", json!([]))] {
+    for (field, lie) in
+        [("balance", json!("3")), ("account", json!("Kim")), ("cosignatures", json!([]))]
+    {
         let mut forged = present.clone();
         forged[field] = lie;
         verify(&forged).fails_with("does not hold");
@@ -54,16 +64,20 @@ fn a_batch_becomes_a_receipt_that_verifies_offline() {
 #[test]
 fn a_user_proves_with_a_key_and_no_cluster_folder() {
     let shell = Shell::new();
-    let made = shell.run("init c --genesis books.csv --ledgers 1 --provers 1 --relays 0 --auditors 1 --json");
+    let made = shell
+        .run("init c --genesis books.csv --ledgers 1 --provers 1 --relays 0 --auditors 1 --json");
     let url = made.json(0)["urls"][0].as_str().unwrap().to_owned();
     let _up = shell.up();
     let key = shell.run("key -c c 1001").succeeds();
     shell.write("key.json", shell.run("key -c c 1001 --json").succeeds());
-    let prove = |what: &str, key: &str| shell.run(&format!("prove {what} --url {url} --trust c/trust.json --proof-key {key}"));
+    let prove = |what: &str, key: &str| {
+        shell.run(&format!("prove {what} --url {url} --trust c/trust.json --proof-key {key}"))
+    };
     assert_eq!(prove("1001 USDT", &key).json(0)["balance"], "1250.75");
     assert_eq!(prove("1001 DOGE", "key.json").json(0)["balance"], json!(null));
     prove("1002 BTC", &key).fails_with("another account");
-    let mistyped = format!("{}{}{}", &key[..20], if &key[20..21] == "0" { 1 } else { 0 }, &key[21..]);
+    let mistyped =
+        format!("{}{}{}", &key[..20], if &key[20..21] == "0" { 1 } else { 0 }, &key[21..]);
     prove("1001 BTC", &mistyped).fails_with("mistyped");
 }
 
@@ -71,7 +85,10 @@ fn a_user_proves_with_a_key_and_no_cluster_folder() {
 fn rejections_name_the_line_and_ids_make_retries_safe() {
     let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
     let _up = shell.up();
-    assert!(reason(&shell.submit(1, "kim,BTC,1\n\n1002,BTC,-2.1").json(1)).contains("line 4: overdraft"));
+    assert!(
+        reason(&shell.submit(1, "kim,BTC,1\n\n1002,BTC,-2.1").json(1))
+            .contains("line 4: overdraft")
+    );
     let twice = shell.pipe("account,asset,balance\na,A,1\na,a,2", "submit -c c - --id 1 --json");
     assert!(reason(&twice.json(1)).contains("line 3: duplicate of line 2"));
     assert_eq!(shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
@@ -83,7 +100,10 @@ fn rejections_name_the_line_and_ids_make_retries_safe() {
     assert_eq!(shell.run("outcome -c c --id 5 --json").json(0), saved);
     assert!(reason(&shell.submit(5, "kim,BTC,2").json(1)).contains("different rows"));
     assert!(reason(&shell.submit(4, "kim,BTC,2").json(1)).contains("last saved id is 5"));
-    assert!(reason(&shell.run("submit -c c books.csv --id 7 --after 6 --json").json(1)).contains("follow"));
+    assert!(
+        reason(&shell.run("submit -c c books.csv --id 7 --after 6 --json").json(1))
+            .contains("follow")
+    );
     assert_eq!(shell.run("submit -c c books.csv --id 7 --after 5 --json").json(0)["batch"], 3);
 }
 
@@ -97,7 +117,9 @@ fn nodes_do_not_outlive_up_and_a_second_up_does_no_harm() {
     up.stop(Signal::KILL);
     for name in ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "auditor-1"] {
         let data = shell.path(&format!("c/{name}/data"));
-        eventually("the node has let go of its data", || File::open(&data).unwrap().try_lock().is_ok());
+        eventually("the node has let go of its data", || {
+            File::open(&data).unwrap().try_lock().is_ok()
+        });
     }
     shell.run("check c").succeeds();
     let up = shell.up();
@@ -110,7 +132,8 @@ fn nodes_do_not_outlive_up_and_a_second_up_does_no_harm() {
 #[test]
 fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
     let hosts = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3";
-    let shell = Shell::with_cluster(&format!("--provers 1 --relays 1 --auditors 1 --no-data {hosts}"));
+    let shell =
+        Shell::with_cluster(&format!("--provers 1 --relays 1 --auditors 1 --no-data {hosts}"));
     shell.run("node c/ledger-1").fails_with("rootbook genesis");
     shell.pipe("account,asset,balance\n", "genesis c/ledger-1 -").fails_with("not the books");
     let reordered = "asset,account,balance\nBTC,1002,2\nUSDT,1001,1250.75\nBTC,1001,0.5\nX,9,0\n";

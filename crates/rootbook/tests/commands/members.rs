@@ -21,14 +21,17 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
     enrol("--name maker --require 2").succeeds();
     assert_eq!(shell.list("c/maker"), ["ca.pem", "roster.toml", "trust.json"]);
     for file in shell.list("c/maker") {
-        fs::copy(shell.path(&format!("c/maker/{file}")), shell.path(&format!("outside/{file}"))).unwrap();
+        fs::copy(shell.path(&format!("c/maker/{file}")), shell.path(&format!("outside/{file}")))
+            .unwrap();
     }
 
     let _outside = shell.start("node outside");
     shell.wait_for_node("maker", "ready", Some(0));
     shell.submit(1, "kim,BTC,1").json(0);
     shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
-    let cosigners = || shell.run("verify receipt.json --trust c/trust.json --json").json(0)["cosigners"].clone();
+    let cosigners = || {
+        shell.run("verify receipt.json --trust c/trust.json --json").json(0)["cosigners"].clone()
+    };
     assert_eq!(cosigners(), 2);
 
     shell.run("auditor revoke -c c --name maker").fails_with("--require");

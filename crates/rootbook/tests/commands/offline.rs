@@ -13,7 +13,9 @@ const SMALL: &str = "--provers 1 --relays 1 --auditors 2";
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let mut files: Vec<_> = entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect();
+    let mut files: Vec<_> = entries
+        .flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] })
+        .collect();
     files.sort();
     files
 }
@@ -46,7 +48,17 @@ fn init_is_all_or_nothing() {
     std::fs::create_dir(shell.path("c")).unwrap();
     shell.pipe(&repeated, "init c --genesis -").fails_with("line 5");
     shell.run(&format!("init c --genesis books.csv {SMALL}")).succeeds();
-    let nodes = ["auditor-1", "auditor-2", "exchange", "ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "trust.json"];
+    let nodes = [
+        "auditor-1",
+        "auditor-2",
+        "exchange",
+        "ledger-1",
+        "ledger-2",
+        "ledger-3",
+        "prover-1",
+        "relay-1",
+        "trust.json",
+    ];
     assert_eq!(shell.list("c"), nodes);
     let trust = shell.read("c/trust.json");
     shell.run("init c --genesis books.csv").fails_with("already exists");
@@ -81,7 +93,9 @@ fn a_usage_error_is_no_outcome() {
     let shell = Shell::new();
     for line in ["submit -c c books.csv --json", "submit -c c books.csv --id x --json"] {
         let printed = shell.run(line).json(64);
-        assert!(printed["error"].as_str().unwrap().contains("--id") && printed["outcome"].is_null());
+        assert!(
+            printed["error"].as_str().unwrap().contains("--id") && printed["outcome"].is_null()
+        );
     }
     assert_eq!(shell.run("outcome -c missing --id 1 --json").json(2)["outcome"], "unknown");
 }
@@ -94,10 +108,12 @@ fn with_every_node_down_a_bad_file_is_rejected_and_a_good_one_is_unknown() {
         assert_eq!(printed["outcome"], "rejected");
         assert!(printed["reason"].as_str().unwrap().contains(reason), "{printed}");
     }
-    let printed = shell.pipe("account,asset,change\n", "submit -c c - --id 1 --timeout 1 --json").json(2);
+    let printed =
+        shell.pipe("account,asset,change\n", "submit -c c - --id 1 --timeout 1 --json").json(2);
     assert_eq!((&printed["outcome"], &printed["root"]), (&json!("unknown"), &json!(null)));
     let status = shell.run("status -c c --json").json(0);
-    let states: Vec<_> = status["nodes"].as_array().unwrap().iter().map(|node| &node["state"]).collect();
+    let states: Vec<_> =
+        status["nodes"].as_array().unwrap().iter().map(|node| &node["state"]).collect();
     assert_eq!(states, ["down"; 7]);
 }
 
@@ -144,11 +160,17 @@ fn explain_says_who_is_wrong() {
     let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
     let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
     let key = SigningKey::from_seed(key.seed());
-    let certificate = |secret| Credential::issue(trust.ledger, &Secret([secret; 32]), "kim".parse().unwrap(), &key).certificate;
+    let certificate = |secret| {
+        Credential::issue(trust.ledger, &Secret([secret; 32]), "kim".parse().unwrap(), &key)
+            .certificate
+    };
     for (other, code, wrong) in [(2, 0, "ledger"), (1, 1, "accuser")] {
         let evidence = Evidence::TwoKeys(Box::new([certificate(1), certificate(other)]));
         shell.write("c/auditor-1/data/evidence", evidence.encode());
-        assert_eq!(shell.run("explain c/auditor-1/data/evidence --json").json(code)["wrong"], wrong);
+        assert_eq!(
+            shell.run("explain c/auditor-1/data/evidence --json").json(code)["wrong"],
+            wrong
+        );
     }
     shell.run("explain books.csv --trust c/trust.json").fails_with("not evidence");
 }

@@ -38,7 +38,8 @@ impl Shell {
     /// With a cluster folder named `c`, of three ledger nodes and whatever `flags` say.
     pub fn with_cluster(flags: &str) -> Self {
         let shell = Self::new();
-        let made = shell.run(&format!("init c --genesis books.csv --secret-file secret --json {flags}"));
+        let made =
+            shell.run(&format!("init c --genesis books.csv --secret-file secret --json {flags}"));
         assert_eq!(made.json(0)["root"], ROOT);
         shell
     }
@@ -57,7 +58,8 @@ impl Shell {
 
     pub fn list(&self, folder: &str) -> Vec<String> {
         let entries = fs::read_dir(self.path(folder)).unwrap();
-        let mut names: Vec<_> = entries.map(|one| one.unwrap().file_name().into_string().unwrap()).collect();
+        let mut names: Vec<_> =
+            entries.map(|one| one.unwrap().file_name().into_string().unwrap()).collect();
         names.sort();
         names
     }
@@ -74,7 +76,8 @@ impl Shell {
     }
 
     pub fn pipe(&self, input: &str, line: &str) -> Ran {
-        let mut child = self.command(line).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut child =
+            self.command(line).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let _may_go_unread = child.stdin.take().unwrap().write_all(input.as_bytes());
         let ended = child.wait_with_output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
@@ -96,7 +99,10 @@ impl Shell {
     }
 
     pub fn submit(&self, id: u64, changes: &str) -> Ran {
-        self.pipe(&format!("account,asset,change\n{changes}\n"), &format!("submit -c c - --id {id} --json"))
+        self.pipe(
+            &format!("account,asset,change\n{changes}\n"),
+            &format!("submit -c c - --id {id} --json"),
+        )
     }
 
     pub fn wait_for_node(&self, name: &str, state: &str, batch: Option<u64>) {
@@ -125,7 +131,10 @@ impl Ran {
 
     #[track_caller]
     pub fn fails_with(&self, message: &str) {
-        assert!(self.code == Some(1) && self.stderr.contains(message), "no {message:?} in {self:?}");
+        assert!(
+            self.code == Some(1) && self.stderr.contains(message),
+            "no {message:?} in {self:?}"
+        );
     }
 }
 
