@@ -149,7 +149,12 @@ impl MemoryDisk {
     /// Ends the process but not the machine: old handles die, and unsynced writes stay unsynced.
     #[must_use]
     pub fn kill(&self) -> Self {
-        self.next_boot(&mut self.state.lock())
+        let mut state = self.state.lock();
+        // Only a power cut brings the power back.
+        let outage = state.fault.filter(|(_, fault)| matches!(fault, DiskFault::PowerOff));
+        let disk = self.next_boot(&mut state);
+        state.fault = outage;
+        disk
     }
 
     pub fn image(&self) -> DiskImage {
