@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_host::Tcp;
-use rootbook_protocol::{Account, Credential, Secret, Trust};
+use rootbook_protocol::{Account, Credential, Secret, SigningKey, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -104,10 +104,16 @@ impl Cluster {
         self.proof_urls()?.into_iter().map(server).collect()
     }
 
-    /// An account's proof key and certificate, under the newest signing key.
+    /// An account's proof key and certificate, under the newest signing key that users trust.
     pub fn issue_key(&self, account: Account) -> Result<Credential> {
-        let key = self.folder(EXCHANGE).signing_keys()?.pop().context("there is no signing key")?;
-        Ok(Credential::issue(self.trust()?.ledger, &self.secret()?, account, &key))
+        let (trust, keys) = (self.trust()?, self.folder(EXCHANGE).signing_keys()?);
+        let is_trusted =
+            |key: &SigningKey| trust.ledger_keys.iter().any(|known| known.key == key.public());
+        let key = keys
+            .into_iter()
+            .rfind(is_trusted)
+            .context("trust.json lists none of the signing keys")?;
+        Ok(Credential::issue(trust.ledger, &self.secret()?, account, &key))
     }
 
     /// The members that have a folder here.

@@ -1,9 +1,11 @@
 //! One member's folder: a node's, or the exchange's.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use rootbook_host::Tcp;
 use rootbook_protocol::{Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
@@ -19,6 +21,7 @@ pub const KEY: &str = "key.pem";
 pub const SECRET: &str = "secret";
 pub const DATA: &str = "data";
 const SIGNING_KEY_PREFIX: &str = "signing-key-";
+const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 pub struct Folder(pub PathBuf);
@@ -86,6 +89,20 @@ impl Folder {
         self.write(AUTHORITY, &credentials.authority_pem, Readers::Anyone)?;
         self.write(CERTIFICATE, &credentials.certificate_pem, Readers::Anyone)?;
         self.write(KEY, &credentials.key_pem, Readers::Owner)
+    }
+
+    /// Runs `lock` on `data/`, giving a process that is on its way out a moment to let go of it.
+    pub fn claim_data<T>(&self, lock: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
+        let (data, deadline) = (self.file(DATA), Instant::now() + HAND_OVER_WAIT);
+        loop {
+            match lock(&data) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                    ensure!(Instant::now() < deadline, error);
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                locked => return locked.with_context(|| format!("cannot use {}", data.display())),
+            }
+        }
     }
 
     pub fn transport(&self, name: &str) -> Result<Transport> {

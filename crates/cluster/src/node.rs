@@ -42,8 +42,8 @@ impl Node {
 
     /// The operator's override: finish this start's roll call without these ledger nodes.
     pub fn without_voters(self, absent_voters: Vec<String>) -> Result<Self> {
-        let roster = self.folder.roster()?;
         for name in &absent_voters {
+            let roster = self.folder.roster()?;
             ensure!(self.config.role == Role::Ledger, "--absent is for ledger nodes");
             let is_voter = roster.named(name).is_some_and(|member| member.role == Role::Ledger);
             ensure!(
@@ -80,9 +80,9 @@ impl Node {
         let signal = stop_signal()?;
         let transport = self.transport()?;
         let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
-        let data = self.folder.file(folder::DATA);
-        let host = Host::real(&data, self.config.machine.compute_threads())
-            .with_context(|| format!("cannot use {}", data.display()))?;
+        let host = self
+            .folder
+            .claim_data(|data| Host::real(data, self.config.machine.compute_threads()))?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
         tokio::spawn(reload(self.folder.clone(), transport.clone(), trust));
 

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use rootbook_host::{Entropy, SystemEntropy};
+use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::Secret;
 use rootbook_wire::Role;
 
@@ -154,7 +155,7 @@ impl Plan {
         ensure!(self.provers <= 200, "--provers must be at most 200");
         ensure!(self.relays <= 64, "--relays must be at most 64");
         ensure!(self.auditors <= 500, "--auditors must be at most 500");
-        ensure!((1..=1_000_000).contains(&self.max_rows), "--max-rows must be 1 to 1000000");
+        ensure!((1..=MAX_ROWS).contains(&self.max_rows), "--max-rows must be 1 to {MAX_ROWS}");
         ensure!(self.slice_bits <= 8, "--slice-bits must be 0 to 8");
         for entry in &self.hosts {
             let (kind, host) = entry.split_once('=').unwrap_or((KINDS[0], entry));

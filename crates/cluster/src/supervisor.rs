@@ -9,11 +9,12 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_host::OsDisk;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
-use crate::Cluster;
 use crate::readiness::{Probe, Readiness};
+use crate::{Cluster, folder};
 
 /// Set for a supervised node. Its standard input is then a pipe that only the supervisor holds
 /// open, so it learns of the supervisor's end even if that was a SIGKILL.
@@ -40,6 +41,12 @@ impl Supervisor {
         let mut supervisor = Self::idle(program, cluster);
         let names = cluster.local_nodes()?;
         ensure!(!names.is_empty(), "{} holds no node of this machine", cluster.path().display());
+        // Nodes that somebody else started would answer for ours, and make them look ready.
+        for folder in names.iter().map(|name| cluster.folder(name)) {
+            if folder.file(folder::DATA).exists() {
+                folder.claim_data(OsDisk::lock)?;
+            }
+        }
         for name in names {
             supervisor.restart(&name)?;
         }
