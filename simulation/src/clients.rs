@@ -1,0 +1,230 @@
+//! The exchange, its users and its operator, who write the record.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_client::status::status;
+use rootbook_client::submit::{self, Outcome, Submitter, SubmitterSettings};
+use rootbook_protocol::{Encoded, ProofRequest, SignedHeader};
+use rootbook_wire::{NodeStatus, Role, State, Transport};
+use tokio::time::{sleep, timeout};
+
+use crate::books::{Batch, ENTRIES};
+use crate::cluster::{Cluster, NEXT_LEDGER_KEY, key};
+use crate::host::now;
+use crate::record::{Proved, Submit};
+
+/// Faults start, and batches are sent, for this long.
+pub const STORM: Duration = Duration::from_secs(8);
+/// After the storm, every node must be back at the head within this.
+const RECOVERY: Duration = Duration::from_secs(60);
+
+pub struct Clients {
+    pub cluster: Arc<Cluster>,
+    pub transport: Transport,
+    pub proof_servers: Vec<ProofServer>,
+    pub seed: u64,
+}
+
+impl Clients {
+    pub async fn run(self) -> Result<()> {
+        let random = |stream: u64| SmallRng::seed_from_u64(self.seed ^ stream);
+        let users =
+            self.proof_servers.iter().zip(1..).map(|(server, n)| self.user(server, random(n)));
+        let background = async { futures::join!(join_all(users), self.operator()) };
+        let main = async {
+            let last_id = self.exchange(random(0)).await;
+            self.recover(last_id).await
+        };
+        tokio::select! {
+            biased;
+            finished = timeout(STORM + RECOVERY, main) => match finished {
+                Ok(result) => result,
+                Err(_) => bail!("no batch is saved: {}", self.positions().await),
+            },
+            _ = background => unreachable!("users and the operator never stop"),
+        }
+    }
+
+    async fn positions(&self) -> String {
+        let nodes = status(&self.transport).await.nodes;
+        let position = |node: &NodeStatus| {
+            let NodeStatus { name, state, batch, leader, detail, .. } = node;
+            format!("{name} {state} {batch:?} leader {leader} {detail:?}")
+        };
+        nodes.iter().map(position).collect::<Vec<_>>().join("; ")
+    }
+
+    fn submitter(&self, patience_ms: u64) -> Submitter {
+        let (patience, attempt_timeout) =
+            (Duration::from_millis(patience_ms), Duration::from_secs(3));
+        let settings = SubmitterSettings { patience, attempt_timeout, ..Default::default() };
+        Submitter::new(self.transport.clone(), settings)
+    }
+
+    /// Sends pipelined bursts, and acts on each outcome as an exchange would. Gives the last id used.
+    async fn exchange(&self, mut random: SmallRng) -> u64 {
+        let patient = self.submitter(u32::MAX.into());
+        let submitters = [self.submitter(15), self.submitter(400), patient.clone()];
+        let (mut last_saved, mut last_used) = (0, 0);
+        let mut key_change_at = STORM.mul_f64(random.random_range(0.0..3.0));
+        while now() < STORM {
+            if now() > key_change_at {
+                key_change_at = Duration::MAX;
+                let _may_be_lost =
+                    submitters[1].change_signing_key(key(NEXT_LEDGER_KEY).public()).await;
+            }
+            // An id that was rejected may be used again, with other rows.
+            let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
+            let (submitter, mut previous) = (&submitters[random.random_range(0..3)], last_saved);
+            let burst: Vec<_> =
+                (0..random.random_range(1..6))
+                    .map(|_| {
+                        id += random.random_range(1..3);
+                        let (batch, after) = (Batch::random(&mut random), Some(previous));
+                        previous = id;
+                        let sent =
+                            submitter.submit(submit::Batch { id, after, rows: batch.encode() });
+                        async move {
+                            Submit { id, after, batch, outcome: sent.await, is_about_id: false }
+                        }
+                    })
+                    .collect();
+            last_used = last_used.max(id);
+            for mut submit in join_all(burst).await {
+                let is_unknown = matches!(submit.outcome, Outcome::Unknown { .. });
+                let is_saved = matches!(submit.outcome, Outcome::Saved { .. });
+                if is_unknown || random.random_bool(0.1) {
+                    let (id, after, rows) = (submit.id, submit.after, submit.batch.encode());
+                    let second = match is_saved && random.random_bool(0.5) {
+                        true => patient.submit(submit::Batch { id, after, rows }).await,
+                        false => patient.outcome(id).await,
+                    };
+                    submit.is_about_id = true;
+                    let first = std::mem::replace(&mut submit.outcome, second);
+                    let both_reject = [&first, &submit.outcome]
+                        .iter()
+                        .all(|it| matches!(it, Outcome::Rejected(_)));
+                    if !is_unknown && !both_reject && first != submit.outcome {
+                        let violation = format!("{first:?} later became {submit:?}");
+                        self.cluster.record.lock().violations.push(violation);
+                    }
+                }
+                if let Outcome::Saved { .. } = submit.outcome {
+                    last_saved = last_saved.max(submit.id);
+                }
+                tracing::info!("{submit:?}");
+                self.cluster.record.lock().submits.push(submit);
+            }
+            sleep(Duration::from_millis(random.random_range(0..300))).await;
+        }
+        last_used
+    }
+
+    async fn user(&self, server: &ProofServer, mut random: SmallRng) {
+        loop {
+            let head = self.cluster.record.lock().head();
+            let older = head.saturating_sub(random.random_range(0..2 * self.cluster.shape.window));
+            let entries =
+                (0..random.random_range(1..4)).map(|_| random.random_range(0..ENTRIES.len()));
+            let entries = entries.collect();
+            let _may_be_refused =
+                self.prove(server, random.random_bool(0.4).then_some(older), entries).await;
+            sleep(Duration::from_millis(random.random_range(0..150))).await;
+        }
+    }
+
+    /// Gives whether the answer was stale.
+    async fn prove(
+        &self,
+        server: &ProofServer,
+        batch: Option<u64>,
+        entries: Vec<usize>,
+    ) -> Result<bool, FetchError> {
+        let (asked_at, tags) = (now(), entries.iter().map(|&entry| ENTRIES[entry].tag).collect());
+        let answer = server.fetch(&ProofRequest { batch, tags }).await?;
+        let stale = answer.stale;
+        self.cluster.record.lock().proofs.push(Proved {
+            asked_at,
+            asked_batch: batch,
+            entries,
+            answer,
+        });
+        Ok(stale)
+    }
+
+    /// No fault here gives any node cause to halt.
+    async fn operator(&self) {
+        loop {
+            let asked_at = now();
+            let nodes = status(&self.transport).await.nodes;
+            {
+                let record = &mut *self.cluster.record.lock();
+                for node in nodes {
+                    if node.state == State::Halted && record.violations.is_empty() {
+                        record.violations.push(format!("{} halted: {:?}", node.name, node.detail));
+                    }
+                    if node.leader {
+                        record.leader = Some(node.name.clone());
+                    }
+                    record.states.insert(node.name, (node.state, asked_at));
+                }
+            }
+            sleep(Duration::from_millis(250)).await;
+        }
+    }
+
+    /// Once the faults are over, everything must work again, and nothing be missing.
+    async fn recover(&self, last_id: u64) -> Result<()> {
+        sleep((STORM + Duration::from_secs(4)).saturating_sub(now())).await;
+        let (id, batch) = (last_id + 1, Batch { kind: submit::Kind::Changes, rows: vec![(0, 1)] });
+        let sent = submit::Batch { id, after: None, rows: batch.encode() };
+        let outcome = self.submitter(u32::MAX.into()).submit(sent).await;
+        let Outcome::Saved { batch: head, .. } = outcome else {
+            bail!("the last batch: {outcome:?}")
+        };
+        self.cluster.record.lock().submits.push(Submit {
+            id,
+            after: None,
+            batch,
+            outcome,
+            is_about_id: false,
+        });
+        while let Err(lacking) = self.is_whole(head).await {
+            tracing::warn!("not yet whole: {lacking:#}");
+            ensure!(now() < STORM + RECOVERY - Duration::from_secs(5), "no recovery: {lacking:#}");
+            sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
+    }
+
+    async fn is_whole(&self, head: u64) -> Result<()> {
+        for node in status(&self.transport).await.nodes {
+            ensure!((node.state, node.batch) == (State::Ready, Some(head)), "at {head}: {node:?}");
+        }
+        for ledger in self.transport.peers(Role::Ledger) {
+            let joined = ledger.get("/v1/headers?from=0&count=4096").bytes(2 << 20).await?;
+            let headers = SignedHeader::decode_joined(&joined)?;
+            ensure!(headers.len() as u64 == head + 1, "{} lacks headers", ledger.name());
+            headers
+                .into_iter()
+                .for_each(|signed| self.cluster.record.lock().see_header(signed, now()));
+        }
+        for server in &self.proof_servers {
+            for batch in (head + 1).saturating_sub(self.cluster.shape.window)..=head {
+                let stale = self.prove(server, Some(batch), (0..ENTRIES.len()).collect()).await;
+                ensure!(!stale.with_context(|| format!("{} at {batch}", server.url()))?, "stale");
+            }
+            let everyone = self.cluster.trust.auditors.len();
+            let trusted =
+                self.cluster.trust.check(&server.root(Some(head), 0, Duration::ZERO).await?)?;
+            ensure!(trusted.cosigners == everyone, "{} lacks cosignatures", server.url());
+        }
+        Ok(())
+    }
+}
