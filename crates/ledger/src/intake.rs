@@ -31,7 +31,7 @@ pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal
         ticket: view.sealed.index,
         term: reign.term,
         max_rows: view.state.max_rows,
-        fenced_ms_ago: reign.fence_age(query.id).map(|age| age.as_millis() as u64),
+        fenced_ms_ago: reign.fence_age(query.id).map(|age| age.as_micros().div_ceil(1000) as u64),
     }))
 }
 

@@ -171,8 +171,11 @@ impl Submit<'_> {
     async fn run(&mut self) -> Outcome {
         let (shared, id, began) = (self.shared, self.batch.id, Instant::now());
         let mut leader = shared.finder.find(id).await;
-        if let Some(reason) = self.refusal(&leader, began) {
-            return Outcome::Rejected(reason);
+        let limit = leader.ticket.max_rows;
+        if self.batch.rows.count() > limit {
+            return Outcome::Rejected(Reason::TooManyRows { limit });
+        } else if self.was_overtaken(&leader, began).await {
+            return Outcome::Rejected(Reason::Fenced);
         }
         let ticket = leader.ticket.ticket;
         loop {
@@ -193,19 +196,20 @@ impl Submit<'_> {
         }
     }
 
-    /// A reason not to send anything at all.
-    fn refusal(&self, leader: &Leader, began: Instant) -> Option<Reason> {
-        let limit = leader.ticket.max_rows;
-        // No fence can tell a submit that has never reached the ledger from one that starts later.
-        // But if it was plainly waiting while `outcome` said "rejected", it should not go on.
-        let waited = leader.asked_at - began;
-        let overtaken =
-            leader.ticket.fenced_ms_ago.is_some_and(|ago| u128::from(ago) < waited.as_millis());
-        if self.batch.rows.count() > limit {
-            Some(Reason::TooManyRows { limit })
-        } else {
-            overtaken.then_some(Reason::Fenced)
+    /// Whether `outcome` said "rejected" for this id after `began`.
+    ///
+    /// No fence can stop a submit that had no ticket yet: to the ledger it is one that started
+    /// later. Only the two sides' stopwatches tell them apart, and an error here sends nothing.
+    async fn was_overtaken(&self, leader: &Leader, began: Instant) -> bool {
+        let is_younger = |leader: &Leader, than: Instant| {
+            leader.ticket.fenced_ms_ago.is_some_and(|ago| u128::from(ago) < (than - began).as_millis())
+        };
+        if !is_younger(leader, Instant::now()) {
+            return false;
         }
+        // The age was read at some point of a call that may have been slow. Another narrows it.
+        let again = self.shared.finder.find(self.batch.id).await;
+        is_younger(leader, leader.asked_at) || is_younger(&again, again.asked_at)
     }
 
     /// Waits until the predecessor is in this leader's log, or has ended.

@@ -1,0 +1,207 @@
+//! Restarts, and disks that are behind, empty, damaged, old or full.
+
+use std::time::Duration;
+
+use rootbook_client::submit::{Outcome, Reason};
+use rootbook_host::DiskImage;
+use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_wire::State;
+use tokio::time::sleep;
+
+use crate::books::{changes, traffic};
+use crate::harness::{Cluster, eventually};
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window() {
+    let mut cluster = Cluster::found(3);
+    for machine in &mut cluster.machines {
+        machine.settings.replica = rootbook_replica::Settings::default();
+    }
+    cluster.start_all().await;
+    cluster.trade(125).await;
+    cluster.pipeline(5).await;
+    cluster.kill_all();
+    cluster.start_all().await;
+    cluster.expect_all_level().await;
+    let headers = cluster.headers(0).await;
+    for node in cluster.nodes() {
+        for signed in headers.iter().rev().take(PROVABLE_ROOTS as usize) {
+            let pinned = cluster.reader(node).pin(signed.header.batch).unwrap();
+            assert_eq!(pinned.published().crown().root(), signed.header.post_root);
+        }
+    }
+}
+
+/// Saves batches until every other node has trimmed the deltas that `node` would need next.
+async fn leave_far_behind(cluster: &mut Cluster, node: usize) {
+    let next = cluster.batch + 1;
+    for other in cluster.others(node) {
+        let path = format!("/v1/batches/{next}");
+        while cluster.batch < next || cluster.peer(other).get(&path).bytes(1 << 20).await.is_ok() {
+            assert!(cluster.batch < 1000, "batch {next} is never pruned");
+            cluster.trade(5).await;
+        }
+    }
+}
+
+/// Shows that `node` counts again, and knows the oldest ids: no majority can do without it.
+async fn expect_back_in_service(cluster: &mut Cluster, node: usize) {
+    cluster.expect_all_level().await;
+    let absent = cluster.others(node)[0];
+    cluster.kill(absent);
+    assert!(matches!(
+        cluster.submit(1, changes(&traffic(1))).await,
+        Outcome::Saved { batch: 1, .. }
+    ));
+    cluster.trade(2).await;
+    cluster.boot(absent);
+    cluster.expect_all_level().await;
+    cluster.kill_all();
+    cluster.start_all().await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_behind_the_trimmed_log_and_archive_restores_from_its_peers() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    cluster.cut_off(2);
+    leave_far_behind(&mut cluster, 2).await;
+    cluster.wires.heal();
+    expect_back_in_service(&mut cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_is_filled_from_peers_under_load() {
+    for has_trimmed in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        cluster.trade(1).await;
+        cluster.kill(0);
+        if has_trimmed {
+            leave_far_behind(&mut cluster, 0).await;
+        }
+        cluster.machines[0].disk = cluster.machines[0].disk.restore(DiskImage::default());
+        cluster.boot(0);
+        cluster.trade(20).await;
+        expect_back_in_service(&mut cluster, 0).await;
+        cluster.kill_all();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_any_file_is_repaired() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(12).await;
+    for turn in 0..cluster.machines[1].disk.files().len() {
+        cluster.kill(1);
+        let files = cluster.machines[1].disk.files();
+        let (file, size) = &files[turn % files.len()];
+        println!("damaging {file}");
+        cluster.machines[1].disk.flip_bit(file, size * 4);
+        cluster.boot(1);
+        cluster.trade(1).await;
+        cluster.expect_all_level().await;
+    }
+    expect_back_in_service(&mut cluster, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_old_disk_loses_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(2).await;
+    let old = cluster.machines[0].disk.image();
+    cluster.cut_off(1);
+    cluster.trade(3).await;
+    cluster.kill_all();
+    cluster.wires.heal();
+    cluster.machines[0].disk = cluster.machines[0].disk.restore(old);
+    // These two are a majority, and neither has the last three batches.
+    cluster.boot(0);
+    cluster.boot(1);
+    assert!(matches!(cluster.desk().outcome(5).await, Outcome::Unknown { .. }));
+    cluster.boot(2);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_with_every_disk_rolled_back_halts_before_it_signs_a_fork() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(2).await;
+    let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
+    cluster.trade(2).await;
+    cluster.kill_all();
+    for (machine, image) in cluster.machines.iter_mut().zip(old) {
+        machine.disk = machine.disk.restore(image);
+    }
+    cluster.start_all().await;
+
+    let outcome = cluster.submit(5, changes(&[])).await;
+    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+    for _restarted in [false, true] {
+        let mut halted = 0;
+        for node in cluster.nodes() {
+            let status = cluster.until(node, "answering", |_| true).await.node;
+            assert!(status.batch <= Some(2));
+            halted += usize::from(status.state == State::Halted);
+        }
+        assert!(halted >= 2);
+        cluster.kill_all();
+        cluster.nodes().for_each(|node| cluster.boot(node));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_is_merely_ahead_of_a_node_does_not_halt_it() {
+    let mut cluster = Cluster::start(3).await;
+    let slow = cluster.others(cluster.leader().await)[0];
+    cluster.cut_off(slow);
+    cluster.trade(2).await;
+    let mut seen = *cluster.headers(cluster.leader().await).await.last().unwrap();
+    let auditor = cluster.transport("auditor").peer(&cluster.machines[slow].name);
+    let present =
+        |seen: String| auditor.get("/v1/head").header("rootbook-seen", seen).bytes(1 << 20);
+    cluster.wires.heal();
+    present(seen.to_string()).await.unwrap();
+    seen.header.batch += 5;
+    present(seen.to_string()).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_refuse_clearly_and_recover() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    for machine in &cluster.machines {
+        machine.disk.set_capacity(Some(machine.disk.used_bytes() + (512 << 10)));
+    }
+    let large = changes(&vec![(1, "BTC", 1); 20_000]);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.submit(4, large).await, Outcome::Rejected(Reason::DiskFull));
+    assert_eq!(cluster.submitter.outcome(4).await, Outcome::Rejected(Reason::Fenced));
+    cluster.machines.iter().for_each(|machine| machine.disk.set_capacity(None));
+    sleep(Duration::from_secs(2)).await;
+    cluster.trade(3).await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_fills_up_drops_out_and_comes_back() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    let full = cluster.others(cluster.leader().await)[0];
+    cluster.machines[full].disk.set_capacity(Some(cluster.machines[full].disk.used_bytes()));
+    cluster.trade(30).await;
+    let says_so = async || {
+        cluster
+            .status(full)
+            .await?
+            .node
+            .detail
+            .filter(|detail| detail.contains("full") || detail.contains("storage"))
+    };
+    assert!(eventually(says_so).await.is_some());
+    cluster.machines[full].disk.set_capacity(None);
+    assert!(!cluster.has_exited(full));
+    expect_back_in_service(&mut cluster, full).await;
+}

@@ -1,0 +1,169 @@
+//! "Rejected" is safe to act on.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rootbook_client::submit::api::Answer;
+use rootbook_client::submit::request::After;
+use rootbook_client::submit::{Outcome, Reason};
+use tokio::time::sleep;
+
+use crate::books::{Line, changes};
+use crate::harness::Cluster;
+
+const DEPOSIT: &[Line] = &[(1, "BTC", 5)];
+const OVERDRAFT: &[Line] = &[(1, "BTC", -101)];
+const FENCED: Outcome = Outcome::Rejected(Reason::Fenced);
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_request_stops_at_the_fence_and_a_fresh_submit_passes() {
+    let mut cluster = Cluster::start(3).await;
+    let delayed = cluster.request(1, changes(DEPOSIT)).await;
+    assert_eq!(cluster.desk().outcome(1).await, FENCED);
+    let fresh = cluster.request(1, changes(OVERDRAFT)).await;
+    assert_eq!(
+        cluster.deliver(&delayed).await.unwrap(),
+        Answer::Rejected { reason: Reason::Fenced }
+    );
+    // Judged on its rows, so the late copy raised no fence in its way.
+    assert_eq!(
+        cluster.deliver(&fresh).await.unwrap(),
+        Answer::Rejected { reason: Reason::Overdraft { row: 0 } }
+    );
+    let _ = cluster.save(1, DEPOSIT).await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_outlives_every_process_and_the_log_that_held_it() {
+    let mut cluster = Cluster::start(3).await;
+    let mut retry = cluster.request(900, changes(DEPOSIT)).await;
+    assert_eq!(cluster.desk().outcome(900).await, FENCED);
+    cluster.trade(40).await;
+    cluster.kill_all();
+    cluster.start_all().await;
+    retry.attempt.term = cluster.request(900, changes(&[])).await.attempt.term;
+    assert_eq!(cluster.deliver(&retry).await.unwrap(), Answer::Rejected { reason: Reason::Fenced });
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_an_overdraft_stays_rejected_once_the_funds_arrive() {
+    let mut cluster = Cluster::start(3).await;
+    let request = cluster.request(5, changes(OVERDRAFT)).await;
+    let reason = Reason::Overdraft { row: 0 };
+    assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
+    let _ = cluster.save(1, DEPOSIT).await;
+    assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Rejected { reason });
+    assert_eq!(cluster.desk().outcome(5).await, Outcome::Rejected(reason));
+    let _ = cluster.save(5, OVERDRAFT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcome_ends_the_retries_of_a_submit_that_is_still_running() {
+    let mut cluster = Cluster::start(3).await;
+    let _ = cluster.save(1, &[]).await;
+    let leader = cluster.leader().await;
+    cluster.others(leader).into_iter().for_each(|follower| cluster.cut_off(follower));
+    let running = cluster.submit(2, changes(DEPOSIT));
+    sleep(Duration::from_millis(50)).await;
+    // The request is in one log, unsealed. Its submit is cut off while another process asks.
+    cluster.kill(leader);
+    cluster.wires.heal();
+    cluster.wires.cut_off("exchange");
+    assert_eq!(cluster.desk().outcome(2).await, FENCED);
+    cluster.wires.heal();
+    assert_eq!(running.await, FENCED);
+    cluster.boot(leader);
+    cluster.expect_all_level().await;
+    let _ = cluster.save(2, DEPOSIT).await;
+}
+
+/// A submit whose very first question was held up in the network once took a ticket from after the
+/// fence, and was saved although `outcome` had said "rejected".
+#[tokio::test(start_paused = true)]
+async fn outcome_ends_a_submit_that_was_still_looking_for_the_ledger() {
+    let mut cluster = Cluster::start(3).await;
+    for (id, delay_ms) in [(1, 20), (2, 3000)] {
+        cluster.wires.cut_off("exchange");
+        let running = cluster.submit(id, changes(DEPOSIT));
+        sleep(Duration::from_millis(delay_ms)).await;
+        assert_eq!(cluster.desk().outcome(id).await, FENCED);
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.wires.heal();
+        assert_eq!(running.await, FENCED);
+        assert_eq!(cluster.submitter.outcome(id).await, FENCED);
+        let _ = cluster.save(id, DEPOSIT).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcome_and_a_racing_submit_always_agree() {
+    let mut cluster = Cluster::start(3).await;
+    let (desk, mut fenced) = (cluster.desk(), 0);
+    for id in 1..=40 {
+        let mut request = cluster.request(id, changes(DEPOSIT)).await;
+        request.after = Some(After { id: cluster.id, ticket: request.attempt.ticket });
+        let after_yields = async |count: u64| {
+            for _ in 0..count {
+                tokio::task::yield_now().await
+            }
+        };
+        let (answer, outcome) = tokio::join!(
+            async {
+                after_yields(5 * id).await;
+                cluster.deliver(&request).await.unwrap()
+            },
+            async {
+                after_yields(200 - 5 * id).await;
+                desk.outcome(id).await
+            },
+        );
+        match answer {
+            Answer::Saved { .. } => assert_eq!(outcome, cluster.book(id, DEPOSIT)),
+            other => {
+                assert_eq!((other, outcome), (Answer::Rejected { reason: Reason::Fenced }, FENCED));
+                fenced += 1;
+            }
+        }
+    }
+    assert!((1..40).contains(&fenced), "each side must win sometimes, but {fenced} were fenced");
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcome_leaves_other_ids_alone() {
+    let mut cluster = Cluster::start(3).await;
+    let _ = cluster.save(1, DEPOSIT).await;
+    let request = cluster.request(3, changes(DEPOSIT)).await;
+    for id in [0, 1, 2, 4] {
+        let _ = cluster.desk().outcome(id).await;
+    }
+    assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 2, .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_passes_down_the_pipeline() {
+    let mut cluster = Cluster::start(3).await;
+    let batches = [DEPOSIT, &[(2, "BTC", -101)], DEPOSIT, DEPOSIT];
+    let outcomes =
+        join_all((1..).zip(batches).map(|(id, lines)| cluster.submit(id, changes(lines)))).await;
+    let passed_on = |after| Outcome::Rejected(Reason::AfterRejected { after });
+    let overdraft = Outcome::Rejected(Reason::Overdraft { row: 0 });
+    assert_eq!(outcomes, [cluster.book(1, DEPOSIT), overdraft, passed_on(2), passed_on(3)]);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_behind_a_rejected_one_does_not_follow_its_correction() {
+    let mut cluster = Cluster::start(3).await;
+    let first = cluster.request(1, changes(OVERDRAFT)).await;
+    assert!(matches!(cluster.deliver(&first).await.unwrap(), Answer::Rejected { .. }));
+    let mut second = cluster.request(2, changes(DEPOSIT)).await;
+    second.after = Some(After { id: 1, ticket: first.attempt.ticket });
+    let _ = cluster.save(1, DEPOSIT).await;
+    assert_eq!(
+        cluster.deliver(&second).await.unwrap(),
+        Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
+    );
+}

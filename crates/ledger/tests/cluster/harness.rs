@@ -1,0 +1,360 @@
+//! A cluster of ledger nodes, an exchange, and the books that it keeps beside them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::request::{Attempt, Request};
+use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
+use rootbook_host::{Clock, Disk, Host, MemoryDisk};
+use rootbook_ledger::{Genesis, Keys, Settings, Status};
+use rootbook_protocol::{Amount, AssetList, Encoded, LedgerId, OpenRecord, SignedHeader};
+use rootbook_protocol::{SigningKey, Slicing, Trust};
+use rootbook_replica::{GenesisSlice, Reader, Replica};
+use rootbook_wire::{Body, CallError, Member, Peer, Role, Roster, State, Transport};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::books::{Books, Line, SECRET, asset, changes, tag, traffic};
+use crate::network::Wires;
+
+pub const MAX_ROWS: u32 = 70_000;
+const LEDGER: LedgerId = LedgerId([1; 32]);
+/// Simulated, so a generous limit costs nothing unless a test fails.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn key(number: u8) -> SigningKey {
+    SigningKey::from_seed([number; 32])
+}
+
+#[derive(Default)]
+pub struct SetClock(pub AtomicU64);
+
+impl Clock for SetClock {
+    fn unix_ms(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+pub struct Machine {
+    pub name: String,
+    pub disk: MemoryDisk,
+    pub keys: Keys,
+    pub settings: Settings,
+    running: Option<Running>,
+}
+
+struct Running {
+    reader: Reader,
+    killed: CancellationToken,
+    task: JoinHandle<Result<(), rootbook_ledger::Error>>,
+}
+
+pub struct Cluster {
+    pub machines: Vec<Machine>,
+    pub wires: Wires,
+    pub clock: Arc<SetClock>,
+    pub submitter: Submitter,
+    pub books: Books,
+    /// The newest batch that the books include, and its id.
+    pub batch: u64,
+    pub id: u64,
+    roster: Roster,
+    exchange: Transport,
+}
+
+impl Cluster {
+    pub async fn start(voters: usize) -> Self {
+        let mut cluster = Self::found(voters);
+        cluster.start_all().await;
+        cluster
+    }
+
+    pub fn found(voters: usize) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _already_set =
+            tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let names: Vec<_> = (0..voters).map(|node| format!("ledger-{node}")).collect();
+        let ledgers = names.iter().map(|name| (name.as_str(), Role::Ledger));
+        let others = [
+            ("exchange", Role::Exchange),
+            ("desk", Role::Exchange),
+            ("auditor", Role::OpenAuditor),
+        ];
+        let member = |((name, role), number): ((&str, Role), u8)| Member {
+            name: name.into(),
+            role,
+            key: [number; 32],
+            address: (role == Role::Ledger).then(|| name.into()),
+            public_url: None,
+        };
+        let roster = Roster::new(ledgers.chain(others).zip(0..).map(member).collect()).unwrap();
+        let machine = |name: &String| Machine {
+            name: name.clone(),
+            disk: genesis(&names),
+            keys: Keys { secret: SECRET, signing: vec![key(1)] },
+            settings: small_settings(),
+            running: None,
+        };
+        let wires = Wires::default();
+        let exchange = Transport::plain(
+            wires.host("exchange", CancellationToken::new()),
+            "exchange",
+            roster.clone(),
+        );
+        Self {
+            machines: names.iter().map(machine).collect(),
+            wires,
+            clock: Arc::default(),
+            submitter: Submitter::new(exchange.clone(), SubmitterSettings::default()),
+            books: Books::genesis(),
+            batch: 0,
+            id: 0,
+            roster,
+            exchange,
+        }
+    }
+
+    pub fn transport(&self, name: &str) -> Transport {
+        Transport::plain(self.wires.host(name, CancellationToken::new()), name, self.roster.clone())
+    }
+
+    /// A second process of the exchange, which has seen nothing yet.
+    pub fn desk(&self) -> Submitter {
+        Submitter::new(self.transport("desk"), SubmitterSettings::default())
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    pub fn others(&self, node: usize) -> Vec<usize> {
+        self.nodes().filter(|&other| other != node).collect()
+    }
+
+    pub fn boot(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        let killed = CancellationToken::new();
+        let network = self.wires.host(&machine.name, killed.clone());
+        let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
+        let host =
+            Host { network, clock: self.clock.clone(), ..Host::inline(machine.disk.clone()) };
+        let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(1).public(), Vec::new()))).1;
+        let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
+        let replica = Replica::new(host.clone(), settings.replica.clone());
+        let reader = replica.reader();
+        let run = rootbook_ledger::run_on(
+            replica,
+            host,
+            transport,
+            keys,
+            trust,
+            settings,
+            killed.clone(),
+        );
+        machine.running = Some(Running { reader, killed, task: tokio::spawn(run) });
+    }
+
+    pub async fn start_all(&mut self) {
+        self.nodes().for_each(|node| self.boot(node));
+        self.leader().await;
+    }
+
+    /// Cuts the node's power. Its old tasks can reach neither disk nor network as they wind down.
+    pub fn kill(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        machine.disk = machine.disk.power_cut(self.batch + node as u64);
+        machine.running.take().expect("the node is running").killed.cancel();
+    }
+
+    pub fn kill_all(&mut self) {
+        self.nodes().for_each(|node| self.kill(node));
+    }
+
+    pub fn has_exited(&self, node: usize) -> bool {
+        self.machines[node].running.as_ref().is_none_or(|running| running.task.is_finished())
+    }
+
+    pub fn cut_off(&self, node: usize) {
+        self.wires.cut_off(&self.machines[node].name);
+    }
+
+    pub fn reader(&self, node: usize) -> &Reader {
+        &self.machines[node].running.as_ref().expect("the node is running").reader
+    }
+
+    pub fn peer(&self, node: usize) -> Peer {
+        self.exchange.peer(&self.machines[node].name)
+    }
+
+    pub async fn status(&self, node: usize) -> Option<Status> {
+        self.peer(node).get("/v1/status").timeout(Duration::from_millis(20)).json().await.ok()
+    }
+
+    pub async fn until(&self, node: usize, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        let found = eventually(async || self.status(node).await.filter(&holds)).await;
+        let last = self.status(node).await.map(|status| status.node);
+        found.unwrap_or_else(|| panic!("ledger-{node} is never {what}: {last:?}"))
+    }
+
+    pub async fn leader(&self) -> usize {
+        let find = async || {
+            for node in self.nodes() {
+                if self.status(node).await.is_some_and(|status| status.node.leader) {
+                    return Some(node);
+                }
+            }
+            None
+        };
+        eventually(find).await.expect("a leader is elected")
+    }
+
+    /// Waits until the node is ready with exactly the books' batch and root.
+    pub async fn expect_level(&self, node: usize) {
+        let is_level = |status: &Status| {
+            status.node.state == State::Ready && status.node.batch >= Some(self.batch)
+        };
+        let status = self.until(node, "level with the books", is_level).await.node;
+        assert_eq!(
+            (status.batch, status.root),
+            (Some(self.batch), Some(self.books.root().to_hex()))
+        );
+    }
+
+    /// Also checks that all nodes have one unbroken chain from genesis.
+    pub async fn expect_all_level(&self) {
+        for node in self.nodes() {
+            self.expect_level(node).await;
+            assert_eq!(self.headers(node).await, self.headers(0).await);
+        }
+        let chain = self.headers(0).await;
+        for pair in chain.windows(2) {
+            pair[1].header.check_follows(&pair[0].header).unwrap();
+            assert!(pair[1].is_signed_by(&pair[0].header.next_key));
+        }
+    }
+
+    pub async fn headers(&self, node: usize) -> Vec<SignedHeader> {
+        let fetch = async || {
+            let joined = self.peer(node).get("/v1/headers?from=0&count=4096").bytes(1 << 24).await;
+            let headers = SignedHeader::decode_joined(&joined.ok()?).unwrap();
+            (headers.len() as u64 > self.batch).then_some(headers)
+        };
+        eventually(fetch).await.expect("the node has every header")
+    }
+
+    /// Enters the next batch in the books, and gives the outcome that it must have.
+    pub fn book(&mut self, id: u64, lines: &[Line]) -> Outcome {
+        (self.batch, self.id) = (self.batch + 1, id);
+        Outcome::Saved { batch: self.batch, root: self.books.apply(lines).expect("no overdraft") }
+    }
+
+    pub fn submit(&self, id: u64, rows: Rows) -> impl Future<Output = Outcome> + use<> {
+        self.submitter.submit(Batch { id, after: None, rows })
+    }
+
+    pub async fn save(&mut self, id: u64, lines: &[Line]) -> Outcome {
+        let outcome = self.submit(id, changes(lines)).await;
+        assert_eq!(outcome, self.book(id, lines));
+        outcome
+    }
+
+    /// Starts `count` batches at once. The future checks their outcomes.
+    pub fn pipeline(&mut self, count: u64) -> impl Future<Output = ()> + use<> {
+        let ids = self.id + 1..=self.id + count;
+        let start = |id| (self.submit(id, changes(&traffic(id))), self.book(id, &traffic(id)));
+        let pending: Vec<_> = ids.map(start).collect();
+        async move {
+            for (outcome, expected) in pending {
+                assert_eq!(outcome.await, expected);
+            }
+        }
+    }
+
+    /// Saves `count` batches one at a time, with a pause for background work after each.
+    pub async fn trade(&mut self, count: u64) {
+        for _ in 0..count {
+            self.pipeline(1).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// A request as a submit that starts now would send it, to be delivered later.
+    pub async fn request(&self, id: u64, rows: Rows) -> Request {
+        let call =
+            self.peer(self.leader().await).post_json(TICKET_PATH, &TicketQuery { id, term: None });
+        let Ticket { ticket, term, .. } = call.json().await.unwrap();
+        Request { id, attempt: Attempt { ticket, term }, after: None, rows }
+    }
+
+    pub async fn deliver(&self, request: &Request) -> Result<Answer, CallError> {
+        self.peer(self.leader().await)
+            .post(SUBMIT_PATH, Body::joined(request.encode()))
+            .json()
+            .await
+    }
+}
+
+pub async fn eventually<T>(mut probe: impl AsyncFnMut() -> Option<T>) -> Option<T> {
+    let poll = async {
+        loop {
+            if let Some(found) = probe().await {
+                return found;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, poll).await.ok()
+}
+
+/// Small enough that a few dozen batches trim the log, fold segments and prune the archive.
+fn small_settings() -> Settings {
+    let mut settings = Settings { checkpoint_ms: 20, log_kept_entries: 10, ..Settings::default() };
+    settings.replica = rootbook_replica::Settings::retaining(4);
+    settings.replica.upkeep_ms = 5;
+    settings.replica.scrub_records_per_s = 0;
+    settings.replica.store.fold_cycle_batches = 4;
+    settings.consensus.file_bytes = 4096;
+    settings.consensus.reserve_bytes = 1 << 20;
+    settings.feed.archive.keep_bytes = 0;
+    settings.feed.archive.cache_bytes = 0;
+    settings.feed.archive.leave_free_bytes = 0;
+    settings
+}
+
+fn genesis(voters: &[String]) -> MemoryDisk {
+    let (disk, slicing) = (MemoryDisk::new(), Slicing::new(2).unwrap());
+    let mut assets = AssetList::default();
+    let index = assets.insert(asset("BTC")).unwrap();
+    let record = |((account, asset), amount)| {
+        let tag = tag(account, &asset);
+        (tag.path(), OpenRecord { tag, asset: index, amount: Amount(amount) })
+    };
+    let mut records: Vec<_> = Books::genesis().0.into_iter().map(record).collect();
+    records.sort_by_key(|(path, _)| *path);
+    let write = |slice| {
+        let own: Vec<_> =
+            records.iter().copied().filter(|(path, _)| slicing.slice_of(path) == slice).collect();
+        let mut writer =
+            GenesisSlice::create(&disk, slicing, slice, Arc::new(assets.clone())).unwrap();
+        writer.push(&own).unwrap();
+        writer.finish(&SECRET.blinder(&LEDGER, 0, slice)).unwrap()
+    };
+    let table = (0..slicing.count()).map(write).collect();
+    let voters = voters.to_vec();
+    let genesis = Genesis {
+        ledger: LEDGER,
+        id: 0,
+        time_ms: 0,
+        slicing,
+        assets,
+        table,
+        max_rows: MAX_ROWS,
+        voters,
+    };
+    rootbook_ledger::found(&(Arc::new(disk.clone()) as Arc<dyn Disk>), genesis, &key(1)).unwrap();
+    disk
+}

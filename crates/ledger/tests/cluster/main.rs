@@ -1,0 +1,11 @@
+//! Whole ledgers in one process, on disks and a network in memory, with time that skips ahead.
+
+mod books;
+mod harness;
+mod network;
+
+mod disks;
+mod failover;
+mod fences;
+mod rules;
+mod wrong_nodes;

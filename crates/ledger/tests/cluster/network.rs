@@ -1,0 +1,104 @@
+//! A network whose hosts can be cut off or killed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rootbook_host::{Listener, Network, Stream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
+use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+type Door = (mpsc::UnboundedSender<Box<dyn Stream>>, CancellationToken);
+
+/// An address is the host's name.
+#[derive(Clone, Default)]
+pub struct Wires {
+    doors: Arc<Mutex<BTreeMap<String, Door>>>,
+    /// Bytes from or to these hosts are held, and delivered late.
+    cut_off: watch::Sender<BTreeSet<String>>,
+}
+
+impl Wires {
+    /// `killed` closes all of the host's connections.
+    pub fn host(&self, name: &str, killed: CancellationToken) -> Arc<dyn Network> {
+        Arc::new(Socket { wires: self.clone(), name: name.into(), killed })
+    }
+
+    pub fn cut_off(&self, name: &str) {
+        self.cut_off.send_modify(|names| _ = names.insert(name.into()));
+    }
+
+    pub fn heal(&self) {
+        self.cut_off.send_modify(BTreeSet::clear);
+    }
+
+    async fn carry(
+        &self,
+        ends: &[String; 2],
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let (mut buffer, mut cut_off) = (vec![0; BUFFER_BYTES], self.cut_off.subscribe());
+        loop {
+            let length = from.read(&mut buffer).await?;
+            drop(cut_off.wait_for(|names| !ends.iter().any(|end| names.contains(end))).await);
+            if length == 0 {
+                return to.shutdown().await;
+            }
+            to.write_all(&buffer[..length]).await?;
+        }
+    }
+}
+
+struct Socket {
+    wires: Wires,
+    name: String,
+    killed: CancellationToken,
+}
+
+impl Network for Socket {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        let connect = || {
+            let (door, callee_killed) = self.wires.doors.lock().get(address).cloned()?;
+            let ((ours, near), (theirs, far)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
+            if self.killed.is_cancelled() || callee_killed.is_cancelled() {
+                return None;
+            }
+            door.send(Box::new(theirs)).ok()?;
+            let (wires, ends) = (self.wires.clone(), [self.name.clone(), address.into()]);
+            let link = async move {
+                let ((near_in, near_out), (far_in, far_out)) = (split(near), split(far));
+                let out = wires.carry(&ends, near_in, far_out);
+                tokio::try_join!(out, wires.carry(&ends, far_in, near_out))
+            };
+            let link = callee_killed.run_until_cancelled_owned(link);
+            tokio::spawn(self.killed.clone().run_until_cancelled_owned(link));
+            Some(Box::new(ours) as Box<dyn Stream>)
+        };
+        std::future::ready(connect().ok_or(io::ErrorKind::ConnectionRefused.into())).boxed()
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        let (door, callers) = mpsc::unbounded_channel();
+        self.wires.doors.lock().insert(address.into(), (door, self.killed.clone()));
+        std::future::ready(Ok(Box::new(Port(callers.into())) as Box<dyn Listener>)).boxed()
+    }
+}
+
+struct Port(tokio::sync::Mutex<mpsc::UnboundedReceiver<Box<dyn Stream>>>);
+
+impl Listener for Port {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        async { self.0.lock().await.recv().await.ok_or(io::ErrorKind::NotConnected.into()) }.boxed()
+    }
+
+    fn port(&self) -> io::Result<u16> {
+        Ok(0)
+    }
+}

@@ -1,0 +1,249 @@
+//! What a batch may hold, and what its id means.
+
+use std::sync::atomic::Ordering;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PATH};
+use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
+use rootbook_ledger::Stage;
+use rootbook_protocol::AssetList;
+use rootbook_wire::StatusCode;
+
+use crate::books::{Line, asset, changes, rows, wide_rows};
+use crate::harness::{Cluster, MAX_ROWS, key};
+
+#[tokio::test(start_paused = true)]
+async fn random_batches_match_a_plain_map() {
+    let (mut cluster, mut random) = (Cluster::start(3).await, SmallRng::seed_from_u64(1));
+    let mut rejections = 0;
+    for id in 1..=60 {
+        let length = [0, 1, 5, 40, 1500][random.random_range(0..5)];
+        let mut line = || {
+            (
+                random.random_range(0..250),
+                ["BTC", "ETH", "A.B"][random.random_range(0..3)],
+                random.random_range(0..60),
+            )
+        };
+        let mut lines: Vec<Line> = (0..length).map(|_| line()).collect();
+        // Empty some entries exactly, and now and then overdraw one by a single unit.
+        for ((account, name), balance) in cluster.books.0.iter().skip(id as usize).step_by(37) {
+            if *name == asset("BTC") {
+                lines.push((*account, "BTC", -(*balance as i128) - i128::from(id % 5 == 0)));
+            }
+        }
+        lines.shuffle(&mut random);
+        if cluster.books.clone().apply(&lines).is_some() {
+            let _ = cluster.save(id, &lines).await;
+        } else {
+            let outcome = cluster.submit(id, changes(&lines)).await;
+            assert!(matches!(outcome, Outcome::Rejected(Reason::Overdraft { .. })), "{outcome:?}");
+            rejections += 1;
+        }
+    }
+    assert!(rejections > 0);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_names_the_first_row_at_fault_and_changes_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines: Vec<Line> = (0..2000).map(|account| (account, "NEW", 1)).collect();
+    lines[700] = (5, "BTC", 50);
+    lines[900] = (5, "BTC", -100);
+    lines[1100] = (5, "BTC", -51);
+    lines[1500] = (6, "NONE", -1);
+    assert_eq!(
+        cluster.submit(1, changes(&lines)).await,
+        Outcome::Rejected(Reason::Overdraft { row: 900 })
+    );
+
+    let twice = rows(
+        Kind::Balances,
+        &[(1, "BTC", 5), (2, "BTC", 5), (3, "BTC", 0), (2, "BTC", 5), (1, "BTC", 4)],
+    );
+    assert_eq!(
+        cluster.submit(1, twice).await,
+        Outcome::Rejected(Reason::Duplicate { row: 3, first_row: 1 })
+    );
+
+    let _ = cluster.save(1, &[]).await;
+    cluster.expect_all_level().await;
+    assert_eq!(cluster.headers(0).await[1].header.asset_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_balances_replace_delete_and_list_only_assets_that_somebody_holds() {
+    let mut cluster = Cluster::start(1).await;
+    let balances = [
+        (1, "BTC", 7),
+        (2, "BTC", 0),
+        (3, "BTC", 100),
+        (4, "ZEC", 9),
+        (4, "ETH", 1),
+        (4, "NONE", 0),
+    ];
+    let outcome = cluster.submit(1, rows(Kind::Balances, &balances)).await;
+    assert_eq!(
+        outcome,
+        cluster.book(1, &[(1, "BTC", -93), (2, "BTC", -100), (4, "ZEC", 9), (4, "ETH", 1)])
+    );
+    let newest = cluster.reader(0).newest().unwrap();
+    assert_eq!(newest.assets().names(), ["BTC", "ETH", "ZEC"].map(asset));
+}
+
+/// A proof of solvency once let an overflow pass for debt.
+#[tokio::test(start_paused = true)]
+async fn the_largest_amount_fits_and_one_more_does_not() {
+    let mut cluster = Cluster::start(3).await;
+    let (big, max) = (asset("BIG"), u128::MAX);
+    let (plus, minus) =
+        (|account, n| (account, big, Sign::Plus, n), |account, n| (account, big, Sign::Minus, n));
+    // The running sum of account 1 and the asset's total both pass 128 bits.
+    let lines = [plus(1, max), plus(1, max), plus(2, max), minus(1, max), plus(3, max)];
+    cluster.books.0.extend([1, 2, 3].map(|account| ((account, big), max)));
+    assert_eq!(cluster.submit(1, wide_rows(Kind::Changes, lines)).await, cluster.book(1, &[]));
+
+    let one_more = wide_rows(Kind::Changes, [minus(1, 1), minus(2, 1), plus(2, 2)]);
+    assert_eq!(cluster.submit(2, one_more).await, Outcome::Rejected(Reason::Overflow { row: 2 }));
+    let wraps_to_zero = wide_rows(Kind::Changes, [minus(4, max), minus(4, 1)]);
+    assert_eq!(
+        cluster.submit(2, wraps_to_zero).await,
+        Outcome::Rejected(Reason::Overdraft { row: 0 })
+    );
+    cluster.kill_all();
+    cluster.start_all().await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_id_is_saved_again_only_with_the_same_rows() {
+    let mut cluster = Cluster::start(3).await;
+    let lines = [(1, "BTC", -5), (2, "BTC", 5), (2, "BTC", 6)];
+    let saved = cluster.save(10, &lines).await;
+    for id in (20..600).step_by(20) {
+        let _ = cluster.save(id, &[(1, "BTC", 1)]).await;
+    }
+    cluster.kill_all();
+    cluster.start_all().await;
+
+    assert_eq!(cluster.submit(10, changes(&[lines[2], lines[0], lines[1]])).await, saved);
+    assert_eq!(cluster.submitter.outcome(10).await, saved);
+    let other_rows = Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 });
+    assert_eq!(cluster.submit(10, changes(&lines[..2])).await, other_rows);
+    assert_eq!(cluster.submit(10, changes(&[(1, "BTC", -5), (2, "BTC", 11)])).await, other_rows);
+    let too_low = Outcome::Rejected(Reason::IdTooLow { last_id: 580 });
+    assert_eq!(cluster.submit(15, changes(&lines)).await, too_low);
+    assert_eq!(cluster.submitter.outcome(15).await, too_low);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_must_name_the_last_saved_id() {
+    let mut cluster = Cluster::start(1).await;
+    let _ = cluster.save(5, &[]).await;
+    let submit =
+        |after| cluster.submitter.submit(Batch { id: 9, after: Some(after), rows: changes(&[]) });
+    for after in [0, 6] {
+        assert_eq!(submit(after).await, Outcome::Rejected(Reason::NotAfter { after, last_id: 5 }));
+    }
+    assert_eq!(submit(5).await, cluster.book(9, &[]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_and_assets_have_limits() {
+    let cluster = Cluster::start(1).await;
+    let too_many = changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]);
+    assert_eq!(
+        cluster.submit(1, too_many.clone()).await,
+        Outcome::Rejected(Reason::TooManyRows { limit: MAX_ROWS })
+    );
+    let refused = cluster.deliver(&cluster.request(1, too_many).await).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::PAYLOAD_TOO_LARGE));
+
+    let limit = AssetList::MAX_ASSETS as u32;
+    let assets = |count| {
+        wide_rows(Kind::Changes, (0..count).map(|n| (1, asset(&format!("X{n:05}")), Sign::Plus, 1)))
+    };
+    assert_eq!(
+        cluster.submit(1, assets(limit)).await,
+        Outcome::Rejected(Reason::TooManyAssets { row: limit - 1, limit })
+    );
+    assert!(matches!(cluster.submit(1, assets(limit - 1)).await, Outcome::Saved { batch: 1, .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_damaged_on_its_way_decides_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let lines = [(1, "BTC", 5)];
+    let mut request = cluster.request(1, changes(&lines)).await;
+    let mut bytes = request.rows.encoded().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    request.rows = Rows::decode(bytes.into()).unwrap();
+    assert_eq!(cluster.deliver(&request).await.unwrap(), Answer::Retry);
+    request.rows = changes(&lines);
+    assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 1, .. }));
+    let _ = cluster.book(1, &lines);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_in_headers_never_goes_back() {
+    let mut cluster = Cluster::start(3).await;
+    for now in [500, 100, 900] {
+        cluster.clock.0.store(now, Ordering::Relaxed);
+        cluster.trade(1).await;
+    }
+    let times: Vec<_> =
+        cluster.headers(0).await.iter().map(|signed| signed.header.time_ms).collect();
+    assert_eq!(times, [0, 500, 500, 900]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
+    let mut cluster = Cluster::start(3).await;
+    for node in cluster.nodes() {
+        let refused = cluster.submitter.change_signing_key(key(2).public()).await.unwrap_err();
+        assert_eq!(refused.status(), Some(StatusCode::CONFLICT));
+        cluster.kill(node);
+        cluster.machines[node].keys.signing.push(key(2));
+        cluster.boot(node);
+        cluster.expect_all_level().await;
+    }
+    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    cluster.trade(3).await;
+    cluster.kill_all();
+    cluster.machines.iter_mut().for_each(|machine| machine.keys.signing = vec![key(2)]);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    cluster.expect_all_level().await;
+    let signers: Vec<_> =
+        cluster.headers(0).await.iter().map(|signed| signed.header.key_id).collect();
+    assert_eq!(signers, [1, 1, 2, 2, 2].map(|number| key(number).public().id()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_exchange_may_submit() {
+    let cluster = Cluster::start(1).await;
+    let ledger = cluster.transport("auditor").peer("ledger-0");
+    for path in [TICKET_PATH, SUBMIT_PATH, OUTCOME_PATH, "/v1/signing-key", "/v1/verdicts"] {
+        let refused = ledger.post(path, "{}").bytes(1024).await.unwrap_err();
+        assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_shows_every_stage_and_seal_the_newest_batch() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(2).await;
+    let newest = &cluster.status(cluster.leader().await).await.unwrap().timings[0];
+    assert_eq!((newest.batch, newest.stages_us.len()), (2, Stage::Published as usize + 1));
+    for node in cluster.nodes() {
+        assert_eq!(
+            cluster.peer(node).get("/v1/seal").bytes(8).await.unwrap()[..],
+            2u64.to_be_bytes()
+        );
+    }
+}
