@@ -23,7 +23,9 @@ pub enum Halt {
     Contradicted { batch: u64 },
     #[error("it cannot restore its tree: {0}")]
     Restore(#[from] RestoreError),
-    #[error("it does not hold the signing key {key}, which the chain has moved to")]
+    #[error(
+        "a sealed header needs the signing key {key}, which it lacks, and no peer has signed it"
+    )]
     MissingKey { key: KeyId },
     #[error("log entry {position} was written by a later version")]
     UnreadableEntry { position: LogId },

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient, LiveTrust, ReadError, Sources};
 use rootbook_host::Host;
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{Header, SignedHeader};
 use rootbook_replica::Replica;
 use rootbook_wire::Transport;
 use tokio::time::sleep;
 
 use crate::Settings;
 use crate::halt::Halt;
+
+const SIGNATURE_TRIES: u32 = 100;
 
 pub struct History {
     pub archive: Archive,
@@ -52,6 +54,22 @@ impl History {
         self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(0));
         tracing::info!(batch = newest.header.batch, root = %newest.header.post_root, "restored");
         Ok(newest)
+    }
+
+    /// A sealed header's signature from this node's archive or a peer's. A node that replays its
+    /// log needs this once the key of the time has been destroyed.
+    pub async fn signed_earlier(&self, header: &Header) -> Result<SignedHeader, Halt> {
+        for _ in 0..SIGNATURE_TRIES {
+            let found = match self.archive.header(header.batch).await {
+                Ok(signed) => Some(signed),
+                Err(_) => self.peers.published(header.batch).await.ok().map(|found| found.signed),
+            };
+            match found {
+                Some(signed) if signed.header == *header => return Ok(signed),
+                _ => sleep(self.retry).await,
+            }
+        }
+        Err(Halt::MissingKey { key: header.key_id })
     }
 
     /// The header of a published batch. Waits while a missing or damaged one is fetched.

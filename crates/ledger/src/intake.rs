@@ -94,7 +94,7 @@ pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<R
     Ok(reply::json(&answer(node, verdict).await))
 }
 
-/// A node that cannot sign with the chain's key halts, so every node is asked first.
+/// A node without the chain's key can publish only after a peer has, so each is asked first.
 pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
     let (reign, _) = leading(node)?;
     let holds_key = |name: String| async move {

@@ -189,7 +189,10 @@ impl Machine {
         Candidate { header, assets, staged }: Candidate,
     ) -> Result<(), Halt> {
         let key = self.node.keys.signing.iter().find(|key| key.public().id() == header.key_id);
-        let signed = header.sign(key.ok_or(Halt::MissingKey { key: header.key_id })?);
+        let signed = match key {
+            Some(key) => header.sign(key),
+            None => self.node.history.signed_earlier(&header).await?,
+        };
         let published = self.replica.lock().await.publish(signed).published().clone();
         // Followers can read it at once. It is written behind, and until then the log covers it.
         self.node.history.archive.append(Batch::whole(published, assets, staged.open)).await?;

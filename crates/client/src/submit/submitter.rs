@@ -202,7 +202,10 @@ impl Submit<'_> {
     /// later. Only the two sides' stopwatches tell them apart, and an error here sends nothing.
     async fn was_overtaken(&self, leader: &Leader, began: Instant) -> bool {
         let is_younger = |leader: &Leader, than: Instant| {
-            leader.ticket.fenced_ms_ago.is_some_and(|ago| u128::from(ago) < (than - began).as_millis())
+            leader
+                .ticket
+                .fenced_ms_ago
+                .is_some_and(|ago| u128::from(ago) < (than - began).as_millis())
         };
         if !is_younger(leader, Instant::now()) {
             return false;

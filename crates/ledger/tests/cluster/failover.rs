@@ -56,16 +56,13 @@ async fn a_cut_off_leader_signs_nothing_and_drops_what_it_computed() {
     let unanswered = tokio::time::timeout(Duration::from_millis(50), cluster.deliver(&doomed));
     assert!(unanswered.await.is_err());
 
-    // The followers never get the request, since they restart before it is delivered.
-    for follower in cluster.others(old) {
-        cluster.kill(follower);
-    }
+    // It has computed a batch 3 of its own. The others never hear of that, and seal another.
     cluster.wires.heal();
-    assert_eq!(cluster.reader(old).newest().unwrap().published().batch(), 2);
-    sleep(Duration::from_secs(2)).await;
-    cluster.others(old).into_iter().for_each(|follower| cluster.boot(follower));
-    cluster.expect_all_level().await;
+    cluster.cut_off(old);
     cluster.trade(2).await;
+    let newest = cluster.reader(old).newest().unwrap().published().batch();
+    assert_eq!(newest, 2);
+    cluster.wires.heal();
     cluster.expect_all_level().await;
 }
 

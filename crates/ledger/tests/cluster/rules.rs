@@ -203,7 +203,9 @@ async fn time_in_headers_never_goes_back() {
 
 #[tokio::test(start_paused = true)]
 async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = Cluster::found(3);
+    cluster.machines.iter_mut().for_each(|machine| machine.settings.checkpoint_ms = 600_000);
+    cluster.start_all().await;
     for node in cluster.nodes() {
         let refused = cluster.submitter.change_signing_key(key(2).public()).await.unwrap_err();
         assert_eq!(refused.status(), Some(StatusCode::CONFLICT));
@@ -213,7 +215,9 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
         cluster.expect_all_level().await;
     }
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
-    cluster.trade(3).await;
+    // With no checkpoint since, every node replays the handover without the key that signed it.
+    cluster.pipeline(3).await;
+    cluster.expect_all_level().await;
     cluster.kill_all();
     cluster.machines.iter_mut().for_each(|machine| machine.keys.signing = vec![key(2)]);
     cluster.start_all().await;
