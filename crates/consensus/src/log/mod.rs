@@ -170,8 +170,12 @@ impl Log {
             file.rewrite(range)?;
         }
         self.disk.sync()?;
-        for damage in &found.damage {
-            tracing::warn!(%damage, "the log is damaged; what it lacks will be copied from a peer");
+        if found.manifest.is_none() && found.files.is_empty() {
+            tracing::info!("this disk has no log, so it will be copied from a peer");
+        } else {
+            for damage in &found.damage {
+                tracing::warn!(%damage, "the log is damaged; a peer will supply what it lacks");
+            }
         }
         *self.state.lock() = State {
             boot: self.entropy.next_u64(),

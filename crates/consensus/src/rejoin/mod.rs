@@ -9,8 +9,7 @@ mod roll_call;
 
 use std::io;
 
-use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::select_all;
 use tokio::time::sleep;
 
 pub use self::copy::piece;
@@ -23,7 +22,6 @@ use crate::rpc::messages::Vouch;
 /// With fewer, a majority without this node is every other node, and the roll call works too.
 const SHORTCUT_VOTERS: usize = 5;
 
-#[derive(Debug, PartialEq, Eq)]
 struct Floor {
     id: LogId,
     term: u64,
@@ -62,18 +60,17 @@ pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
 /// That entry is after all that was committed before, and no candidate that this node may once
 /// have voted for can win without it.
 async fn shortcut(node: &Node, others: &[String]) -> Floor {
+    select_all(others.iter().map(|name| Box::pin(until_vouched_by(node, name)))).await.0
+}
+
+/// Only a leader can vouch, and any voter may become one.
+async fn until_vouched_by(node: &Node, name: &str) -> Floor {
+    let peer = node.transport.peer(name);
     loop {
+        // The roll call gets a head start, since it costs the cluster no entry.
         sleep(node.settings.election()).await;
-        let requests = others.iter().map(|name| {
-            let vouch = async move {
-                let id =
-                    ask(&node.transport.peer(name), Vouch, 2 * node.settings.election()).await?;
-                io::Result::Ok(Floor { id, term: id.term, holder: name.clone() })
-            };
-            vouch.boxed()
-        });
-        if let Ok((floor, _)) = select_ok(requests).await {
-            return floor;
+        if let Ok(id) = ask(&peer, Vouch, node.settings.stall()).await {
+            return Floor { id, term: id.term, holder: name.to_owned() };
         }
     }
 }

@@ -1,0 +1,9 @@
+//! Several nodes together: real log files, calls and Raft, on a simulated disk, network and clock.
+
+mod chaos;
+mod disks;
+mod harness;
+mod leading;
+mod machine;
+mod network;
+mod rejoining;
