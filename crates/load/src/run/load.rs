@@ -32,9 +32,10 @@ pub struct Load {
     #[arg(value_parser = percent())]
     pub strangers: u8,
     /// The most requests under way at each proof server. More wait, and their wait is timed
-    #[arg(long, value_name = "N", default_value_t = Self::KESTREL.connections)]
+    /// [default: 10 ms of proofs, and at least 256]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
-    pub connections: u32,
+    pub connections: Option<u32>,
 }
 
 impl Load {
@@ -45,13 +46,17 @@ impl Load {
         proof_rate: 20_000,
         old_roots: 50,
         strangers: 5,
-        connections: 1024,
+        connections: None,
     };
 
     pub fn validate(&self) -> Result<()> {
         let Traffic { inserts, deletes, .. } = self.traffic;
         ensure!(inserts + deletes <= 100, "--inserts and --deletes add up to more than 100");
         Ok(())
+    }
+
+    pub(crate) fn connections(&self) -> u32 {
+        self.connections.unwrap_or((self.proof_rate / 100).max(256))
     }
 
     pub(crate) fn duration(&self) -> Duration {

@@ -12,7 +12,7 @@ use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Holding, PROVABLE_ROOTS};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::sleep;
 
 use super::Shared;
 use crate::exchange::Slot;
@@ -20,15 +20,15 @@ use crate::judge::{Checked, Failure};
 use crate::random::{Purpose, Random};
 use crate::tally::Tally;
 
-/// How long after its scheduled time a request counts as failed.
+/// How long after its scheduled time a request is no longer sent.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// How long a server that failed gets no first tries.
+/// How long a server that failed is passed over while another is left to try.
 const SHUNNED: Duration = Duration::from_millis(250);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
-const PROOFS_A_THREAD: u32 = 20_000;
+const PROOFS_A_THREAD: u32 = 10_000;
 /// The oldest root is not asked for when its end is nearer than this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(100);
 /// A fresh answer is at most this many batches behind.
@@ -52,7 +52,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (shared, own_tally, running) = (shared.clone(), tally.clone(), shared.tasks.token());
         thread::Builder::new().name("users".into()).spawn(move || {
-            let connections = shared.load.connections.div_ceil(threads) as usize;
+            let connections = shared.load.connections().div_ceil(threads) as usize;
             let users = Rc::new(Users::new(shared.clone(), own_tally, connections));
             LocalSet::new()
                 .block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
@@ -109,6 +109,7 @@ enum Ending {
     Answered(Checked),
     Expired,
     Wrong(String),
+    Unanswered,
 }
 
 impl Users {
@@ -137,23 +138,19 @@ impl Users {
 
     async fn request(self: Rc<Self>, number: u64, due: Instant) {
         let question = self.question(number, due);
-        // Past its time it is not even sent, which is what bounds a backlog.
-        let ending = match due.elapsed() < PATIENCE {
-            true => timeout_at((due + PATIENCE).into(), self.ask(&question)).await.ok(),
-            false => None,
-        };
+        let ending = self.ask(&question, due + PATIENCE).await;
         let mut tally = self.tally.lock();
         tally.proof.record(due.elapsed());
         match ending {
-            Some(Ending::Answered(checked)) => {
+            Ending::Answered(checked) => {
                 tally.counts.proofs += 1;
                 tally.counts.absent_proofs += u64::from(checked.holdings == [Holding::Absent]);
                 tally.counts.old_root_proofs += u64::from(question.batch.is_some());
                 tally.counts.stale_proofs += u64::from(checked.stale);
             }
-            Some(Ending::Expired) => tally.counts.expired_proofs += 1,
-            Some(Ending::Wrong(what)) => tally.wrong(what),
-            None => tally.counts.failed_proofs += 1,
+            Ending::Expired => tally.counts.expired_proofs += 1,
+            Ending::Wrong(what) => tally.wrong(what),
+            Ending::Unanswered => tally.counts.failed_proofs += 1,
         }
     }
 
@@ -165,11 +162,7 @@ impl Users {
             true => Slot::MAX - random.below((Slot::MAX - exchange.slots()).into()) as Slot,
             false => load.traffic.spread.pick(exchange.slots(), &mut random),
         };
-        let count = self.routes.len();
-        let own_route = number as usize % count;
-        let mut in_turn = (own_route..own_route + count).map(|route| route % count);
-        let trusted = in_turn.find(|&route| self.routes[route].shunned_until.get() <= now);
-        let first_route = trusted.unwrap_or(own_route);
+        let first_route = number as usize % self.routes.len();
         let batch = random.chance(load.old_roots).then(|| {
             let route = &self.routes[first_route];
             let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
@@ -180,18 +173,29 @@ impl Users {
     }
 
     /// Tries the servers in turn until one settles the question.
-    async fn ask(&self, question: &Question) -> Ending {
+    ///
+    /// No try starts after `deadline`, which bounds a backlog. But none is cut short by it: under
+    /// overload every try starts just in time, and all would be thrown away with their connections.
+    async fn ask(&self, question: &Question, deadline: Instant) -> Ending {
         let mut tries = 0;
         loop {
             let route = &self.routes[(question.first_route + tries) % self.routes.len()];
-            let failure = match self.try_once(route, question).await {
-                Ok(ending) => return ending,
-                Err(failure) => failure,
-            };
-            route.shunned_until.set(Instant::now() + SHUNNED);
-            self.count(route, &failure);
+            let connection = route.connections.acquire().await.expect("it is never closed");
+            let now = Instant::now();
+            if now > deadline {
+                return Ending::Unanswered;
+            }
             tries += 1;
-            if tries % self.routes.len() == 0 {
+            if tries < self.routes.len() && route.shunned_until.get() > now {
+                continue;
+            }
+            match self.try_once(route, question).await {
+                Ok(ending) => return ending,
+                Err(failure) => self.count(route, &failure),
+            }
+            drop(connection);
+            route.shunned_until.set(Instant::now() + SHUNNED);
+            if tries >= self.routes.len() {
                 sleep(RETRY_PAUSE * tries as u32).await;
             }
         }
@@ -199,7 +203,6 @@ impl Users {
 
     async fn try_once(&self, route: &Route, question: &Question) -> Result<Ending, Failure> {
         let Shared { judge, schedule, .. } = &*self.shared;
-        let _connection = route.connections.acquire().await.expect("it is never closed");
         let published = self.shared.published();
         let url = route.server.url();
         match judge.prove(&route.server, question.batch, &[question.slot]).await {
