@@ -135,7 +135,7 @@ async fn answer(node: &Node, verdict: Option<Verdict>) -> Answer {
     }
 }
 
-fn leading(node: &Node) -> Result<(Arc<Reign>, Arc<View>), Refusal> {
+pub fn leading(node: &Node) -> Result<(Arc<Reign>, Arc<View>), Refusal> {
     node.throne.reign().zip(node.view()).ok_or_else(|| {
         let status = node.log.status().borrow().clone();
         Refusal::unavailable(match (status.phase, status.leader) {

@@ -48,52 +48,57 @@ impl Routes {
         } else if let Some(reason) = node.halted() {
             return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
         }
-        if let Some(seen) = seen_header(&request) {
-            self.hear(&caller, seen).await?;
-        }
+        let seen = seen_header(&request)
+            .filter(|seen| node.view().is_none_or(|view| view.newest != *seen));
 
-        let exchange = || caller.require(&[Role::Exchange]);
+        // The exchange's next call could fork the ledger, so it waits while its header is examined.
+        let admit_exchange = async || {
+            caller.require(&[Role::Exchange])?;
+            intake::leading(node)?;
+            match seen {
+                Some(seen) => witness::hear(node, seen).await,
+                None => Ok(()),
+            }
+        };
         match (method, uri.path()) {
-            (Method::GET, SEAL_PATH) => {
-                let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
-                Ok(reply::bytes(batch.to_be_bytes().to_vec()))
+            (Method::POST, TICKET_PATH) => {
+                admit_exchange().await?;
+                intake::ticket(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            (Method::POST, SUBMIT_PATH) => {
+                admit_exchange().await?;
+                intake::submit(node, request).await
+            }
+            (Method::POST, OUTCOME_PATH) => {
+                admit_exchange().await?;
+                intake::outcome(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            (Method::POST, SIGNING_KEY_PATH) => {
+                admit_exchange().await?;
+                intake::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
             (Method::POST, VERDICTS_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
             }
-            (Method::POST, TICKET_PATH) => {
-                exchange()?;
-                intake::ticket(node, read_json(request, MAX_JSON_BYTES).await?).await
+            (Method::GET, SEAL_PATH) => {
+                self.hear_later(seen);
+                let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
+                Ok(reply::bytes(batch.to_be_bytes().to_vec()))
             }
-            (Method::POST, SUBMIT_PATH) => {
-                exchange()?;
-                intake::submit(node, request).await
+            _ => {
+                self.hear_later(seen);
+                self.feed.handle(caller, request).await
             }
-            (Method::POST, OUTCOME_PATH) => {
-                exchange()?;
-                intake::outcome(node, read_json(request, MAX_JSON_BYTES).await?).await
-            }
-            (Method::POST, SIGNING_KEY_PATH) => {
-                exchange()?;
-                intake::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
-            }
-            _ => self.feed.handle(caller, request).await,
         }
     }
 
-    /// The exchange waits for the hearing, since its next call could fork the ledger. Followers
-    /// only read, and do not.
-    async fn hear(&self, caller: &Caller, seen: SignedHeader) -> Result<(), Refusal> {
-        if self.node.view().is_some_and(|view| view.newest == seen) {
-            return Ok(());
-        } else if caller.role == Role::Exchange {
-            return witness::hear(&self.node, seen).await;
-        }
-        if let Ok(place) = self.hearings.clone().try_acquire_owned() {
+    fn hear_later(&self, seen: Option<SignedHeader>) {
+        if let Some(seen) = seen
+            && let Ok(place) = self.hearings.clone().try_acquire_owned()
+        {
             let node = self.node.clone();
             tokio::spawn(async move { (witness::hear(&node, seen).await, place) }.map(drop));
         }
-        Ok(())
     }
 }

@@ -21,7 +21,7 @@ pub const KEPT_VERDICTS: usize = 64;
 const LONG_POLL: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
-/// One node's verdict on one motion. A log id fixes all that precedes it, so this never changes.
+/// One node's verdict on one motion. A log id fixes all that precedes it, so it holds in any term.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     #[serde(with = "LogIdFields")]
@@ -100,7 +100,7 @@ impl Tally {
     pub async fn collect(&self, node: &Node, term: u64) {
         let from_peer = |(voter, peer): (usize, &Peer)| {
             let peer = peer.clone();
-            self.follow(voter, term, move |query| {
+            self.follow(node, voter, term, move |query| {
                 let call = peer.post_json(VERDICTS_PATH, &query).timeout(2 * LONG_POLL);
                 async move {
                     let reports = call.json().await;
@@ -112,18 +112,22 @@ impl Tally {
             })
         };
         let peers: Vec<_> = self.peers.iter().enumerate().map(from_peer).collect();
-        let own = self.follow(self.peers.len(), term, |query| own_reports(node, query));
+        let own = self.follow(node, self.peers.len(), term, |query| own_reports(node, query));
         join(own, join_all(peers)).await;
     }
 
-    async fn follow<F>(&self, voter: usize, term: u64, ask: impl Fn(ReportsQuery) -> F)
+    async fn follow<F>(&self, node: &Node, voter: usize, term: u64, ask: impl Fn(ReportsQuery) -> F)
     where
         F: Future<Output = Vec<Report>>,
     {
-        let mut after = LogId { term, index: 0 };
+        let start = LogId { term, index: 0 };
+        let mut after = start;
         loop {
-            for report in ask(ReportsQuery { after }).await {
-                after = after.max(report.position);
+            let reports = ask(ReportsQuery { after }).await;
+            // In a lull, ask again about all that is unsealed: a repair can change a verdict.
+            let sealed = || node.view().map_or(start, |view| view.sealed.max(start));
+            after = reports.iter().map(|report| report.position).max().unwrap_or_else(sealed);
+            for report in reports {
                 self.by_voter.send_modify(|by_voter| by_voter[voter].push(report));
             }
         }

@@ -9,7 +9,7 @@ use rootbook_wire::State;
 use tokio::time::sleep;
 
 use crate::books::{changes, traffic};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, key};
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window() {
@@ -148,6 +148,17 @@ async fn a_ledger_with_every_disk_rolled_back_halts_before_it_signs_a_fork() {
         cluster.kill_all();
         cluster.nodes().for_each(|node| cluster.boot(node));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_shows_another_header_for_a_batch_halts_the_node() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    let mut other = cluster.headers(0).await[2].header;
+    other.post_root.0[0] ^= 1;
+    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
+    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
+    cluster.until(0, "halted", |status| status.node.state == State::Halted).await;
 }
 
 #[tokio::test(start_paused = true)]
