@@ -116,9 +116,11 @@ impl Courier {
 
     async fn send_reports(&self) -> Infallible {
         let mut progress = self.outbox.progress.clone();
+        let position = |progress: &Progress| (progress.phase, progress.accepted);
         let mut was_failing = false;
         loop {
-            let phase = progress.borrow().phase;
+            let reported = position(&progress.borrow());
+            let sent_at = Instant::now();
             let posted = post_report(&self.hub, &self.outbox.report()).await;
             match (&posted, was_failing) {
                 (Err(error), false) => tracing::info!(hub = self.hub.name(), %error, "lost a hub"),
@@ -129,8 +131,10 @@ impl Courier {
             tokio::select! {
                 biased;
                 () = sleep(self.outbox.report_period()) => {}
-                true = async { progress.wait_for(|now| now.phase != phase).await.is_ok() } => {}
+                true = async { progress.wait_for(|now| position(now) != reported).await.is_ok() } => {}
             }
+            // A backlog moves it many times a second, which the hub need not hear of.
+            sleep_until(sent_at + self.outbox.report_period() / 10).await;
         }
     }
 

@@ -3,13 +3,15 @@
 mod logbook;
 mod records;
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootbook_feed::{FeedClient, FeedError};
 use rootbook_host::{Host, Lane};
 use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use logbook::{Accepted, check as check_logbook};
@@ -22,6 +24,8 @@ use crate::replay::Mismatch;
 use crate::restore::{Goal, History};
 use crate::verdict::confirm;
 use crate::{Reader, Replica, RestoreError, Settings};
+
+const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -118,9 +122,7 @@ impl<R: Kept> Follower<R> {
                 }
                 Err(RestoreError::Contradicted(evidence)) => {
                     if let Some(finding) = self.confirm(&evidence).await {
-                        // Halting comes first: a failing disk must not keep the operator waiting.
-                        self.halt(describe(Some(finding)), Some(Evidence::clone(&evidence)));
-                        return records.keep_evidence(&evidence).await;
+                        return self.halt_for_good(&mut records, finding, &evidence).await;
                     }
                     tracing::warn!("evidence did not hold, so the damage is this node's own");
                     self.replica.slices.clear();
@@ -228,6 +230,17 @@ impl<R: Kept> Follower<R> {
 
     fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| (progress.phase, progress.detail) = (phase, None));
+    }
+
+    /// The halt is durable before it is reported, unless the disk would keep the operator waiting.
+    async fn halt_for_good(&self, records: &mut Records, finding: Finding, evidence: &Evidence) {
+        let report = || self.halt(describe(Some(finding)), Some(evidence.clone()));
+        let mut keeping = pin!(records.keep_evidence(evidence));
+        if timeout(EVIDENCE_PATIENCE, &mut keeping).await.is_err() {
+            report();
+            keeping.await;
+        }
+        report();
     }
 
     fn halt(&self, detail: String, evidence: Option<Evidence>) {

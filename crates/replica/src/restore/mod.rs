@@ -15,7 +15,8 @@ mod piece;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rootbook_feed::{Archive, FeedClient, FeedError};
 use rootbook_host::Lane;
 use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
@@ -89,8 +90,8 @@ struct Restore<'a, R> {
     goal: &'a Goal,
     /// Told what is going on, for people.
     tell: &'a (dyn Fn(String) + Sync),
-    /// Counts the attempts at each slice's piece, so that each begins with another source.
-    piece_attempts: BTreeMap<usize, usize>,
+    /// After each, pieces are asked of another source first.
+    failed_fetches: usize,
     /// Slices whose own segment has been tried and is of no use.
     without_segment: BTreeSet<usize>,
     is_outdated: bool,
@@ -124,14 +125,14 @@ impl<R: Kept> Replica<R> {
         self.discard_after(0);
         let damaged = self.reader.damaged_slices();
         self.slices.retain(|slice, _| !damaged.contains(slice));
-        let (piece_attempts, without_segment) = Default::default();
+        let (failed_fetches, without_segment) = Default::default();
         let is_outdated = goal.is_outdated;
         Restore {
             replica: self,
             history,
             goal,
             tell,
-            piece_attempts,
+            failed_fetches,
             without_segment,
             is_outdated,
         }
@@ -235,21 +236,16 @@ impl<R: Kept> Restore<'_, R> {
     async fn open_segments(&mut self, bases: &Bases<'_>, range: SliceRange) -> Result<(), Setback> {
         let mut untried = self.missing(range);
         untried.retain(|slice| !self.without_segment.contains(slice));
-        let mut opened = stream::iter(untried)
-            .map(|slice| async move { (slice, bases.open::<R>(slice).await) })
-            .buffer_unordered(bases.workers.compute_threads() + 1);
-        let mut outcome = Ok(());
-        while let Some((number, opened)) = opened.next().await {
-            match opened {
-                Ok(Some(slice)) => self.take(slice, range),
-                Ok(None) => _ = self.without_segment.insert(number),
-                Err(fatal @ Setback::Final(_)) => return Err(fatal),
-                Err(setback) => outcome = Err(setback),
-            }
-        }
-        outcome
+        let open = |slice| async move { Ok((slice, bases.open::<R>(slice).await?)) };
+        let at_once = bases.workers.compute_threads() + 1;
+        gather(untried.into_iter().map(open).collect(), at_once, |(number, opened)| match opened {
+            Some(slice) => self.take(slice, range),
+            None => _ = self.without_segment.insert(number),
+        })
+        .await
     }
 
+    /// `wanted` has the earliest batch that is of use for each slice.
     async fn fetch_pieces(
         &mut self,
         bases: &Bases<'_>,
@@ -257,26 +253,12 @@ impl<R: Kept> Restore<'_, R> {
         mut wanted: BTreeMap<usize, u64>,
     ) -> Result<(), Setback> {
         wanted.extend(self.missing(range).into_iter().map(|slice| (slice, 0)));
-        let attempts = self.piece_attempts.clone();
-        let mut fetched = stream::iter(wanted)
-            .map(|(slice, earliest)| {
-                let attempt = attempts.get(&slice).copied().unwrap_or(0);
-                async move { (slice, bases.fetch::<R>(slice, earliest, attempt).await) }
-            })
-            .buffer_unordered(self.replica.settings.pieces_at_once.max(1));
-        // One failure does not end the others, which may be nearly done.
-        let mut outcome = Ok(());
-        while let Some((number, fetched)) = fetched.next().await {
-            match fetched {
-                Ok(slice) => self.take(slice, range),
-                Err(fatal @ Setback::Final(_)) => return Err(fatal),
-                Err(setback) => {
-                    *self.piece_attempts.entry(number).or_default() += 1;
-                    outcome = Err(setback);
-                }
-            }
-        }
-        outcome
+        let (attempt, at_once) = (self.failed_fetches, self.replica.settings.pieces_at_once.max(1));
+        let fetches =
+            wanted.into_iter().map(|(slice, from)| bases.fetch::<R>(slice, from, attempt));
+        let outcome =
+            gather(Vec::from_iter(fetches), at_once, |slice| self.take(slice, range)).await;
+        outcome.inspect_err(|_| self.failed_fetches += 1)
     }
 
     fn take(&mut self, slice: Slice<R>, range: SliceRange) {
@@ -309,6 +291,8 @@ impl<R: Kept> Restore<'_, R> {
         }
         self.check_landmarks(oldest.signed())?;
         self.replica.remember(&oldest);
+        // The next restart checks the oldest segment against this batch, perhaps with no peer up.
+        self.history.archive(oldest.batch()).await?;
 
         let behind = self.replica.slices.values().filter(|slice| slice.batch() < target);
         let behind: Vec<_> = behind.map(|slice| slice.number() as u8).collect();
@@ -324,7 +308,7 @@ impl<R: Kept> Restore<'_, R> {
                 self.replay_one(&batch).await?;
             }
         }
-        Ok(self.history.archive(target).await?)
+        Ok(())
     }
 
     async fn replay_one(&mut self, batch: &rootbook_feed::Batch) -> Result<(), Setback> {
@@ -350,4 +334,27 @@ impl<R: Kept> Restore<'_, R> {
             false => Ok(()),
         })
     }
+}
+
+/// Runs `jobs` a few at a time. After a failure it starts no more, so that a source in trouble is
+/// not pressed, but sees out those under way, which may be nearly done.
+async fn gather<T>(
+    jobs: Vec<impl Future<Output = Result<T, Setback>>>,
+    at_once: usize,
+    mut take: impl FnMut(T),
+) -> Result<(), Setback> {
+    let mut waiting = jobs.into_iter();
+    let mut running: FuturesUnordered<_> = waiting.by_ref().take(at_once).collect();
+    let mut outcome = Ok(());
+    while let Some(finished) = running.next().await {
+        match finished {
+            Ok(value) => take(value),
+            Err(fatal @ Setback::Final(_)) => return Err(fatal),
+            Err(setback) => outcome = outcome.and(Err(setback)),
+        }
+        if outcome.is_ok() {
+            running.extend(waiting.next());
+        }
+    }
+    outcome
 }

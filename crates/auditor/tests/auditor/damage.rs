@@ -1,0 +1,138 @@
+//! An auditor's own damage is repaired. It is never blamed on the ledger, and never excuses it.
+
+use rootbook_protocol::{Fault, Form, Path};
+
+use crate::support::*;
+use crate::{FORMS, Rig};
+
+fn segment_of(rig: &Rig, slice: usize) -> (String, u64) {
+    let is_segment = |name: &str| name.starts_with("segments/") && !name.ends_with("ing");
+    rig.disk.files().into_iter().filter(|(name, _)| is_segment(name)).nth(slice).unwrap()
+}
+
+/// Adds a batch that changes one entry of slice 0, and gives a path in the other half of the slice,
+/// whose hashes the batch reads and does not recompute.
+fn touch_one(chain: &mut Chain, is_forged: bool) -> Path {
+    let entries = chain.entries(chain.head(), 0);
+    let (mut changed, beside) = (entries[0], entries[entries.len() - 1]);
+    changed.amount.0 ^= 2;
+    let assets = chain.at(chain.head()).assets.clone();
+    let slices = vec![vec![changed], vec![], vec![], vec![]];
+    let mut unsigned = chain.compute(Draft { assets, slices });
+    unsigned.table[0].subtree.hash.0[0] ^= u8::from(is_forged);
+    chain.sign(unsigned, |_| {});
+    beside.tag.path()
+}
+
+#[tokio::test(start_paused = true)]
+async fn flipped_bits_in_the_tree_never_halt_it_or_cost_a_batch() {
+    for form in FORMS {
+        let rig = Rig::following(form, 2).await;
+        for round in 0..120 {
+            let chain = rig.world.chain();
+            let entries = &chain.at(chain.head()).entries;
+            let path = entries.keys().nth(round * 37 % entries.len()).unwrap();
+            rig.flip_bit(path, round % 4, round * 29 % 512);
+            rig.cosigns(rig.world.grow(1)).await;
+        }
+        let hub = rig.world.hub();
+        assert!(hub.cosignatures.keys().copied().eq(0..=122));
+        assert!(hub.cosignatures.values().all(|cosignature| cosignature.since == 0));
+        let repairs = hub.reports.iter().filter_map(|report| report.detail.as_ref());
+        assert!(repairs.filter(|detail| detail.contains("own damage")).count() > 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_a_segment_costs_that_slices_piece_alone() {
+    for form in FORMS {
+        let mut rig = Rig::following(form, 4).await;
+        for round in 0..24 {
+            rig.cut_power(round).await;
+            let slice = round as usize % 4;
+            let (file, size) = segment_of(&rig, slice);
+            // From the head of the file to its tail.
+            rig.disk.flip_bit(&file, (8 * size - 1) * round / 23);
+            assert_eq!(rootbook_replica::check(&rig.disk).unwrap()[0].file, file);
+            rig.world.hub().pieces_served.clear();
+            rig.world.hub().pieces = vec![round; 4];
+            rig.start();
+            rig.cosigns(rig.world.grow(1)).await;
+            assert_eq!(rig.world.hub().pieces_served, [slice]);
+        }
+        assert!(rig.world.hub().cosignatures.values().all(|cosignature| cosignature.since == 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn its_own_damage_does_not_hide_a_bad_batch() {
+    for form in FORMS {
+        let rig = Rig::following(form, 4).await;
+        let mut chain = rig.world.chain();
+        let beside = touch_one(&mut chain, true);
+        rig.flip_bit(&beside, 1, 0);
+        rig.world.serve(&chain);
+        let finding = rig.halts().await;
+        assert!(matches!(finding.fault, Fault::BadSlice { slice: 0, .. }));
+        assert_eq!((finding.batch, rig.cosigned()), (Some(5), vec![0, 1, 2, 3, 4]));
+        let repaired = |detail: &String| detail.contains("own damage");
+        assert!(rig.world.hub().reports.iter().any(|report| report.detail.iter().any(repaired)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
+    let mut rig = Rig::following(Form::Blind, 4).await;
+    settle().await;
+    let mut chain = rig.world.chain();
+    let beside = touch_one(&mut chain, false);
+    chain.grow(5);
+    rig.flip_bit(&beside, 1, 0);
+    rig.disk.flip_bit(&segment_of(&rig, 0).0, 1000);
+    rig.world.hub().pieces = vec![7; 4];
+    rig.world.serve(&chain);
+    settle().await;
+    rig.cut_power(1).await;
+    rig.start();
+    settle().await;
+    assert_eq!(rig.cosigned(), [0, 1, 2, 3, 4]);
+    let detail = rig.world.hub().reports.last().unwrap().detail.clone().unwrap();
+    assert!(detail.contains("batch 5 is unjudged"), "{detail}");
+
+    rig.world.hub().pieces = vec![4; 4];
+    rig.cosigns(10).await;
+    assert!(rig.cosigned().into_iter().eq(0..=10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_the_last_accepted_header_lets_no_fork_in() {
+    for slot in [3, 128 + 3] {
+        let mut rig = Rig::following(Form::Blind, 3).await;
+        rig.cut_power(1).await;
+        rig.disk.flip_bit("accepted", 8 * (slot * 512 + 100));
+        assert_eq!(rootbook_replica::check(&rig.disk).unwrap()[0].offset, slot * 512);
+        let mut second = rig.world.chain().fork_after(2);
+        second.grow(2);
+        rig.world.serve(&second);
+        rig.start();
+        assert_eq!(rig.halts().await.fault, Fault::Fork);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_evidence_still_keeps_it_halted() {
+    let mut rig = Rig::following(Form::Blind, 3).await;
+    let mut chain = rig.world.chain();
+    touch_one(&mut chain, true);
+    rig.world.serve(&chain);
+    rig.halts().await;
+    rig.cut_power(1).await;
+    rig.disk.flip_bit("evidence", 500);
+    let mut honest = chain.fork_after(3);
+    honest.grow(2);
+    rig.world.serve(&honest);
+    rig.world.hub().reports.clear();
+    rig.start();
+    settle().await;
+    assert!(rig.has_halted() && rig.cosigned() == [0, 1, 2, 3]);
+}

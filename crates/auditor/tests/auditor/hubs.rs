@@ -1,0 +1,163 @@
+//! Honest ledgers behind hubs that fail, forget, prune and garble. None of it may cause a halt.
+
+use rootbook_protocol::{Encoded, Form, LedgerId, Published, SigningKey};
+use rootbook_wire::State;
+
+use crate::support::*;
+use crate::{FORMS, Rig};
+
+#[tokio::test(start_paused = true)]
+async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
+    for form in FORMS {
+        let mut rig = Rig::new(form, 3).await;
+        rig.settings.replica.slices = "1-3".parse().ok();
+        rig.world.grow(9);
+        rig.world.hubs.iter().for_each(|hub| hub.lock().pieces = vec![9, 2, 6, 0]);
+        rig.start();
+        rig.cosigns(rig.world.grow(3)).await;
+        settle().await;
+        for hub in &rig.world.hubs {
+            let hub = hub.lock();
+            assert!(hub.cosignatures.keys().copied().eq(6..=12));
+            assert!(hub.cosignatures.values().all(|one| one.since == 6));
+            assert!(hub.cosignatures.values().all(|one| one.slices.to_string() == "1-3"));
+            let (report, newest) = (hub.reports.last().unwrap(), hub.chain.signed(12));
+            assert_eq!((report.state, report.header), (State::Ready, Some(newest)));
+            assert_eq!((report.batch, report.root), (Some(12), Some(newest.header.post_root)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
+    let mut rig = Rig::new(Form::Blind, 2).await;
+    rig.settings.repost_ms = 3_600_000;
+    rig.start();
+    rig.world.hubs[1].lock().is_down = true;
+    rig.cosigns(rig.world.grow(140)).await;
+    let first = rig.world.hub().cosignatures.split_off(&41);
+
+    rig.world.hubs[1].lock().is_down = false;
+    until("a late hub has them", || rig.world.hubs[1].lock().cosignatures == first).await;
+
+    rig.world.hub().is_down = true;
+    rig.world.hub().cosignatures.clear();
+    settle().await;
+    rig.world.hub().is_down = false;
+    until("a hub that lost them has them", || rig.world.hub().cosignatures == first).await;
+
+    rig.cut_power(1).await;
+    rig.world.hub().cosignatures.clear();
+    rig.start();
+    until("they outlast the auditor", || rig.world.hub().cosignatures == first).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hub_that_forgets_unnoticed_is_reminded() {
+    let rig = Rig::following(Form::Blind, 3).await;
+    rig.world.hub().cosignatures.clear();
+    until("it was reminded", || rig.cosigned() == [0, 1, 2, 3]).await;
+}
+
+/// Failures, row 9: nothing downloaded goes unchecked, be it a head, a record or a blinder.
+#[tokio::test(start_paused = true)]
+async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
+    let garbles: [fn(&mut Vec<u8>); 7] = [
+        |bytes| bytes[11] ^= 1,
+        |bytes| bytes[12] ^= 1,
+        |bytes| bytes[13] ^= 1,
+        |bytes| bytes[30] ^= 1,
+        |bytes| bytes[86] ^= 1,
+        |bytes| *bytes.last_mut().unwrap() ^= 1,
+        |bytes| _ = bytes.pop(),
+    ];
+    let parts = |slice| [format!("piece {slice}"), format!("slice 2 {slice}")];
+    for (form, part) in (0..4).flat_map(parts).flat_map(|part| FORMS.map(|f| (f, part.clone()))) {
+        for garble in garbles {
+            let mut rig = Rig::new(form, 1).await;
+            rig.world.grow(3);
+            let target = part.clone();
+            rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+                if name == target {
+                    garble(bytes);
+                }
+            }));
+            rig.start();
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            let expected: &[u64] = if part.starts_with("piece") { &[] } else { &[0, 1] };
+            assert_eq!(rig.cosigned(), expected, "{form} {part}");
+            rig.world.hub().tamper = None;
+            rig.cosigns(3).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_hub_that_always_garbles_does_not_stop_a_join() {
+    let mut rig = Rig::new(Form::Open, 2).await;
+    rig.world.hub().tamper = Some(Box::new(|name, bytes| {
+        if name.starts_with("piece") || name.starts_with("slice") {
+            *bytes.last_mut().unwrap() ^= 1;
+        }
+    }));
+    rig.start();
+    rig.cosigns(rig.world.grow(3)).await;
+}
+
+/// Failures, row 10. Nobody that we trust signed these, so they are refused and prove nothing.
+#[tokio::test(start_paused = true)]
+async fn a_header_under_another_key_or_ledger_is_refused() {
+    let stranger = SigningKey::from_seed([3; 32]);
+    for (key, ledger) in [(stranger, LEDGER), (ledger_key(), LedgerId([4; 32]))] {
+        let rig = Rig::following(Form::Blind, 2).await;
+        rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+            if name == "published 3" {
+                let mut published = Published::decode(bytes).unwrap();
+                let mut header = published.signed.header;
+                (header.ledger, header.key_id) = (ledger, key.public().id());
+                published.signed = header.sign(&key);
+                *bytes = published.encode();
+            }
+        }));
+        rig.world.grow(2);
+        settle().await;
+        assert_eq!(rig.cosigned(), [0, 1, 2]);
+        rig.world.hub().tamper = None;
+        rig.cosigns(4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_nobody_keeps_show_as_a_new_start() {
+    for restarts in [false, true] {
+        let mut rig = Rig::following(Form::Open, 3).await;
+        rig.world.hub().is_down = true;
+        settle().await;
+        if restarts {
+            rig.cut_power(1).await;
+            rig.start();
+        }
+        rig.world.grow(17);
+        rig.world.hub().kept_from = 12;
+        rig.world.hub().pieces = vec![14, 12, 16, 13];
+        rig.world.hub().is_down = false;
+        rig.cosigns(20).await;
+        assert_eq!(rig.cosigned(), [0, 1, 2, 3, 16, 17, 18, 19, 20]);
+        assert_eq!(rig.world.hub().cosignatures[&20].since, 16);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wider_range_is_not_claimed_for_earlier_batches() {
+    let mut rig = Rig::new(Form::Blind, 1).await;
+    rig.settings.replica.slices = "0-1".parse().ok();
+    rig.start();
+    rig.cosigns(rig.world.grow(4)).await;
+    rig.cut_power(1).await;
+    rig.settings.replica.slices = None;
+    rig.world.hub().pieces = vec![3; 4];
+    rig.start();
+    rig.cosigns(rig.world.grow(1)).await;
+    let cosignature = rig.world.hub().cosignatures[&5];
+    assert_eq!((cosignature.slices.to_string(), cosignature.since), ("0-3".into(), 4));
+}

@@ -1,0 +1,96 @@
+//! Following with a window, as a proof server does.
+
+use rootbook_host::MemoryDisk;
+use rootbook_protocol::Path;
+use rootbook_replica::{Follower, Phase, Progress, ProveError, Reader, Settings};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::prove_everything;
+use crate::support::*;
+
+struct Running {
+    reader: Reader,
+    progress: watch::Receiver<Progress>,
+    _running: DropGuard,
+}
+
+fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
+    let (host, shutdown) = (host(disk), CancellationToken::new());
+    let follower = Follower::new(host.clone(), world.feed(&host), settings);
+    let (reader, progress) = (follower.reader(), follower.progress());
+    tokio::spawn(follower.run(drop, shutdown.clone()));
+    Running { reader, progress, _running: shutdown.drop_guard() }
+}
+
+impl Running {
+    async fn reaches(&self, batch: u64) {
+        let newest = || self.reader.window().map(|window| *window.end());
+        until("the follower caught up", || newest() == Some(batch)).await;
+    }
+}
+
+/// Failures, row 4: one root, whether by pieces, batch by batch, or from the node's own segments.
+#[tokio::test(start_paused = true)]
+async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() {
+    let mut chain = Chain::new(2, 30);
+    chain.grow(110);
+    let (world, disk) = (World::new(chain, 1).await, MemoryDisk::new());
+    world.hub().pieces = vec![11, 0, 7, 3];
+    let joined = start(&world, &disk, settings(100));
+    joined.reaches(50).await;
+    assert!(!joined.reader.holds_full_window());
+    let head = world.grow(10);
+    joined.reaches(head).await;
+    assert!(joined.reader.holds_full_window());
+    settle().await;
+    drop(joined);
+
+    world.hub().pieces_served.clear();
+    let restarted = start(&world, &disk.power_cut(3), settings(100));
+    restarted.reaches(head).await;
+    assert_eq!(restarted.reader.window(), Some(21..=120));
+    assert_eq!(world.hub().pieces_served, [0; 0]);
+    let chain = world.chain();
+    (21..=120).step_by(9).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_finds_a_flipped_bit_and_the_whole_window_is_mended() {
+    let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
+    let follower = start(&world, &disk, Settings { scrub_records_per_s: 1000, ..settings(4) });
+    follower.reaches(world.grow(9)).await;
+    let chain = world.chain();
+    follower.reader.flip_bit(chain.at(9).entries.keys().next().unwrap(), 1, 5);
+
+    until("it was found", || follower.progress.borrow().phase == Phase::Repairing).await;
+    until("it was mended", || follower.progress.borrow().phase == Phase::Following).await;
+    (6..=9).for_each(|batch| prove_everything(&follower.reader, &chain, batch));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_batch_that_leaves_the_window_is_refused() {
+    let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
+    let follower = start(&world, &disk, settings(4));
+    follower.reaches(world.grow(2)).await;
+    let pinned = follower.reader.pin(1).unwrap();
+    follower.reaches(world.grow(8)).await;
+    assert_eq!(pinned.prove(&Path::ZERO).err(), Some(ProveError::Pruned));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_holds_and_fetches_its_own_slices_alone() {
+    let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
+    let follower = start(&world, &disk, Settings { slices: "1-2".parse().ok(), ..settings(4) });
+    follower.reaches(world.grow(5)).await;
+    assert_eq!(world.hub().pieces_served.iter().copied().max(), Some(2));
+    let newest = follower.reader.newest().unwrap();
+    assert_eq!(newest.prove(&Path::ZERO).err(), Some(ProveError::NotHeld { slice: 0 }));
+    let record = world.chain().entries(5, 2)[0];
+    assert_eq!(newest.prove(&record.tag.path()).unwrap().1, Some(record));
+
+    let unfit =
+        start(&world, &MemoryDisk::new(), Settings { slices: "2-4".parse().ok(), ..settings(4) });
+    until("it halted", || unfit.progress.borrow().phase == Phase::Halted).await;
+    assert!(unfit.progress.borrow().detail.as_ref().unwrap().contains("2-4"));
+}

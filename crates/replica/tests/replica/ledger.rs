@@ -1,0 +1,199 @@
+//! Staging, publishing, serving pieces, and restoring from the node's own archive.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use rootbook_feed::{Archive, Batch, Pieces as _};
+use rootbook_host::{Host, MemoryDisk};
+use rootbook_protocol::{Amount, Form, OpenRecord, decode_slice};
+use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged, Update};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::prove_everything;
+use crate::support::*;
+
+const WINDOW: usize = 4;
+
+struct Node {
+    host: Host,
+    replica: Replica,
+    archive: Archive,
+    fold_limit: watch::Sender<u64>,
+    _running: DropGuard,
+}
+
+fn found(chain: &Chain) -> MemoryDisk {
+    let (disk, genesis) = (MemoryDisk::new(), chain.at(0));
+    for slice in 0..chain.slicing.count() {
+        let assets = Arc::new(genesis.assets.clone());
+        let mut writer = GenesisSlice::create(&disk, chain.slicing, slice, assets).unwrap();
+        for record in chain.entries(0, slice) {
+            writer.push(&[(record.tag.path(), record)]).unwrap();
+        }
+        let summary = writer.finish(&SECRET.blinder(&LEDGER, 0, slice)).unwrap();
+        assert_eq!(summary, genesis.published.table[slice]);
+    }
+    Archive::found(&disk, genesis.published.clone(), genesis.assets.clone()).unwrap();
+    disk
+}
+
+impl Node {
+    async fn start(world: &World, disk: &MemoryDisk, at_least: u64) -> Self {
+        let (host, shutdown) = (host(disk), CancellationToken::new());
+        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        let (writing, stop) = (archive.clone(), shutdown.clone());
+        tokio::spawn(async move { writing.run(stop).await });
+        let mut replica = Replica::new(host.clone(), settings(WINDOW));
+        let (fold_limit, limit) = watch::channel(0);
+        tokio::spawn(replica.upkeep(Some(limit), shutdown.clone()));
+        replica.restore(&world.feed(&host), Some(&archive), at_least).await.unwrap();
+        Self { host, replica, archive, fold_limit, _running: shutdown.drop_guard() }
+    }
+
+    /// Stages the chain's batch from its new balances, and refuses any that `is_bad`.
+    fn stage(
+        &mut self,
+        chain: &Chain,
+        batch: u64,
+        is_bad: impl Fn(Amount) -> bool + Sync,
+    ) -> Result<Staged, StageError<Amount>> {
+        let made = chain.at(batch);
+        let updates = |slice: usize| {
+            let mut records = Vec::from_iter(decode_slice(&made.open[slice]).unwrap().1);
+            // Balances that stay as they are, which must not reach the delta.
+            records.extend(chain.entries(batch, slice).into_iter().take(3));
+            records.sort_by_key(|record: &OpenRecord| record.tag.path());
+            records.dedup();
+            let update = |OpenRecord { tag, asset, amount }| Update {
+                path: tag.path(),
+                tag,
+                asset,
+                change: amount,
+            };
+            records.into_iter().map(update).collect()
+        };
+        let resolve = |new: &Amount, _| if is_bad(*new) { Err(*new) } else { Ok(*new) };
+        self.replica.stage(Arc::new(made.assets.clone()), &SECRET, updates, resolve)
+    }
+
+    async fn commit(&mut self, chain: &Chain, batch: u64) {
+        let staged = self.stage(chain, batch, |_| false).unwrap();
+        let pinned = self.replica.publish(chain.signed(batch));
+        let whole = Batch::whole(pinned.published().clone(), pinned.assets().clone(), staged.open);
+        self.archive.append(whole).await.unwrap();
+        self.archive.flush().await.unwrap();
+        settle().await;
+    }
+}
+
+async fn lone_world(chain: &Chain) -> World {
+    let world = World::new(chain.clone(), 1).await;
+    world.hub().is_down = true;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_refused() {
+    for (slice_bits, entries) in [(0, 50), (2, 200), (6, 1), (8, 0)] {
+        let mut chain = Chain::new(slice_bits, entries);
+        chain.grow(4);
+        let mut other = chain.fork_after(1);
+        other.grow(2);
+        let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+
+        (1..=3).for_each(|batch| drop(node.stage(&other, batch, |_| false).unwrap()));
+        node.replica.discard_after(1);
+        let Err(StageError::Refused(refused)) = node.stage(&chain, 2, |new| !new.is_zero()) else {
+            panic!("the batch was not refused");
+        };
+        assert!(refused.len() > 12, "every refusal is reported, not only the first");
+        for batch in 2..=4 {
+            let (staged, made) = (node.stage(&chain, batch, |_| false).unwrap(), chain.at(batch));
+            assert_eq!((staged.batch, staged.root), (batch, made.published.header().post_root));
+            assert_eq!(staged.table, made.published.table);
+            assert!(staged.open == made.open && staged.blind == made.blind);
+        }
+        let reader = node.replica.reader();
+        assert_eq!(reader.pin(1).err(), Some(PinError::NotYet { newest: 0 }));
+        (1..=4).for_each(|batch| drop(node.replica.publish(chain.signed(batch))));
+        assert_eq!(reader.pin(0).err(), Some(PinError::TooOld { oldest: 1 }));
+        (1..=4).for_each(|batch| prove_everything(&reader, &chain, batch));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pieces_pass_neither_the_fold_limit_nor_the_window() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(24);
+    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
+    let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
+    for batch in 1..=24 {
+        let limit = if batch <= 14 { 3 } else { batch };
+        node.fold_limit.send_replace(limit);
+        node.commit(&chain, batch).await;
+        for (slice, form) in (0..4).flat_map(|slice| [(slice, Form::Open), (slice, Form::Blind)]) {
+            let chunks: Vec<_> =
+                pieces.piece(form, slice).await.unwrap().try_collect().await.unwrap();
+            let piece = chunks.concat();
+            let at = u64::from_be_bytes(piece[4..12].try_into().unwrap());
+            assert!(at <= limit.min((batch + 1).saturating_sub(WINDOW as u64)));
+            assert_eq!(piece, chain.piece(at, form, slice));
+        }
+    }
+    assert!(node.replica.reader().oldest_segment() > Some(14), "folding went on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_power_cut_the_window_comes_back_with_no_peer() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(15);
+    let (world, disk) = (lone_world(&chain).await, found(&chain));
+    let mut node = Node::start(&world, &disk, 0).await;
+    for batch in 1..=14 {
+        node.fold_limit.send_replace(batch - 1);
+        node.commit(&chain, batch).await;
+    }
+    drop(node);
+
+    let mut node = Node::start(&world, &disk.power_cut(1), 14).await;
+    assert_eq!(node.replica.reader().window(), Some(11..=14));
+    node.commit(&chain, 15).await;
+    (12..=15).for_each(|batch| prove_everything(&node.replica.reader(), &chain, batch));
+}
+
+/// The archive once began after the oldest piece's batch, whose table checks that segment.
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_is_filled_from_peers_and_then_needs_none() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(12);
+    let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
+    world.hub().pieces = vec![5, 8, 6, 5];
+    let node = Node::start(&world, &disk, 12).await;
+    node.archive.flush().await.unwrap();
+    drop(node);
+
+    world.hub().is_down = true;
+    let restarted = disk.power_cut(1);
+    let node = tokio::time::timeout(
+        std::time::Duration::from_secs(60),
+        Node::start(&world, &restarted, 12),
+    );
+    let reader = node.await.expect("it waited for a peer").replica.reader();
+    (9..=12).for_each(|batch| prove_everything(&reader, &chain, batch));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_far_behind_catches_up_from_pieces() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(20);
+    let world = World::new(chain.clone(), 1).await;
+    let mut node = Node::start(&world, &found(&chain), 2).await;
+    node.stage(&chain, 3, |_| false).unwrap();
+    world.hub().pieces = vec![15, 14, 16, 17];
+    world.hub().kept_from = 12;
+
+    let feed = world.feed(&node.host);
+    node.replica.restore(&feed, Some(&node.archive), 20).await.unwrap();
+    (17..=20).for_each(|batch| prove_everything(&node.replica.reader(), &chain, batch));
+}

@@ -1,0 +1,183 @@
+//! A hub that serves whatever chain it is given, and keeps whatever it is told.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream;
+use parking_lot::{Mutex, MutexGuard};
+use rootbook_feed::hub::Report;
+use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
+use rootbook_wire::{Refusal, Request, Response, Transport};
+use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::Chain;
+
+/// Sees the name and bytes of each part on its way out, such as `slice 3 1` or `piece 0`.
+pub type Tamper = Box<dyn FnMut(&str, &mut Vec<u8>) + Send>;
+
+#[derive(Clone)]
+pub struct Hub(Arc<Mutex<HubState>>);
+
+pub struct HubState {
+    pub chain: Chain,
+    pub is_down: bool,
+    /// Batches before this one are gone, but for their headers.
+    pub kept_from: u64,
+    /// The batch of each slice's piece.
+    pub pieces: Vec<u64>,
+    pub tamper: Option<Tamper>,
+    /// The slices whose pieces have been asked for.
+    pub pieces_served: Vec<usize>,
+    pub cosignatures: BTreeMap<u64, Cosignature>,
+    pub reports: Vec<Report>,
+    pub evidence: Option<Evidence>,
+}
+
+impl Hub {
+    pub async fn start(transport: Transport, chain: Chain, shutdown: CancellationToken) -> Self {
+        let hub = Self(Arc::new(Mutex::new(HubState {
+            pieces: vec![0; chain.slicing.count()],
+            chain,
+            is_down: false,
+            kept_from: 0,
+            tamper: None,
+            pieces_served: Vec::new(),
+            cosignatures: BTreeMap::new(),
+            reports: Vec::new(),
+            evidence: None,
+        })));
+        let (server, serving) = (transport.listen().await.unwrap(), hub.clone());
+        tokio::spawn(server.serve(move |_, request| serving.clone().handle(request), shutdown));
+        hub
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, HubState> {
+        self.0.lock()
+    }
+
+    async fn handle(self, request: Request) -> Result<Response, Refusal> {
+        if self.lock().is_down {
+            return Err(Refusal::unavailable("down"));
+        }
+        let uri = request.uri().clone();
+        match segments(&uri)[1..] {
+            ["cosignatures"] => {
+                let posted = Cosignature::decode_joined(&read_body(request, 1 << 20).await?);
+                for cosignature in posted.unwrap() {
+                    assert!(cosignature.is_signed());
+                    let old = self.lock().cosignatures.insert(cosignature.batch, cosignature);
+                    assert!(old.is_none_or(|old| old.header == cosignature.header), "a fork");
+                }
+            }
+            ["reports"] => {
+                let report = read_json(request, 1 << 20).await?;
+                self.lock().reports.push(report);
+            }
+            ["evidence"] => {
+                let evidence = Evidence::decode(&read_body(request, 1 << 24).await?);
+                self.lock().evidence = Some(evidence.unwrap());
+            }
+            ["stream", form] => {
+                let (from, range) =
+                    (query(&uri, "from")?.unwrap(), query(&uri, "slices")?.unwrap());
+                if from < self.lock().kept_from {
+                    return Err(Refusal::gone("pruned"));
+                }
+                return Ok(self.stream(parse(form, "form")?, from, range));
+            }
+            ["headers"] => {
+                let (from, count) = (query(&uri, "from")?.unwrap(), query(&uri, "count")?.unwrap());
+                return self.lock().headers(from, count).map(reply::bytes);
+            }
+            ref path => return self.lock().get(path).map(reply::bytes),
+        }
+        Ok(reply::empty())
+    }
+
+    fn stream(self, form: Form, from: u64, range: SliceRange) -> Response {
+        reply::stream(stream::unfold((self, from), move |(hub, next)| async move {
+            sleep(Duration::from_millis(20)).await;
+            let mut state = hub.lock();
+            let (head, mut frames) = (state.chain.head(), Vec::new());
+            if state.is_down || next < state.kept_from {
+                return None;
+            }
+            let mut frame = |kind: FrameKind, payload: Vec<u8>| {
+                frames.extend(kind.prefix(payload.len()).into_iter().chain(payload));
+            };
+            frame(FrameKind::Head, head.to_be_bytes().into());
+            if next <= head {
+                let made = state.chain.at(next).clone();
+                frame(FrameKind::Published, state.published(next).unwrap());
+                let is_new = next == from || made.assets != state.chain.at(next - 1).assets;
+                if form == Form::Open && is_new {
+                    frame(FrameKind::Assets, made.assets.encode());
+                }
+                for slice in range.slices() {
+                    let name = format!("slice {next} {slice}");
+                    frame(FrameKind::Slice, state.send(&name, made.slice(form, slice)));
+                }
+            }
+            drop(state);
+            Some((Ok(Bytes::from(frames)), (hub, next + u64::from(next <= head))))
+        }))
+    }
+}
+
+impl HubState {
+    fn get(&mut self, path: &[&str]) -> Result<Vec<u8>, Refusal> {
+        match *path {
+            ["head"] => self.published(self.chain.head()),
+            ["handovers"] => Ok(Vec::new()),
+            ["batches", batch] => self.published(parse(batch, "batch")?),
+            ["batches", batch, form, slice] => {
+                let made = self.chain.at(self.kept(parse(batch, "batch")?)?);
+                let bytes = made.slice(parse(form, "form")?, parse(slice, "slice")?);
+                Ok(self.send(&format!("slice {batch} {slice}"), bytes))
+            }
+            ["assets", count] => {
+                let newest = &self.chain.at(self.chain.head()).assets;
+                Ok(newest.prefix(parse(count, "count")?).unwrap().encode())
+            }
+            ["pieces", form, slice] => {
+                let slice: usize = parse(slice, "slice")?;
+                self.pieces_served.push(slice);
+                let piece = self.chain.piece(self.pieces[slice], parse(form, "form")?, slice);
+                Ok(self.send(&format!("piece {slice}"), piece))
+            }
+            _ => Err(Refusal::no_route()),
+        }
+    }
+
+    fn published(&mut self, batch: u64) -> Result<Vec<u8>, Refusal> {
+        let bytes = self.chain.at(self.kept(batch)?).published.encode();
+        Ok(self.send(&format!("published {batch}"), bytes))
+    }
+
+    fn headers(&mut self, from: u64, count: u64) -> Result<Vec<u8>, Refusal> {
+        if from > self.chain.head() {
+            return Err(Refusal::not_found("not yet"));
+        }
+        let batches = from..(from + count).min(self.chain.head() + 1);
+        let header =
+            |batch| self.send(&format!("header {batch}"), self.chain.signed(batch).encode());
+        Ok(batches.flat_map(header).collect())
+    }
+
+    fn kept(&self, batch: u64) -> Result<u64, Refusal> {
+        match batch {
+            _ if batch > self.chain.head() => Err(Refusal::not_found("not yet")),
+            _ if batch < self.kept_from => Err(Refusal::gone("pruned")),
+            _ => Ok(batch),
+        }
+    }
+
+    fn send(&mut self, name: &str, mut bytes: Vec<u8>) -> Vec<u8> {
+        self.tamper.iter_mut().for_each(|tamper| tamper(name, &mut bytes));
+        bytes
+    }
+}

@@ -1,0 +1,115 @@
+//! A made-up ledger behind mock hubs, on pipes in memory and a paused clock.
+#![allow(dead_code, reason = "the replica's and the auditor's tests each use a part")]
+
+mod chain;
+mod hub;
+#[path = "../../../../feed/tests/feed/support/pipes.rs"]
+mod pipes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_feed::{FeedClient, LiveTrust, Sources};
+use rootbook_host::{Host, MemoryDisk, Network};
+use rootbook_protocol::{Keyring, Trust};
+use rootbook_replica::Settings;
+use rootbook_wire::{Member, Role, Roster, Transport};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+#[allow(unused_imports)]
+pub use chain::{Chain, Draft, LEDGER, SECRET, Unsigned, commitment, ledger_key};
+pub use hub::{Hub, HubState};
+
+pub struct World {
+    pub hubs: Vec<Hub>,
+    network: Arc<dyn Network>,
+    roster: Roster,
+    _serving: DropGuard,
+}
+
+impl World {
+    pub async fn new(chain: Chain, hubs: u8) -> Self {
+        let member = |name: String, role, key, address| Member {
+            name,
+            role,
+            key: [key; 32],
+            address,
+            public_url: None,
+        };
+        let relay = |n| member(format!("relay-{n}"), Role::Relay, n, Some(format!("relay-{n}:1")));
+        let follower = member("follower".into(), Role::OpenAuditor, 0, None);
+        let roster = Roster::new((1..=hubs).map(relay).chain([follower]).collect()).unwrap();
+        let network: Arc<dyn Network> = Arc::new(pipes::Pipes::default());
+        let (shutdown, mut hubs) = (CancellationToken::new(), Vec::new());
+        for relay in roster.hubs() {
+            let transport = Transport::plain(network.clone(), &relay.name, roster.clone());
+            hubs.push(Hub::start(transport, chain.clone(), shutdown.clone()).await);
+        }
+        Self { hubs, network, roster, _serving: shutdown.drop_guard() }
+    }
+
+    /// The first hub, which a follower prefers.
+    pub fn hub(&self) -> parking_lot::MutexGuard<'_, HubState> {
+        self.hubs[0].lock()
+    }
+
+    pub fn chain(&self) -> Chain {
+        self.hub().chain.clone()
+    }
+
+    pub fn serve(&self, chain: &Chain) {
+        self.hubs.iter().for_each(|hub| hub.lock().chain = chain.clone());
+    }
+
+    /// Adds honest batches, and gives the new head.
+    pub fn grow(&self, batches: u64) -> u64 {
+        let mut chain = self.chain();
+        chain.grow(batches);
+        self.serve(&chain);
+        chain.head()
+    }
+
+    pub fn transport(&self) -> Transport {
+        Transport::plain(self.network.clone(), "follower", self.roster.clone())
+    }
+
+    pub fn feed(&self, host: &Host) -> FeedClient {
+        FeedClient::new(host, self.transport(), trust(), Sources::Hubs, Default::default())
+    }
+}
+
+pub fn trust() -> LiveTrust {
+    watch::channel(Arc::new(Trust::new(LEDGER, ledger_key().public(), Vec::new()))).1
+}
+
+pub fn keyring() -> Keyring {
+    trust().borrow().keyring()
+}
+
+pub fn host(disk: &MemoryDisk) -> Host {
+    Host::inline(disk.clone())
+}
+
+/// Folds every few batches, and leaves damage for batches and proofs to find.
+pub fn settings(retained_versions: usize) -> Settings {
+    let mut settings = Settings::retaining(retained_versions);
+    (settings.upkeep_ms, settings.scrub_records_per_s) = (30, 0);
+    (settings.store.fold_cycle_batches, settings.store.bucket_capacity) = (3, 4);
+    settings
+}
+
+/// The clock is paused, so the minute that this allows passes only while every task is idle.
+pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "never saw that {what}");
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Long enough for anything that was going to happen to have happened.
+pub async fn settle() {
+    sleep(Duration::from_secs(5)).await;
+}
