@@ -18,6 +18,7 @@ use crate::exchange::Exchange;
 use crate::local::{Interrupt, Local, found};
 use crate::report::Report;
 use crate::run::{Load, Run};
+use crate::stages::Stages;
 use crate::usage::{Meter, Usage};
 
 #[derive(clap::Subcommand, Debug)]
@@ -68,6 +69,7 @@ pub struct ClusterBench {
 struct Summary {
     #[serde(flatten)]
     report: Report,
+    stages_ms: Stages,
     #[serde(skip_serializing_if = "Option::is_none")]
     usage: Option<Usage>,
 }
@@ -123,7 +125,7 @@ impl ClusterBench {
             writeln!(out, "{}", serde_json::to_string(&summary)?)?;
         } else {
             summary.usage.iter().try_for_each(|usage| write!(out, "\n{usage}"))?;
-            write!(out, "\n{}", summary.report)?;
+            write!(out, "\n{}\n{}", summary.stages_ms, summary.report)?;
         }
         Ok(if summary.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -167,8 +169,9 @@ impl ClusterBench {
             local.as_deref_mut().map_or(Ok(()), Local::check_running)?;
         }
         let usage = meter.map(|meter| meter.read());
+        let stages_ms = Stages::fetch(&cluster.transport()?).await;
         let report = run.finish().await;
         local.map_or(Ok(()), Local::check_running)?;
-        Ok(Summary { report, usage })
+        Ok(Summary { report, stages_ms, usage })
     }
 }

@@ -22,6 +22,7 @@ mod tally;
 mod bench;
 mod demo;
 mod local;
+mod stages;
 mod usage;
 
 #[cfg(test)]
