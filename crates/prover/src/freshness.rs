@@ -14,7 +14,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_wire::{Role, Transport};
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::RoundSettings;
 
 /// How many batches behind a fresh answer may be.
 pub const ALLOWED_LAG: u64 = 2;
@@ -81,25 +83,26 @@ impl Freshness {
         self.queue.lock().failed_rounds >= FAILURES_BEFORE_GIVING_UP
     }
 
-    /// Holds rounds for ever, one at a time and at most one each `period`. `held` is the newest
-    /// batch that the server can prove.
+    /// Holds rounds for ever, one at a time. `held` is the newest batch that the server can prove.
     pub async fn hold_rounds(
         &self,
         transport: Transport,
         mut held: watch::Receiver<Option<u64>>,
-        period: Duration,
-        timeout: Duration,
+        settings: RoundSettings,
     ) -> ! {
-        let mut poll = Poll::new(transport);
-        let mut pace = (!period.is_zero()).then(|| interval(period));
-        pace.iter_mut().for_each(|pace| pace.set_missed_tick_behavior(MissedTickBehavior::Delay));
+        let timeout = Duration::from_millis(settings.timeout_ms);
+        let mut poll = Poll::new(transport.clone());
+        let mut due = Instant::now();
         loop {
             while !self.needs_round() {
                 self.wanted.notified().await;
             }
-            if let Some(pace) = &mut pace {
-                pace.tick().await;
+            // Timers round up to the millisecond, even for a time that has just passed.
+            if Instant::now() < due {
+                sleep_until(due).await;
             }
+            let servers = transport.roster().with_role(Role::Prover).count();
+            due = (due + settings.period(servers)).max(Instant::now());
             // Whoever arrives after this line waits for the next round: answers to this one may be
             // older than their request.
             let waiting = std::mem::take(&mut self.queue.lock().waiting);

@@ -15,7 +15,6 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
@@ -26,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use prover::Prover;
-pub use settings::Settings;
+pub use settings::{RoundSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 pub async fn run(
@@ -50,11 +49,10 @@ pub async fn run(
     // Every request waits on the rounds, so they have a task to themselves.
     let _rounds = AbortOnDropHandle::new(tokio::spawn({
         let (prover, transport) = (prover.clone(), transport.clone());
-        let period = Duration::from_millis(settings.round_period_ms);
-        let timeout = Duration::from_millis(settings.round_timeout_ms);
+        let rounds = settings.rounds;
         async move {
             let held = prover.reader.subscribe();
-            prover.freshness.hold_rounds(transport, held, period, timeout).await
+            prover.freshness.hold_rounds(transport, held, rounds).await
         }
     }));
     let reader = prover.reader.clone();

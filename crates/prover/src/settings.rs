@@ -1,5 +1,8 @@
 //! Every size and period of a proof server.
 
+use std::num::NonZero;
+use std::time::Duration;
+
 use rootbook_feed::{BoardSettings, ClientSettings};
 use rootbook_wire::Limits;
 use serde::{Deserialize, Serialize};
@@ -9,11 +12,6 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// `host:port` of the users' port.
     pub public_address: String,
-    /// Rounds of questions to the ledger nodes start at least this far apart. That bounds what a
-    /// busy server costs them, and adds up to as much to each proof's latency.
-    pub round_period_ms: u64,
-    /// How long a round waits for a majority, and for this server to come within 2 batches of it.
-    pub round_timeout_ms: u64,
     /// How long a request waits for a batch that the server is about to get.
     pub batch_wait_ms: u64,
     /// Requests for proofs under way, of any size. More get 503.
@@ -22,6 +20,7 @@ pub struct Settings {
     pub large_requests_at_once: usize,
     /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
+    pub rounds: RoundSettings,
     pub limits: Limits,
     pub feed: ClientSettings,
     pub board: BoardSettings,
@@ -32,16 +31,43 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             public_address: "127.0.0.1:7100".into(),
-            round_period_ms: 1,
-            round_timeout_ms: 500,
             batch_wait_ms: 1_000,
             requests_at_once: 8_192,
             large_requests_at_once: 128,
             root_waits_at_once: 4_096,
+            rounds: RoundSettings::default(),
             limits: Limits::default(),
             feed: ClientSettings::default(),
             board: BoardSettings::default(),
             replica: rootbook_replica::Settings::default(),
         }
+    }
+}
+
+/// The rounds of questions to the ledger nodes, by which a server knows that it is fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoundSettings {
+    /// The most rounds a second of this server. Fewer cost the ledger less, and users more time.
+    pub per_s: NonZero<u32>,
+    /// The most of all the roster's proof servers together, shared equally. It keeps any number of
+    /// them, however flooded, from taking the processors that roots need.
+    pub cluster_per_s: NonZero<u32>,
+    /// How long a round waits for a majority, and for this server to come within 2 batches of it.
+    pub timeout_ms: u64,
+}
+
+impl Default for RoundSettings {
+    fn default() -> Self {
+        let per_s = const { NonZero::new(1_000).unwrap() };
+        let cluster_per_s = const { NonZero::new(10_000).unwrap() };
+        Self { per_s, cluster_per_s, timeout_ms: 500 }
+    }
+}
+
+impl RoundSettings {
+    pub(crate) fn period(&self, servers: usize) -> Duration {
+        let own = Duration::from_secs(1) / self.per_s.get();
+        own.max(Duration::from_secs(servers as u64) / self.cluster_per_s.get())
     }
 }

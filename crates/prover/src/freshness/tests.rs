@@ -75,10 +75,10 @@ impl Fixture {
         let transport = Transport::plain(Arc::new(Tcp), "prover", Roster::new(members).unwrap());
         let (held, watched) = watch::channel(Some(held));
         let freshness = Arc::new(Freshness::default());
+        let timeout_ms = timeout.as_millis() as u64;
+        let settings = RoundSettings { timeout_ms, ..RoundSettings::default() };
         let holder = freshness.clone();
-        tokio::spawn(async move {
-            holder.hold_rounds(transport, watched, Duration::ZERO, timeout).await
-        });
+        tokio::spawn(async move { holder.hold_rounds(transport, watched, settings).await });
         Self { nodes: started, held, freshness }
     }
 
@@ -204,4 +204,16 @@ async fn one_round_serves_every_request_that_was_waiting() {
     assert!(requests.iter_mut().all(|request| request.now_or_never().is_none()));
     assert_eq!(join_all(requests).await, [fresh(5); 1000]);
     assert!(fixture.nodes.iter().all(|node| *node.questions.borrow() <= 1));
+}
+
+#[tokio::test]
+async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
+    let start = Instant::now();
+    let fixture = Fixture::start(5, &[(5, Answering)], LONG).await;
+    for _ in 0..102 {
+        fixture.freshness.verdict().await;
+    }
+    let settings = RoundSettings::default();
+    assert!(start.elapsed() >= 100 * settings.period(1));
+    assert_eq!([2, 10, 50].map(|servers| settings.period(servers).as_millis()), [1, 1, 5]);
 }

@@ -4,6 +4,7 @@ mod ledger;
 mod overload;
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer};
 use rootbook_host::MemoryDisk;
@@ -25,10 +26,14 @@ fn patient() -> Settings {
     let public_address = "localhost:80".into();
     Settings {
         public_address,
-        round_timeout_ms: 60_000,
+        rounds: giving_up_after(60_000),
         batch_wait_ms: 60_000,
         ..Settings::default()
     }
+}
+
+fn giving_up_after(timeout_ms: u64) -> RoundSettings {
+    RoundSettings { timeout_ms, ..RoundSettings::default() }
 }
 
 struct Running {
@@ -191,7 +196,7 @@ async fn through_bursts_no_answer_is_stale_or_over_two_batches_behind() {
 async fn a_server_that_is_behind_or_cut_off_says_stale_and_still_proves() {
     let ledger = Ledger::start().await;
     let Running { server, .. } =
-        Running::start(&ledger, Settings { round_timeout_ms: 100, ..patient() }).await;
+        Running::start(&ledger, Settings { rounds: giving_up_after(100), ..patient() }).await;
     let (request, switches) = (request(None, [1]), &ledger.switches);
     let operator = transport(&ledger.network, "ledger-1").peer("prover-1");
     for (seals_ahead, seals_are_down) in [(3, false), (0, true)] {
@@ -223,7 +228,7 @@ async fn after_a_restart_the_first_answer_is_at_the_head() {
     ledger.publish(150).await;
     // With no rounds to hold it back, only catching up keeps the server from answering early.
     ledger.switches.seals_are_down.store(true, SeqCst);
-    let settings = Settings { round_timeout_ms: 1, ..patient() };
+    let settings = Settings { rounds: giving_up_after(1), ..patient() };
     let Running { server, .. } = Running::spawn(&ledger, disk.power_cut(1), settings);
     let answer = eventually(async || server.fetch(&request(None, [1])).await.ok()).await;
     assert_eq!(answer.batch, 155);
