@@ -102,7 +102,7 @@ impl Archive {
         let state = self.0.state.lock();
         let needed = state.floor.unwrap_or(u64::MAX)..state.newest().unwrap_or(0);
         let is_missing =
-            |batch: &u64| !state.stored.contains_key(batch) && !state.held.contains_key(batch);
+            |batch: &u64| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
         // A suspect past the head waits for its owner to append it: the head is not ours to move.
         let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
         let batches = suspects.copied().chain(needed.rev().filter(is_missing));

@@ -17,6 +17,8 @@ const FOLDER: &str = "evidence";
 const SUFFIX: &str = ".evidence";
 /// An auditor halts at its first finding, so it has no honest use for many.
 const EVIDENCE_PER_MEMBER: usize = 4;
+/// For all of one member's together.
+pub(super) const EVIDENCE_BYTES: usize = 256 << 20;
 const DETAIL_CHARS: usize = 1000;
 
 pub(super) struct Desk {
@@ -63,9 +65,12 @@ impl Desk {
             if kept.contains(&name) {
                 return folder.sync().map(Ok);
             }
-            if kept.iter().filter(|kept| kept.starts_with(&prefix)).count() >= EVIDENCE_PER_MEMBER {
-                let message =
-                    format!("a member may leave {EVIDENCE_PER_MEMBER} pieces of evidence");
+            let own = kept.iter().filter(|kept| kept.starts_with(&prefix));
+            let sizes =
+                own.map(|name| folder.open(name)?.size()).collect::<io::Result<Vec<_>>>()?;
+            let bytes = sizes.iter().sum::<u64>() + encoded.len() as u64;
+            if sizes.len() >= EVIDENCE_PER_MEMBER || bytes > EVIDENCE_BYTES as u64 {
+                let message = "this member has left as much evidence as a hub keeps";
                 return Ok(Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message)));
             }
             folder.replace(&name, &encoded)?;

@@ -29,7 +29,6 @@ use shelf::Shelf;
 pub const SEEN: &str = "rootbook-seen";
 
 const MAX_REPORT_BYTES: usize = 16 << 10;
-const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
 /// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
 const OPEN_READERS: &[Role] =
@@ -173,7 +172,7 @@ impl FeedServer {
             (Method::POST, ["v1", "evidence"]) => {
                 caller.require(&[Role::OpenAuditor, Role::BlindAuditor, Role::Prover])?;
                 let _seat = self.seat(&caller, "evidence", 1)?;
-                let encoded = read_body(request, MAX_EVIDENCE_BYTES).await?;
+                let encoded = read_body(request, desk::EVIDENCE_BYTES).await?;
                 desk.file_evidence(&caller.name, encoded).await.map(|()| reply::empty())
             }
             // Evidence may hold open records, so it is not for other auditors.

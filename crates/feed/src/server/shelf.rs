@@ -8,12 +8,16 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rootbook_protocol::{Form, Published, SignedHeader};
 use rootbook_wire::Refusal;
+use tokio::sync::Semaphore;
 
 use crate::archive::{Held, Wanted};
 use crate::{Archive, FeedClient, FeedError, ReadError};
 
-/// Old batches being fetched at once, which bounds the memory that joining followers can claim.
-const BACKFILLS: usize = 64;
+/// Old batches being fetched at once. This bounds the memory that joining followers can claim, and
+/// the load that they can put on the ledger.
+const FETCHING: usize = 4;
+/// Those, and the ones waiting for their turn.
+const BACKFILLS: usize = 1024;
 
 type Backfill = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
 
@@ -21,11 +25,17 @@ pub(super) struct Shelf {
     pub(super) archive: Archive,
     upstream: Option<FeedClient>,
     backfills: Arc<Mutex<BTreeMap<u64, Backfill>>>,
+    turns: Arc<Semaphore>,
 }
 
 impl Shelf {
     pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
-        Self { archive, upstream, backfills: Arc::default() }
+        Self {
+            archive,
+            upstream,
+            backfills: Arc::default(),
+            turns: Arc::new(Semaphore::new(FETCHING)),
+        }
     }
 
     pub(super) fn head(&self) -> Result<Arc<Published>, Refusal> {
@@ -74,7 +84,9 @@ impl Shelf {
             return Err(Refusal::unavailable("too many old batches are being fetched"));
         }
         let (archive, upstream) = (self.archive.clone(), upstream.clone());
+        let turn = self.turns.clone().acquire_owned();
         let fetch = async move {
+            let _turn = turn.await;
             let whole = upstream.batch(batch, Form::Open, None).await?;
             if archive.is_full() {
                 return Err(Refusal::unavailable("the archive's backlog is full"));
