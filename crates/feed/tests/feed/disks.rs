@@ -50,16 +50,35 @@ async fn calls_in_a_clean_run(chain: &Chain) -> u64 {
 async fn power_is_cut_at_every_call_and_again_during_recovery() {
     let chain = Chain::new(NEWEST + 1);
     for call in 0..=calls_in_a_clean_run(&chain).await {
-        for seed in 0..12 {
+        for seed in 0..40 {
             let disk = MemoryDisk::new();
             disk.fail_after(call, DiskFault::PowerOff);
             let durable = write_chain(&disk, &chain).await;
 
             let disk = disk.power_cut(seed);
+            assert_eq!(check(&disk).unwrap(), [], "call {call}, seed {seed}");
             disk.fail_after(seed % 6, DiskFault::PowerOff);
             let durable = durable.max(write_chain(&disk, &chain).await);
             let case = format!("call {call}, seed {seed}");
             assert_recovers(&disk.power_cut(seed + 1), &chain, durable, &case).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_restart_calls_durable_survives_a_power_cut() {
+    let chain = Chain::new(NEWEST + 1);
+    for call in 0..=calls_in_a_clean_run(&chain).await {
+        for seed in 0..8 {
+            let disk = MemoryDisk::new();
+            disk.fail_after(call, DiskFault::Error(ErrorKind::Other, Aftermath::Lost));
+            write_chain(&disk, &chain).await;
+
+            let disk = disk.kill();
+            let Ok(kept) = Kept::open(&disk, Default::default()).await else { continue };
+            let durable = *kept.archive.durable().borrow();
+            let case = format!("call {call}, seed {seed}");
+            assert_recovers(&disk.power_cut(seed), &chain, durable, &case).await;
         }
     }
 }
