@@ -69,9 +69,9 @@ The fault tests passed on their first run, which says little, so eleven bugs wer
 Eight were caught. Of the other three:
 
 - Leaving out the folder sync after a new header file went unseen, because the test ran a second, healing
-  pass before it looked. It now checks the disk after the first power cut too.
+  pass before it looked. It now checks the disk after the first power cut too, and catches it.
 - Leaving out the folder sync at start went unseen, because no test cut the power straight after a restart.
-  One does now.
+  One does now, and catches it.
 - Appending to the cosignature file after a failed write, where the code replaces it, changes nothing that
   can be observed: the same bytes are written to the same place again.
 
