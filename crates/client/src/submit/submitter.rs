@@ -68,9 +68,9 @@ struct Running {
 
 #[derive(Clone, Copy, Default)]
 struct Progress {
-    /// Its newest attempt that a leader has put in the log.
-    ordered: Option<Attempt>,
-    rejected: bool,
+    ticket: Option<u64>,
+    /// The newest term whose leader has put it in the log.
+    ordered_in: Option<u64>,
 }
 
 impl Submitter {
@@ -91,11 +91,8 @@ impl Submitter {
         });
         let shared = self.0.clone();
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let mut submit = Submit { shared: &shared, batch, predecessor, progress, sent: false };
-            let outcome = shared.patiently(submit.run()).await;
-            let rejected = matches!(outcome, Outcome::Rejected(_));
-            submit.progress.send_modify(|progress| progress.rejected = rejected);
-            outcome
+            let submit = Submit { shared: &shared, batch, predecessor, progress };
+            shared.patiently(submit.run()).await
         }));
         async move { task.await.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }) }
     }
@@ -103,18 +100,7 @@ impl Submitter {
     /// Says what became of `id`. Unless it is saved, this ends every submit of it that is under
     /// way, from any process, so "rejected" stays true until somebody submits it afresh.
     pub async fn outcome(&self, id: u64) -> Outcome {
-        let Shared { finder, settings, .. } = &*self.0;
-        let ask_until_answered = async {
-            loop {
-                let leader = finder.find(id).await;
-                let call = leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id });
-                let answer = call.timeout(settings.attempt_timeout).json();
-                if let Some(outcome) = self.0.settle(&leader, id, answer).await {
-                    return outcome;
-                }
-            }
-        };
-        self.0.patiently(ask_until_answered).await
+        self.0.patiently(self.0.fence(id)).await
     }
 
     /// Has the next header hand over to `key`, whose private half every ledger node must already
@@ -130,6 +116,17 @@ impl Shared {
     async fn patiently(&self, work: impl Future<Output = Outcome>) -> Outcome {
         let outcome = timeout(self.settings.patience, work).await;
         outcome.unwrap_or_else(|_| Outcome::Unknown { cause: self.finder.trouble() })
+    }
+
+    async fn fence(&self, id: u64) -> Outcome {
+        loop {
+            let leader = self.finder.find(id).await;
+            let call = leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id });
+            let answer = call.timeout(self.settings.attempt_timeout).json();
+            if let Some(outcome) = self.settle(&leader, id, answer).await {
+                return outcome;
+            }
+        }
     }
 
     /// The outcome that `answer` gives, or `None` once it is time to try again.
@@ -156,6 +153,22 @@ impl Shared {
         sleep(self.settings.retry_pause).await;
         None
     }
+
+    /// Gives up on rows that no leader will log. Only the log can say "rejected", since the id may
+    /// be saved already, or about to be by an earlier attempt.
+    async fn give_up(&self, id: u64, reason: Reason) -> Outcome {
+        match (self.fence(id).await, reason) {
+            (Outcome::Saved { batch, .. }, Reason::TooManyRows { .. }) => {
+                Outcome::Rejected(Reason::SavedWithOtherRows { batch })
+            }
+            (Outcome::Saved { batch, .. }, _) => Outcome::Unknown {
+                cause: format!(
+                    "this id is saved, as batch {batch}, but the ledger's disk is too full to compare its rows with these"
+                ),
+            },
+            _ => Outcome::Rejected(reason),
+        }
+    }
 }
 
 struct Submit<'a> {
@@ -163,43 +176,44 @@ struct Submit<'a> {
     batch: Batch,
     predecessor: Option<Running>,
     progress: watch::Sender<Progress>,
-    /// Whether any attempt may have reached a log. From then on only the ledger can reject.
-    sent: bool,
 }
 
 impl Submit<'_> {
-    async fn run(&mut self) -> Outcome {
+    async fn run(mut self) -> Outcome {
         let (shared, id, began) = (self.shared, self.batch.id, Instant::now());
         let mut leader = shared.finder.find(id).await;
+        // Ticket 0 is older than every fence.
+        let ticket =
+            if self.was_overtaken(&leader, began).await { 0 } else { leader.ticket.ticket };
+        self.progress.send_modify(|progress| progress.ticket = Some(ticket));
         let limit = leader.ticket.max_rows;
         if self.batch.rows.count() > limit {
-            return Outcome::Rejected(Reason::TooManyRows { limit });
-        } else if self.was_overtaken(&leader, began).await {
-            return Outcome::Rejected(Reason::Fenced);
+            return shared.give_up(id, Reason::TooManyRows { limit }).await;
         }
-        let ticket = leader.ticket.ticket;
         loop {
             let attempt = Attempt { ticket, term: leader.ticket.term };
             let after = match self.wait_for_turn(attempt).await {
                 Turn::Now(after) => after,
-                Turn::Never(reason) => return Outcome::Rejected(reason),
                 Turn::WithNewerLeader => {
                     leader = shared.finder.search(id, attempt.term + 1).await;
                     continue;
                 }
             };
             let request = Request { id, attempt, after, rows: self.batch.rows.clone() };
-            if let Some(outcome) = shared.settle(&leader, id, self.send(&leader, request)).await {
-                return outcome;
+            match shared.settle(&leader, id, self.send(&leader, request)).await {
+                Some(Outcome::Rejected(Reason::DiskFull)) => {
+                    return shared.give_up(id, Reason::DiskFull).await;
+                }
+                Some(outcome) => return outcome,
+                None => leader = shared.finder.find(id).await,
             }
-            leader = shared.finder.find(id).await;
         }
     }
 
     /// Whether `outcome` said "rejected" for this id after `began`.
     ///
-    /// No fence can stop a submit that had no ticket yet: to the ledger it is one that started
-    /// later. Only the two sides' stopwatches tell them apart, and an error here sends nothing.
+    /// To the ledger, a submit that had no ticket yet is one that started later. Only the two
+    /// sides' stopwatches tell them apart, and at worst they reject a batch that could be saved.
     async fn was_overtaken(&self, leader: &Leader, began: Instant) -> bool {
         let is_younger = |leader: &Leader, than: Instant| {
             leader
@@ -220,34 +234,25 @@ impl Submit<'_> {
         let Some(Running { id, progress }) = &mut self.predecessor else {
             return Turn::Now(self.batch.after.map(|id| After { id, ticket: attempt.ticket }));
         };
-        let in_log = |seen: &Progress| seen.ordered.is_some_and(|at| at.term >= attempt.term);
-        let ended = progress.wait_for(in_log).await.is_err();
-        let Progress { ordered, rejected } = *progress.borrow();
-        let Attempt { ticket, term } = ordered.unwrap_or(attempt);
-        if rejected && !self.sent {
-            Turn::Never(Reason::AfterRejected { after: *id })
-        } else if term > attempt.term && !ended {
-            Turn::WithNewerLeader
-        } else {
-            Turn::Now(Some(After { id: *id, ticket }))
+        let ended = progress.wait_for(|seen| seen.ordered_in >= Some(attempt.term)).await.is_err();
+        let Progress { ticket, ordered_in } = *progress.borrow();
+        if ordered_in > Some(attempt.term) && !ended {
+            return Turn::WithNewerLeader;
         }
+        Turn::Now(Some(After { id: *id, ticket: ticket.unwrap_or(attempt.ticket) }))
     }
 
-    async fn send(&mut self, leader: &Leader, request: Request) -> Result<Answer, CallError> {
+    async fn send(&self, leader: &Leader, request: Request) -> Result<Answer, CallError> {
         let call = leader.peer.post(SUBMIT_PATH, Body::joined(request.encode()));
-        let sent_before = std::mem::replace(&mut self.sent, true);
         // The status line comes once the request is in the log, and the body once it is decided.
         match call.timeout(self.shared.settings.attempt_timeout).send().await {
             Ok(reply) => {
-                self.progress.send_modify(|progress| progress.ordered = Some(request.attempt));
+                self.progress
+                    .send_modify(|progress| progress.ordered_in = Some(request.attempt.term));
                 reply.json().await
             }
-            Err(error @ (CallError::Unreachable(_) | CallError::Refused(_))) => {
-                self.sent = sent_before;
-                if error.status() == Some(StatusCode::INSUFFICIENT_STORAGE) && !self.sent {
-                    return Ok(Answer::Rejected { reason: Reason::DiskFull });
-                }
-                Err(error)
+            Err(error) if error.status() == Some(StatusCode::INSUFFICIENT_STORAGE) => {
+                Ok(Answer::Rejected { reason: Reason::DiskFull })
             }
             Err(error) => Err(error),
         }
@@ -256,6 +261,5 @@ impl Submit<'_> {
 
 enum Turn {
     Now(Option<After>),
-    Never(Reason),
     WithNewerLeader,
 }

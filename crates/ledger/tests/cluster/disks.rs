@@ -188,6 +188,8 @@ async fn full_disks_refuse_clearly_and_recover() {
     }
     let large = changes(&vec![(1, "BTC", 1); 20_000]);
     sleep(Duration::from_secs(2)).await;
+    // A refusal at the door was once passed on as "rejected", even for an id that was saved.
+    assert!(matches!(cluster.submit(3, large.clone()).await, Outcome::Unknown { .. }));
     assert_eq!(cluster.submit(4, large).await, Outcome::Rejected(Reason::DiskFull));
     assert_eq!(cluster.submitter.outcome(4).await, Outcome::Rejected(Reason::Fenced));
     cluster.machines.iter().for_each(|machine| machine.disk.set_capacity(None));
