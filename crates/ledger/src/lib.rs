@@ -56,6 +56,7 @@ pub use settings::Settings;
 pub use status::Status;
 pub use timings::{BatchTimings, Stage};
 
+use crate::halt::Halt;
 use crate::history::History;
 use crate::node::Node;
 
@@ -70,12 +71,15 @@ pub struct Keys {
 pub enum Error {
     #[error("the ledger node cannot start: {0}")]
     Start(#[from] io::Error),
-    /// A restart recovers from what is durable.
+    /// Restart it, and it recovers from what is durable and from its peers.
     #[error(transparent)]
-    Archive(#[from] WriteError),
+    Archive(WriteError),
+    /// Likewise.
+    #[error("the replicated log has failed: {0}")]
+    Log(String),
 }
 
-/// Runs until `shutdown`, or until the archive's disk fails a sync. A node that halts keeps
+/// Runs until `shutdown`, or until its disk fails. A node that halts keeps
 /// running, to say why.
 pub async fn run(
     host: Host,
@@ -126,15 +130,23 @@ pub async fn run_on(
             .map(drop),
     );
 
-    let hand_over = async {
-        stop.run_until_cancelled(shutdown.cancelled()).await;
+    let wind_down = async {
+        let logged = tokio::select! {
+            biased;
+            () = shutdown.cancelled() => Ok(()),
+            () = stop.cancelled() => Ok(()),
+            cause = node.until_log_fails() => Err(Error::Log(cause)),
+        };
+        // The port stays open until a leader has handed over.
         node.log.shutdown().await;
         stop.cancel();
+        logged
     };
     let archiving = archive.run(stop.clone()).inspect(|_| stop.cancel());
-    let (written, ..) = tokio::join!(biased; archiving, board.run(stop.clone()), hand_over);
+    let (archived, (), logged) =
+        tokio::join!(biased; archiving, board.run(stop.clone()), wind_down);
     tasks.join_all().await;
-    Ok(written?)
+    archived.map_err(Error::Archive).and(logged)
 }
 
 /// All that a node stops doing when it halts.
@@ -148,11 +160,11 @@ async fn take_part(
     tokio::select! {
         biased;
         () = node.until_halted() => {}
-        ended = machine::run(node.clone(), replica, events) => {
-            if let Err(halt) = ended {
-                node.halt(&halt);
-            }
-        }
+        ended = machine::run(node.clone(), replica, events) => match ended {
+            // A failed disk contradicts nothing: `run` ends, and a restart repairs it.
+            Ok(()) | Err(Halt::Archive(WriteError::Stopped(_))) => {}
+            Err(halt) => node.halt(&halt),
+        },
         () = reign::lead(&node) => {}
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
         never = node.history.mend() => match never {},

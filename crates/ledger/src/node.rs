@@ -131,17 +131,27 @@ impl Node {
         if self.halted.borrow().is_none() {
             let reason = halt.to_string();
             tracing::error!("this ledger node has halted: {reason}");
+            self.halted.send_replace(Some(reason.clone()));
             self.log.halt(&reason);
-            self.halted.send_replace(Some(reason));
         }
     }
 
     /// Why the node has halted, if it has.
     pub fn halted(&self) -> Option<String> {
-        self.halted.borrow().clone().or_else(|| match &self.log.status().borrow().phase {
-            Phase::Halted { reason } => Some(reason.clone()),
-            _ => None,
-        })
+        self.halted.borrow().clone()
+    }
+
+    /// Ends if the log stops by itself, which it does after a failed write or sync.
+    pub async fn until_log_fails(&self) -> String {
+        let mut status = self.log.status();
+        loop {
+            if let Phase::Halted { reason } = &status.borrow_and_update().phase
+                && self.halted().is_none()
+            {
+                return reason.clone();
+            }
+            status.changed().await.expect("the log lives as long as the node");
+        }
     }
 
     pub async fn until_halted(&self) {

@@ -31,6 +31,7 @@ pub fn status(node: &Node) -> Status {
         (Phase::Joining { waiting_for }, _) => {
             (State::Joining, Some(format!("waiting for {waiting_for}")))
         }
+        (Phase::Halted { reason }, _) => (State::Stale, Some(format!("stopping: {reason}"))),
         (Phase::DiskFull, _) => (State::Stale, Some("its disk is full".into())),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),

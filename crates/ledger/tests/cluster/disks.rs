@@ -1,9 +1,10 @@
 //! Restarts, and disks that are behind, empty, damaged, old or full.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use rootbook_client::submit::{Outcome, Reason};
-use rootbook_host::DiskImage;
+use rootbook_host::{Aftermath, DiskFault, DiskImage};
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_wire::State;
 use tokio::time::sleep;
@@ -103,6 +104,25 @@ async fn a_flipped_bit_in_any_file_is_repaired() {
         cluster.expect_all_level().await;
     }
     expect_back_in_service(&mut cluster, 1).await;
+}
+
+/// One I/O error once left a node halted until somebody came to restart it.
+#[tokio::test(start_paused = true)]
+async fn a_failed_disk_call_never_halts_a_node() {
+    let mut cluster = Cluster::start(3).await;
+    for calls in 0..24 {
+        let node = calls as usize % 3;
+        cluster.machines[node]
+            .disk
+            .fail_after(calls, DiskFault::Error(ErrorKind::Other, Aftermath::Lost));
+        cluster.trade(8).await;
+        sleep(Duration::from_secs(1)).await;
+        if cluster.has_exited(node) {
+            cluster.kill(node);
+            cluster.boot(node);
+        }
+        cluster.expect_all_level().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
