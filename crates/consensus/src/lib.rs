@@ -118,8 +118,12 @@ impl Consensus {
     /// Durably records a checkpoint. One that is no newer than the current one is ignored. After
     /// an error the node carries on from the current one.
     pub async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        let voters = self.node.log.look(|state| Some(state.trusted()?.voters.clone()));
-        let voters = voters.ok_or_else(|| io::Error::other("this node is not voting"))?;
+        let voters = self.node.log.look(|state| {
+            let committed = Some(checkpoint.applied) <= state.committed.max(state.applied());
+            state.trusted().filter(|_| committed).map(|manifest| manifest.voters.clone())
+        });
+        let unknown = || io::Error::other("this node does not know that the entry is committed");
+        let voters = voters.ok_or_else(unknown)?;
         self.node.log.save_manifest(Arc::new(Manifest { voters, checkpoint })).await
     }
 

@@ -105,7 +105,8 @@ pub enum Phase {
     Voting,
     /// Out of the cluster for now, and back by itself once there is room.
     DiskFull,
-    /// Out of the cluster until restarted. It still answers roll calls if its disk allows.
+    /// Out of the cluster until restarted. It still answers roll calls, unless a write or sync
+    /// failed: then it cannot vouch for its log, and others may be waiting for that restart.
     Halted {
         reason: String,
     },

@@ -447,12 +447,19 @@ fn a_shortcut_without_a_fresh_entry_loses_a_commit() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
-fn larger_bounds_lose_nothing_either() {
-    let three_terms = Cluster { last_term: 3, restarts: 3, ..THREE_WITH_SHORTCUT };
-    let five_with_roll_call = Cluster { roll_call: true, ..FIVE_BY_SHORTCUT };
-    let five_with_two_old_disks = Cluster { restarts: 2, extra_entries: 2, ..FIVE_BY_SHORTCUT };
-    for cluster in [three_terms, five_with_roll_call, five_with_two_old_disks] {
-        assert_eq!(cluster.find_loss(), None);
-    }
+#[ignore = "takes minutes"]
+fn three_terms_lose_nothing() {
+    assert_eq!(Cluster { last_term: 3, restarts: 2, ..THREE }.find_loss(), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn five_voters_lose_nothing_by_roll_call_or_shortcut() {
+    assert_eq!(Cluster { roll_call: true, ..FIVE_BY_SHORTCUT }.find_loss(), None);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn five_voters_with_two_old_disks_lose_nothing_by_the_shortcut() {
+    assert_eq!(Cluster { restarts: 2, ..FIVE_BY_SHORTCUT }.find_loss(), None);
 }

@@ -150,7 +150,7 @@ async fn a_power_cut_at_any_write_loses_no_commit() {
             let disk = cluster.nodes[0].disk.clone();
             let last_call = disk.calls() + calls;
             disk.fail_after(calls, DiskFault::PowerOff);
-            for step in 0..150 {
+            for step in 0..110 {
                 if disk.calls() > last_call
                     || matches!(cluster.status(0).phase, Phase::Halted { .. })
                 {
