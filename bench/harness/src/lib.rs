@@ -1,0 +1,5 @@
+//! What the engine's benchmark and the comparison with its peers have in common.
+
+pub mod measure;
+pub mod rootbook;
+pub mod traffic;

@@ -1,0 +1,296 @@
+//! The engine as a node drives it: slices in parallel, a synced log beside them, folding behind.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rootbook_host::{Disk, File, Lane, OsDisk, Threads, Workers};
+use rootbook_lanes::{Hashable, Lanes};
+use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, OpenRecord, Path, PathProof};
+use rootbook_protocol::{Slicing, Tag, ValueHash};
+use rootbook_store::{Folder, Reader, Settings, Slice, Store, Usage};
+
+use crate::measure::Timing;
+use crate::traffic::{Key, Update, genesis};
+
+const SLICING: Slicing = Slicing::DEFAULT;
+const ASSETS: u16 = 200;
+const LOG_FILE_BYTES: u64 = 64 << 20;
+/// A real log is trimmed behind the archive, which this benchmark does not have.
+const LOG_FILES: usize = 2;
+
+pub trait FromUpdate: Hashable {
+    fn from_update(update: &Update) -> Self;
+}
+
+impl FromUpdate for OpenRecord {
+    fn from_update(Update { key, amount }: &Update) -> Self {
+        Self { tag: Tag(*key), asset: u16::from(key[0]) % ASSETS, amount: Amount((*amount).into()) }
+    }
+}
+
+impl FromUpdate for BlindRecord {
+    fn from_update(Update { key, amount }: &Update) -> Self {
+        let mut value_hash = ValueHash::ZERO;
+        value_hash.0[..8].copy_from_slice(&amount.to_le_bytes());
+        Self { path: Path(*key), value_hash }
+    }
+}
+
+pub struct Rootbook<R> {
+    workers: Arc<dyn Workers>,
+    lanes: Lanes,
+    store: Store,
+    assets: AssetList,
+    slices: Vec<Slice<R>>,
+    readers: Arc<[Reader<R>]>,
+    /// The top of each retained version, newest last.
+    crowns: VecDeque<Crown>,
+    retained: usize,
+    log: Arc<Mutex<Log>>,
+    folder: Arc<Mutex<Folder<R>>>,
+    folding: Option<mpsc::Receiver<Result<Duration>>>,
+}
+
+impl<R: FromUpdate> Rootbook<R> {
+    pub fn new(
+        folder: &std::path::Path,
+        threads: usize,
+        lanes: Lanes,
+        settings: Settings,
+    ) -> Result<Self> {
+        let disk = OsDisk::lock(folder)?;
+        let mut assets = AssetList::default();
+        for asset in 0..ASSETS {
+            assets.insert(format!("A{asset}").parse()?)?;
+        }
+        Ok(Self {
+            workers: Arc::new(Threads::new(threads)?),
+            lanes,
+            retained: settings.retained_versions,
+            store: Store::new(disk.folder("store")?, SLICING, SLICING.all(), settings)
+                .with_lanes(lanes),
+            assets,
+            slices: Vec::new(),
+            readers: Arc::new([]),
+            crowns: VecDeque::new(),
+            log: Arc::new(Mutex::new(Log { disk: disk.folder("log")?, files: 0, current: None })),
+            folder: Arc::default(),
+            folding: None,
+        })
+    }
+
+    /// Writes the segments of a ledger of `entries`.
+    pub fn write_genesis(&self, entries: u64) -> Result<()> {
+        const PART: u64 = 1 << 20;
+        let (lanes, store, assets) = (self.lanes, &self.store, &self.assets);
+        let record = |entry: u32| R::from_update(&genesis(entry.into()));
+        let parts = self.workers.map((0..entries).step_by(PART as usize), |first| {
+            let entries = first as u32..entries.min(first + PART) as u32;
+            let mut by_slice = vec![Vec::new(); SLICING.count()];
+            let records: Vec<_> = entries.clone().map(record).collect();
+            for (entry, path) in entries.zip(R::paths(lanes, &records)) {
+                by_slice[SLICING.slice_of(&path)].push(entry);
+            }
+            by_slice
+        });
+        let written = self.workers.map(0..SLICING.count(), |slice| {
+            let mut keyed = Vec::new();
+            for entries in parts.iter().map(|part| &part[slice]) {
+                let records: Vec<_> = entries.iter().copied().map(record).collect();
+                let leading = |path: Path| u128::from_be_bytes(path.0.as_chunks().0[0]) >> 32 << 32;
+                let paths = R::paths(lanes, &records).into_iter().map(leading);
+                keyed.extend(paths.zip(entries).map(|(path, &entry)| path | u128::from(entry)));
+            }
+            keyed.sort_unstable();
+            let mut loader = store.load(slice, 0)?;
+            for run in keyed.chunks(4096) {
+                loader.push(&run.iter().map(|&key| record(key as u32)).collect::<Vec<_>>())?;
+            }
+            loader.finish_without_tree(assets).map(drop)
+        });
+        Ok(written.into_iter().collect::<Result<(), _>>()?)
+    }
+
+    /// Builds the tree from the segments, which must all be at one batch.
+    pub fn open(&mut self) -> Result<()> {
+        let open = |slice| self.store.open(slice, &self.assets, |_| {});
+        self.slices =
+            self.workers.map(0..SLICING.count(), open).into_iter().collect::<Result<_, _>>()?;
+        self.readers = self.slices.iter().map(Slice::reader).collect();
+        self.crowns = [Crown::new(SLICING, self.slices.iter().map(Slice::subtree))].into();
+        Ok(())
+    }
+
+    /// Takes unsorted, unhashed keys to a durable root.
+    pub fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {
+        let start = Instant::now();
+        let (log, logged) = (self.log.clone(), updates.clone());
+        let logged = self.spawn(Lane::Disk, move || log.lock().unwrap().append::<R>(&logged));
+
+        let batch = self.slices[0].batch() + 1;
+        let (lanes, assets) = (self.lanes, &self.assets);
+        let parts = self.workers.map(updates.chunks(2048), |part| Sorted::<R>::new(lanes, part));
+        let applied = self.workers.map(self.slices.iter_mut().enumerate(), |(index, slice)| {
+            let (paths, records) = Sorted::gather(&parts, index);
+            let set =
+                |at: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(*records[at]));
+            slice
+                .apply(batch, assets, &paths, set)
+                .map(|applied| (applied.subtree, applied.changes.len()))
+        });
+        let applied = applied.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let crown = Crown::new(SLICING, applied.iter().map(|&(subtree, _)| subtree));
+        let root = start.elapsed();
+        ensure!(applied.iter().map(|(_, changes)| changes).sum::<usize>() == updates.len());
+
+        logged.recv()??;
+        self.slices.iter_mut().try_for_each(|slice| slice.publish(batch))?;
+        let durable = start.elapsed();
+        self.crowns.push_back(crown);
+        self.crowns.drain(..self.crowns.len().saturating_sub(self.retained));
+        Ok(Timing { root: Some(root), durable })
+    }
+
+    /// Starts a step of folding in the background, unless the last is still running.
+    pub fn start_folding(&mut self) -> Result<()> {
+        match self.folding.as_ref().map(mpsc::Receiver::try_recv) {
+            Some(Err(_)) => return Ok(()),
+            Some(Ok(outcome)) => drop(outcome?),
+            None => {}
+        }
+        let (folder, readers) = (self.folder.clone(), self.readers.clone());
+        self.folding = Some(self.spawn(Lane::Background, move || {
+            let start = Instant::now();
+            folder.lock().unwrap().step(&readers, u64::MAX).map_err(|(_, error)| error)?;
+            Ok(start.elapsed())
+        }));
+        Ok(())
+    }
+
+    /// Waits for the step of folding under way, and says how long it took.
+    pub fn finish_folding(&mut self) -> Result<Duration> {
+        self.folding.take().map_or(Ok(Duration::ZERO), |folding| folding.recv()?)
+    }
+
+    fn spawn<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> mpsc::Receiver<T> {
+        let (sender, receiver) = mpsc::channel();
+        self.workers.spawn(lane, Box::new(move || drop(sender.send(job()))));
+        receiver
+    }
+
+    /// The whole proof for a live key, under the root of `age` batches ago, modulo the window.
+    pub fn prove(&self, key: &Key, age: usize) -> Result<Proved> {
+        let age = age % self.crowns.len();
+        let crown = &self.crowns[self.crowns.len() - 1 - age];
+        let path = R::paths(self.lanes, &[R::from_update(&Update { key: *key, amount: 1 })])[0];
+        let within = crown.path_to_prove(&path);
+        let pinned =
+            self.readers[SLICING.slice_of(&within)].pin(self.slices[0].batch() - age as u64)?;
+        let proof = crown.extend(&path, pinned.prove(&within, &self.assets)?.0);
+        Ok(Proved { path, proof, root: crown.root().0 })
+    }
+
+    pub fn crown(&self) -> &Crown {
+        self.crowns.back().expect("the store is open")
+    }
+
+    /// How many batches a restart would replay for the slice that is furthest behind.
+    pub fn replay_batches(&self) -> u64 {
+        self.slices[0].batch() - self.readers.iter().map(Reader::segment_batch).min().unwrap_or(0)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.slices.iter().map(Slice::usage).fold(Usage::default(), |sum, usage| Usage {
+            tree: sum.tree + usage.tree,
+            overlay: sum.overlay + usage.overlay,
+            index: sum.index + usage.index,
+            disk: sum.disk + usage.disk,
+        })
+    }
+}
+
+pub struct Proved {
+    path: Path,
+    proof: PathProof,
+    root: [u8; 32],
+}
+
+impl Proved {
+    pub fn holds(&self) -> bool {
+        self.proof.hash(&self.path, 0).0 == self.root
+    }
+}
+
+/// Part of a batch, hashed and in order.
+struct Sorted<R> {
+    records: Vec<R>,
+    paths: Vec<Path>,
+    /// The leading bits of each path above its place.
+    order: Vec<u64>,
+}
+
+impl<R: FromUpdate> Sorted<R> {
+    const PLACE_BITS: u32 = 11;
+
+    fn new(lanes: Lanes, updates: &[Update]) -> Self {
+        let records: Vec<_> = updates.iter().map(R::from_update).collect();
+        let paths = R::paths(lanes, &records);
+        let keyed =
+            |(path, at): (&Path, u64)| leading(path) >> Self::PLACE_BITS << Self::PLACE_BITS | at;
+        let mut order: Vec<_> = paths.iter().zip(0..).map(keyed).collect();
+        order.sort_unstable();
+        Self { records, paths, order }
+    }
+
+    fn gather(parts: &[Self], slice: usize) -> (Vec<Path>, Vec<&R>) {
+        let slice_of = |key: &u64| (key >> (64 - SLICING.bits())) as usize;
+        let mut found = Vec::new();
+        for part in parts {
+            let first = part.order.partition_point(|key| slice_of(key) < slice);
+            for &key in part.order[first..].iter().take_while(|key| slice_of(key) == slice) {
+                let at = key as usize % (1 << Self::PLACE_BITS);
+                found.push((leading(&part.paths[at]), &part.paths[at], &part.records[at]));
+            }
+        }
+        found
+            .sort_unstable_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.cmp(right.1)));
+        found.into_iter().map(|(_, path, record)| (*path, record)).unzip()
+    }
+}
+
+fn leading(path: &Path) -> u64 {
+    u64::from_be_bytes(path.0.as_chunks().0[0])
+}
+
+/// Batches appended to files and synced, as the ledger's log does on each node.
+struct Log {
+    disk: Arc<dyn Disk>,
+    files: usize,
+    current: Option<(Arc<dyn File>, u64)>,
+}
+
+impl Log {
+    fn append<R: FromUpdate>(&mut self, updates: &[Update]) -> Result<()> {
+        let mut bytes = Vec::with_capacity(updates.len() * R::BYTES);
+        updates.iter().for_each(|update| R::from_update(update).write(&mut bytes));
+        let (file, size) = match self.current.take().filter(|(_, size)| *size < LOG_FILE_BYTES) {
+            Some(current) => current,
+            None => {
+                self.files += 1;
+                let file = self.disk.create(&format!("{}.log", self.files % LOG_FILES))?;
+                self.disk.sync()?;
+                (file, 0)
+            }
+        };
+        file.write_at(size, &bytes)?;
+        file.sync()?;
+        self.current = Some((file, size + bytes.len() as u64));
+        Ok(())
+    }
+}
