@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rootbook_client::submit::{Chunk, Kind, Malformed, Reason, Rows, Sign};
+use rootbook_client::submit::{Chunk, Kind, Malformed, Reason, Row, Rows, Sign};
 use rootbook_host::Workers;
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetList, Digest, Path, Secret, Slicing, Tag, sha256};
@@ -26,10 +26,11 @@ struct TaggedRow {
     index: u32,
 }
 
+/// Each slice's rows lie together, since another core will read them.
 struct TaggedChunk {
     rows: Vec<TaggedRow>,
-    /// Each row's slice and its place in `rows`, sorted.
-    by_slice: Vec<(u8, u16)>,
+    /// Where each slice's rows begin, and where the last one's end.
+    starts: Vec<usize>,
 }
 
 /// A batch's rows, each with its tag and path.
@@ -65,7 +66,8 @@ impl Tagged {
         // The leading bytes settle nearly every comparison without a look at the row.
         let leading = |path: &Path| u64::from_be_bytes(*path.0.first_chunk().expect("8 of 32"));
         let rows = self.chunks.iter().flat_map(|chunk| chunk.in_slice(slice));
-        let mut keyed: Vec<_> = rows.map(|row| (leading(&row.path), row)).collect();
+        let mut keyed = Vec::with_capacity(rows.clone().count());
+        rows.for_each(|row| keyed.push((leading(&row.path), row)));
         keyed.sort_unstable_by(|(left_key, left), (right_key, right)| {
             let whole = |row: &TaggedRow| (row.path, row.sign, row.amount);
             left_key.cmp(right_key).then_with(|| whole(left).cmp(&whole(right)))
@@ -79,28 +81,30 @@ impl TaggedChunk {
         let rows = chunk.read()?;
         let names: Vec<_> = rows.iter().map(|row| (row.account, row.asset)).collect();
         let located = Lanes::fastest().locate(secret, &names);
-        let rows: Vec<_> = (rows.iter().zip(located).zip(chunk.first_row()..))
-            .map(|((row, (tag, path)), index)| TaggedRow {
+        let mut order: Vec<_> =
+            located.iter().map(|(_, path)| slicing.slice_of(path) as u16).zip(0u16..).collect();
+        order.sort_unstable_by_key(|&(slice, _)| slice);
+        let start_of = |slice| order.partition_point(|&(other, _)| usize::from(other) < slice);
+        let tagged = |&(_, place): &(u16, u16)| {
+            let (Row { asset, sign, amount, .. }, (tag, path)) =
+                (rows[usize::from(place)], located[usize::from(place)]);
+            TaggedRow {
                 path,
                 tag,
-                asset: row.asset,
-                sign: row.sign,
-                amount: row.amount,
-                index,
-            })
-            .collect();
-        let mut by_slice: Vec<_> =
-            rows.iter().map(|row| slicing.slice_of(&row.path) as u8).zip(0..).collect();
-        by_slice.sort_unstable_by_key(|&(slice, _)| slice);
-        Ok(Self { rows, by_slice })
+                asset,
+                sign,
+                amount,
+                index: chunk.first_row() + u32::from(place),
+            }
+        };
+        Ok(Self {
+            rows: order.iter().map(tagged).collect(),
+            starts: (0..=slicing.count()).map(start_of).collect(),
+        })
     }
 
-    fn in_slice(&self, slice: usize) -> impl Iterator<Item = &TaggedRow> {
-        let start = self.by_slice.partition_point(|&(other, _)| usize::from(other) < slice);
-        let places = self.by_slice[start..]
-            .iter()
-            .take_while(move |(other, _)| usize::from(*other) == slice);
-        places.map(|&(_, place)| &self.rows[usize::from(place)])
+    fn in_slice(&self, slice: usize) -> &[TaggedRow] {
+        &self.rows[self.starts[slice]..self.starts[slice + 1]]
     }
 }
 

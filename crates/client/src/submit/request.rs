@@ -84,3 +84,78 @@ impl Request {
         Ok(Self { id, attempt, after, rows })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::submit::{Kind, Row, RowsBuilder, Sign};
+
+    fn request(rows: &[Row<'_>]) -> Request {
+        let mut builder = RowsBuilder::new(Kind::Changes);
+        rows.iter().for_each(|row| builder.push(*row).unwrap());
+        let (attempt, after) = (Attempt { ticket: 5, term: 2 }, Some(After { id: 6, ticket: 4 }));
+        Request { id: 7, attempt, after, rows: builder.finish() }
+    }
+
+    fn row(account: &str, sign: Sign, amount: u128) -> Row<'_> {
+        Row { account, asset: "BTC".parse().unwrap(), sign, amount }
+    }
+
+    fn count_rows(encoded: Vec<u8>) -> Result<usize, Malformed> {
+        let request = Request::decode(&encoded.into())?;
+        request.rows.chunks().map(|chunk| chunk.read().map(|rows| rows.len())).sum()
+    }
+
+    #[test]
+    fn rows_come_back_in_order_on_both_sides_of_a_chunk_boundary() {
+        let account = "é".repeat(64);
+        for count in [0, 1, 511, 512, 513, 1024] {
+            let sent: Vec<_> =
+                (0..count).map(|n| row(&account, Sign::Minus, u128::MAX >> (n % 128))).collect();
+            let encoded = request(&sent).encode().concat();
+            assert!(encoded.len() <= Request::max_bytes(count));
+            let decoded = Request::decode(&encoded.into()).unwrap();
+            let read: Vec<_> =
+                decoded.rows.chunks().flat_map(|chunk| chunk.read().unwrap()).collect();
+            assert_eq!(read, sent);
+            assert_eq!(
+                (decoded.id, decoded.attempt, decoded.after),
+                (7, request(&[]).attempt, request(&[]).after)
+            );
+        }
+    }
+
+    #[test]
+    fn a_row_is_laid_out_as_documented() {
+        let rows = request(&[row("7", Sign::Minus, 0x0102), row("07", Sign::Minus, 0)]).rows;
+        assert_eq!(rows.encoded()[..9], [1, 0, 0, 0, 2, 0, 0, 0, 17]);
+        assert_eq!(rows.encoded()[41..], *b"\x017\x03BTC\x82\x01\x02\x0207\x03BTC\x00");
+    }
+
+    #[test]
+    fn every_flipped_bit_cut_and_extension_is_refused() {
+        let encoded =
+            request(&[row("a", Sign::Plus, 1), row("b", Sign::Minus, 300)]).encode().concat();
+        assert_eq!(count_rows(encoded.clone()), Ok(2));
+        for bit in 0..8 * encoded.len() {
+            let mut damaged = encoded.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(count_rows(damaged).is_err(), "bit {bit}");
+            assert!(count_rows(encoded[..bit / 8].to_vec()).is_err());
+        }
+        assert!(count_rows([&encoded[..], &[0]].concat()).is_err());
+    }
+
+    #[test]
+    fn the_builder_names_a_bad_row_and_leaves_it_out() {
+        let (mut builder, long) = (RowsBuilder::new(Kind::Balances), "x".repeat(129));
+        builder.push(row("a", Sign::Minus, 0)).unwrap();
+        assert_eq!(builder.push(row("", Sign::Plus, 1)), Err(Malformed::Account { row: 1 }));
+        assert_eq!(builder.push(row(&long, Sign::Plus, 1)), Err(Malformed::Account { row: 1 }));
+        assert_eq!(
+            builder.push(row("b", Sign::Minus, 1)),
+            Err(Malformed::NegativeBalance { row: 1 })
+        );
+        assert_eq!(builder.finish().count(), 1);
+    }
+}

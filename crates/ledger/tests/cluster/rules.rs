@@ -1,17 +1,20 @@
 //! What a batch may hold, and what its id means.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PATH};
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
 use rootbook_ledger::Stage;
-use rootbook_protocol::AssetList;
-use rootbook_wire::StatusCode;
+use rootbook_protocol::{AssetList, Digest, sha256};
+use rootbook_wire::{Body, StatusCode};
+use tokio::time::sleep;
 
-use crate::books::{Line, asset, changes, rows, wide_rows};
+use crate::books::{Line, SECRET, asset, changes, rows, tag, wide_rows};
 use crate::harness::{Cluster, MAX_ROWS, key};
 
 #[tokio::test(start_paused = true)]
@@ -138,6 +141,54 @@ async fn a_saved_id_is_saved_again_only_with_the_same_rows() {
     assert_eq!(cluster.submit(15, changes(&lines)).await, too_low);
     assert_eq!(cluster.submitter.outcome(15).await, too_low);
     cluster.expect_all_level().await;
+}
+
+/// Headers keep the mark for ever, so a release that changed it would forget every saved id's rows.
+#[tokio::test(start_paused = true)]
+async fn the_mark_of_a_batchs_rows_is_as_documented() {
+    let mut cluster = Cluster::start(1).await;
+    let lines = [(1, "BTC", -5), (1, "BTC", 6), (1, "BTC", 2), (2, "ETH", 7), (3, "BTC", 0)];
+    let _ = cluster.save(4, &lines).await;
+    let header = cluster.headers(0).await[1].header;
+    let mut slices = vec![Vec::new(); header.slicing.count()];
+    for (account, name, change) in lines {
+        let path = tag(account, &asset(name)).path();
+        let row =
+            [&path.0[..], &[u8::from(change < 0)], &change.unsigned_abs().to_be_bytes()].concat();
+        slices[header.slicing.slice_of(&path)].push(row);
+    }
+    slices.iter_mut().for_each(|rows| rows.sort());
+    let digests: Vec<_> = slices.iter().map(|rows| sha256(&[&rows.concat()])).collect();
+    let digest = Digest(sha256(&[&[1], &digests.concat()]));
+    assert_eq!(header.rows_mark, SECRET.rows_mark(&header.ledger, 4, &digest));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_requests_is_refused_at_once_and_the_rest_are_decided() {
+    let cluster = Cluster::start(3).await;
+    let (leader, request) = (cluster.leader().await, cluster.request(1, changes(&[])).await);
+    cluster.others(leader).into_iter().for_each(|follower| cluster.cut_off(follower));
+    let send =
+        |_| cluster.peer(leader).post(SUBMIT_PATH, Body::joined(request.encode())).json::<Answer>();
+    let heal = async {
+        sleep(Duration::from_millis(50)).await;
+        cluster.wires.heal();
+    };
+    let (answers, ()) = tokio::join!(join_all((0..40).map(send)), heal);
+    let (decided, refused): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
+    let settings = &cluster.machines[leader].settings;
+    // Those that reach the log before the last arrives leave their places to others.
+    assert!(
+        (settings.max_waiting..=settings.max_waiting + settings.max_unsealed)
+            .contains(&decided.len())
+    );
+    assert!(decided.iter().all(|answer| matches!(answer, Ok(Answer::Saved { batch: 1, .. }))));
+    assert!(
+        refused
+            .iter()
+            .all(|answer| answer.as_ref().unwrap_err().status()
+                == Some(StatusCode::TOO_MANY_REQUESTS))
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,10 @@
 //! One machine's flipped bit is never published.
 
+use std::time::Duration;
+
 use rootbook_client::submit::Outcome;
 use rootbook_wire::State;
+use tokio::time::sleep;
 
 use crate::books::{Line, asset, changes, tag};
 use crate::harness::Cluster;
@@ -12,26 +15,41 @@ async fn expect_halted(cluster: &Cluster, node: usize, at_batch: u64) {
     assert_eq!(status.node.batch, Some(at_batch));
 }
 
+/// Flips a bit of a hash in memory, and gives a batch that needs that hash and does not redo it.
+fn damage(cluster: &Cluster, node: usize) -> Vec<Line> {
+    let path = |account| tag(account, &asset("BTC")).path();
+    cluster.reader(node).flip_bit(&path(0), 1, 9);
+    let neighbours = (0..200).filter(|&account| path(account).shared_bits(&path(0)) == 2);
+    neighbours.map(|account| (account, "BTC", 1)).collect()
+}
+
 /// A certificate log once signed a flipped bit into its history, and had to be retired.
 #[tokio::test(start_paused = true)]
 async fn a_flipped_bit_in_the_leaders_tree_is_never_published() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(1).await;
     let leader = cluster.leader().await;
-    // Damage a node that the batch uses as a sibling and does not rehash.
-    let paths = (0..200).map(|account| (account, tag(account, &asset("BTC")).path()));
-    let damaged = tag(0, &asset("BTC")).path();
-    let neighbours: Vec<Line> = paths
-        .filter(|(_, path)| path.shared_bits(&damaged) == 2)
-        .map(|(account, _)| (account, "BTC", 1))
-        .collect();
-    cluster.reader(leader).flip_bit(&damaged, 1, 9);
+    let neighbours = damage(&cluster, leader);
     let _ = cluster.save(2, &neighbours).await;
     expect_halted(&cluster, leader, 1).await;
 
     let _ = cluster.save(3, &neighbours).await;
     cluster.kill(leader);
     cluster.boot(leader);
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_repairs_a_flipped_bit_before_a_batch_meets_it() {
+    let mut cluster = Cluster::found(3);
+    for machine in &mut cluster.machines {
+        machine.settings.replica.scrub_records_per_s = 10_000;
+    }
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    let neighbours = damage(&cluster, cluster.leader().await);
+    sleep(Duration::from_secs(2)).await;
+    let _ = cluster.save(2, &neighbours).await;
     cluster.expect_all_level().await;
 }
 
