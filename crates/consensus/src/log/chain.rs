@@ -97,16 +97,12 @@ impl Chain {
 
     /// Appends, in place of any entry at or after the slot's index.
     pub fn push(&mut self, slot: Slot) {
-        self.truncate(slot.id.index);
+        self.remove(self.position(slot.id.index)..self.slots.len());
+        self.cached_from = self.cached_from.min(slot.id.index);
         let follows = self.last().is_none_or(|last| last.index + 1 == slot.id.index);
         assert!(follows, "entry {} would leave a hole in the log", slot.id);
         self.cached_bytes += slot.cached_bytes();
         self.slots.push_back(slot);
-    }
-
-    pub fn truncate(&mut self, from: u64) {
-        self.remove(self.position(from)..self.slots.len());
-        self.cached_from = self.cached_from.min(from);
     }
 
     pub fn purge(&mut self, through: LogId) {

@@ -1,8 +1,8 @@
 //! The durable state of one voter: its term, its entries and its checkpoint.
 //!
 //! Files are only ever appended to. Neither a truncation nor a purge is written down: an entry
-//! replaces those at or after its index, and entries that come back after a crash only make the
-//! log longer, as a late message from an old leader would.
+//! replaces those at or after its index. Until then, truncated entries only make the log longer,
+//! as a late message from an old leader would.
 
 mod chain;
 mod file;
@@ -258,10 +258,6 @@ impl Log {
         let (sender, receiver) = oneshot::channel();
         self.submit(state, Box::new(|result| drop(sender.send(result))));
         async { receiver.await.map_err(io::Error::other)? }
-    }
-
-    pub fn truncate(&self, from: u64) {
-        self.update(|state| state.chain.truncate(from));
     }
 
     pub fn purge(self: &Arc<Self>, through: LogId) {

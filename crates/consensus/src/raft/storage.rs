@@ -1,7 +1,7 @@
 //! Our log as openraft's. Its core awaits these calls, so only a new term waits for the disk.
 
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -15,13 +15,26 @@ use crate::log::{Log, Logged, Slot};
 #[derive(Clone)]
 pub struct Storage {
     log: Arc<Log>,
+    view: Arc<Mutex<View>>,
+}
+
+/// What openraft believes that the log itself does not.
+struct View {
     /// Only its term is on disk.
-    vote: Arc<Mutex<Option<Vote>>>,
+    vote: Option<Vote>,
+    /// Entries from here on are truncated, but stay in the log until something replaces them.
+    /// Before a snapshot, openraft truncates even committed entries, if it was restarted since
+    /// they were committed, and a roll call must not miss those.
+    hidden_from: u64,
 }
 
 impl Storage {
     pub fn new(log: Arc<Log>, vote: Option<Vote>) -> Self {
-        Self { log, vote: Arc::new(Mutex::new(vote)) }
+        Self { log, view: Arc::new(Mutex::new(View { vote, hidden_from: u64::MAX })) }
+    }
+
+    fn visible(&self, indexes: Range<u64>) -> Range<u64> {
+        indexes.start..indexes.end.min(self.view.lock().hidden_from)
     }
 }
 
@@ -47,7 +60,8 @@ impl RaftLogReader<Types> for Storage {
                 RaftEntry { log_id: slot.id.into(), payload: EntryPayload::Normal(Data::Unread) }
             }
         };
-        Ok(self.log.look(|state| state.chain.slots(start..end).map(entry).collect()))
+        let indexes = self.visible(start..end);
+        Ok(self.log.look(|state| state.chain.slots(indexes).map(entry).collect()))
     }
 
     async fn limited_get_log_entries(
@@ -55,12 +69,13 @@ impl RaftLogReader<Types> for Storage {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        let slots = self.log.look(|state| self.log.first_slots(state, start..end));
+        let indexes = self.visible(start..end);
+        let slots = self.log.look(|state| self.log.first_slots(state, indexes));
         Ok(self.log.clone().read(slots).await?.into_iter().map(convert::entry).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(*self.vote.lock())
+        Ok(self.view.lock().vote)
     }
 }
 
@@ -68,10 +83,12 @@ impl RaftLogStorage<Types> for Storage {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        Ok(self.log.look(|state| LogState {
-            last_purged_log_id: state.chain.base().map(Into::into),
-            last_log_id: state.chain.last().map(Into::into),
-        }))
+        let indexes = self.visible(0..u64::MAX);
+        let (purged, last) = self.log.look(|state| {
+            (state.chain.base(), state.chain.slots(indexes).next_back().map(|slot| slot.id))
+        });
+        let last_log_id = last.or(purged).map(Into::into);
+        Ok(LogState { last_purged_log_id: purged.map(Into::into), last_log_id })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -80,7 +97,7 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.log.save_term(vote.leader_id.term).await?;
-        *self.vote.lock() = Some(*vote);
+        self.view.lock().vote = Some(*vote);
         Ok(())
     }
 
@@ -105,11 +122,13 @@ impl RaftLogStorage<Types> for Storage {
             }
         }
         self.log.append(entries, Box::new(|result| flushed.io_completed(result)));
+        self.view.lock().hidden_from = u64::MAX;
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<RaftId>) -> io::Result<()> {
-        self.log.truncate(last.map_or(0, |id| id.index() + 1));
+        let mut view = self.view.lock();
+        view.hidden_from = view.hidden_from.min(last.map_or(0, |id| id.index() + 1));
         Ok(())
     }
 

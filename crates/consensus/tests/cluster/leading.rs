@@ -199,6 +199,31 @@ async fn a_follower_behind_the_purged_log_restores_from_the_checkpoint() {
     assert_eq!(cluster.applied(behind).restores, 2);
 }
 
+/// Before installing a snapshot that conflicts with the log, openraft truncates back to the last
+/// commit that it knows of, which after a restart is an old one. That once hid committed entries,
+/// from the state machine and from roll calls, until the snapshot was on disk.
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_conflicts_with_the_log_never_hides_a_commit() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.commit(5).await;
+    cluster.assert_nothing_lost().await;
+    let old = cluster.leader().await;
+    cluster.isolate(old);
+    for _ in 0..20 {
+        cluster.propose(old);
+    }
+    cluster.until("it to step down", || !cluster.status(old).leading).await;
+    cluster.commit(5).await;
+    pause(100).await;
+    for node in cluster.all() {
+        cluster.checkpoint_and_purge(node).await;
+    }
+    pause(5000).await;
+    cluster.switch.heal();
+    cluster.assert_nothing_lost().await;
+    assert_eq!(cluster.applied(old).restores, 2);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_halted_node_is_out_but_still_answers_roll_calls() {
     let mut cluster = Cluster::new(3, 0).await;

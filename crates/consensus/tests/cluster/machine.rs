@@ -50,6 +50,7 @@ pub async fn run(
                 applied.id = Some(id);
                 applied.numbers = state.chunks(8).map(|mut number| number.get_u64()).collect();
                 applied.restores += 1;
+                assert!(applied.restores < 1000, "it is told to restore again and again");
                 log.set_may_lead(true);
             }
             Event::Appended(entry) => {
