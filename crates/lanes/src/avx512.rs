@@ -3,6 +3,7 @@
 //! Safety: an [`Avx512`] exists only once the instructions have been detected, and every load and
 //! store goes through a reference of exactly the width accessed.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
 use crate::state::{INITIAL, NODE_BITS, ROUND_CONSTANTS, State};
@@ -104,10 +105,23 @@ fn round([a, b, c, d, e, f, g, h]: [Word; 8], word: Word, t: usize) -> [Word; 8]
     let xor = |x, y, z| _mm512_ternarylogic_epi32(x, y, z, XOR);
     let sum_e = xor(_mm512_ror_epi32(e, 6), _mm512_ror_epi32(e, 11), _mm512_ror_epi32(e, 25));
     let sum_a = xor(_mm512_ror_epi32(a, 2), _mm512_ror_epi32(a, 13), _mm512_ror_epi32(a, 22));
-    let known_early = add(h, add(word, splat(ROUND_CONSTANTS[t])));
-    let t1 = add(add(known_early, _mm512_ternarylogic_epi32(e, f, g, CHOOSE)), sum_e);
-    let t2 = add(sum_a, _mm512_ternarylogic_epi32(a, b, c, MAJORITY));
-    [add(t1, t2), a, b, c, add(d, t1), e, f, g]
+    // The sums of rotations are ready last, so they are added last. That takes one more addition
+    // than the textbook order, and shortens each round's chain from five steps to three.
+    let early = pinned(add(pinned(add(h, d)), pinned(add(word, splat(ROUND_CONSTANTS[t])))));
+    let chosen = pinned(add(early, _mm512_ternarylogic_epi32(e, f, g, CHOOSE)));
+    let next_e = pinned(add(chosen, sum_e));
+    let t1 = pinned(_mm512_sub_epi32(next_e, d));
+    let next_a = add(pinned(add(t1, _mm512_ternarylogic_epi32(a, b, c, MAJORITY))), sum_a);
+    [pinned(next_a), a, b, c, next_e, e, f, g]
+}
+
+/// Costs no instruction, and stops the compiler from regrouping additions across it.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn pinned(mut word: Word) -> Word {
+    // SAFETY: the template is empty.
+    unsafe { asm!("/* {} */", inout(zmm_reg) word, options(pure, nomem, nostack, preserves_flags)) };
+    word
 }
 
 /// The next word of the schedule, from those 16, 15, 7 and 2 places back.
