@@ -99,8 +99,7 @@ impl<R: FromUpdate> Rootbook<R> {
             let mut keyed = Vec::new();
             for entries in parts.iter().map(|part| &part[slice]) {
                 let records: Vec<_> = entries.iter().copied().map(record).collect();
-                let leading = |path: Path| u128::from_be_bytes(path.0.as_chunks().0[0]) >> 32 << 32;
-                let paths = R::paths(lanes, &records).into_iter().map(leading);
+                let paths = R::paths(lanes, &records).into_iter().map(|path| leading(&path));
                 keyed.extend(paths.zip(entries).map(|(path, &entry)| path | u128::from(entry)));
             }
             keyed.sort_unstable();
@@ -131,11 +130,11 @@ impl<R: FromUpdate> Rootbook<R> {
 
         let batch = self.slices[0].batch() + 1;
         let (lanes, assets) = (self.lanes, &self.assets);
-        let parts = self.workers.map(updates.chunks(2048), |part| Sorted::<R>::new(lanes, part));
+        let parts = self.workers.map(updates.chunks(2048), |part| Part::<R>::new(lanes, part));
         let applied = self.workers.map(self.slices.iter_mut().enumerate(), |(index, slice)| {
-            let (paths, records) = Sorted::gather(&parts, index);
+            let (paths, records) = Part::gather(&parts, index);
             let set =
-                |at: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(*records[at]));
+                |at: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[at]));
             slice
                 .apply(batch, assets, &paths, set)
                 .map(|applied| (applied.subtree, applied.changes.len()))
@@ -227,45 +226,46 @@ impl Proved {
     }
 }
 
-/// Part of a batch, hashed and in order.
-struct Sorted<R> {
-    records: Vec<R>,
-    paths: Vec<Path>,
-    /// The leading bits of each path above its place.
-    order: Vec<u64>,
+/// Part of a batch, hashed and grouped by slice.
+struct Part<R> {
+    entries: Vec<(Path, R)>,
+    /// Where each slice's entries end.
+    ends: Vec<usize>,
 }
 
-impl<R: FromUpdate> Sorted<R> {
-    const PLACE_BITS: u32 = 11;
-
+impl<R: FromUpdate> Part<R> {
     fn new(lanes: Lanes, updates: &[Update]) -> Self {
         let records: Vec<_> = updates.iter().map(R::from_update).collect();
         let paths = R::paths(lanes, &records);
-        let keyed =
-            |(path, at): (&Path, u64)| leading(path) >> Self::PLACE_BITS << Self::PLACE_BITS | at;
-        let mut order: Vec<_> = paths.iter().zip(0..).map(keyed).collect();
-        order.sort_unstable();
-        Self { records, paths, order }
+        let mut next = vec![0; SLICING.count()];
+        paths.iter().for_each(|path| next[SLICING.slice_of(path)] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut entries = vec![(paths[0], records[0]); paths.len()];
+        for entry in paths.into_iter().zip(records) {
+            let place = &mut next[SLICING.slice_of(&entry.0)];
+            entries[*place] = entry;
+            *place += 1;
+        }
+        Self { entries, ends: next }
     }
 
-    fn gather(parts: &[Self], slice: usize) -> (Vec<Path>, Vec<&R>) {
-        let slice_of = |key: &u64| (key >> (64 - SLICING.bits())) as usize;
-        let mut found = Vec::new();
-        for part in parts {
-            let first = part.order.partition_point(|key| slice_of(key) < slice);
-            for &key in part.order[first..].iter().take_while(|key| slice_of(key) == slice) {
-                let at = key as usize % (1 << Self::PLACE_BITS);
-                found.push((leading(&part.paths[at]), &part.paths[at], &part.records[at]));
-            }
-        }
-        found
-            .sort_unstable_by(|left, right| left.0.cmp(&right.0).then_with(|| left.1.cmp(right.1)));
-        found.into_iter().map(|(_, path, record)| (*path, record)).unzip()
+    /// One slice's entries from every part, in path order.
+    fn gather(parts: &[Self], slice: usize) -> (Vec<Path>, Vec<R>) {
+        let start = |part: &Self| slice.checked_sub(1).map_or(0, |before| part.ends[before]);
+        let shares: Vec<_> =
+            parts.iter().map(|part| &part.entries[start(part)..part.ends[slice]]).collect();
+        let entries = shares.concat();
+        // Two paths with 96 bits in common would be refused by the store, not misplaced in silence.
+        let keyed = |((path, _), at): (&(Path, R), u32)| leading(path) | u128::from(at);
+        let mut order: Vec<_> = entries.iter().zip(0..).map(keyed).collect();
+        order.sort_unstable();
+        order.into_iter().map(|key| entries[key as u32 as usize]).unzip()
     }
 }
 
-fn leading(path: &Path) -> u64 {
-    u64::from_be_bytes(path.0.as_chunks().0[0])
+/// A sort key, with room for an index below it.
+fn leading(path: &Path) -> u128 {
+    u128::from_be_bytes(path.0.as_chunks().0[0]) >> 32 << 32
 }
 
 /// Batches appended to files and synced, as the ledger's log does on each node.

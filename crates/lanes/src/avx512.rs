@@ -120,7 +120,9 @@ fn round([a, b, c, d, e, f, g, h]: [Word; 8], word: Word, t: usize) -> [Word; 8]
 #[target_feature(enable = "avx512f")]
 fn pinned(mut word: Word) -> Word {
     // SAFETY: the template is empty.
-    unsafe { asm!("/* {} */", inout(zmm_reg) word, options(pure, nomem, nostack, preserves_flags)) };
+    unsafe {
+        asm!("/* {} */", inout(zmm_reg) word, options(pure, nomem, nostack, preserves_flags))
+    };
     word
 }
 

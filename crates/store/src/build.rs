@@ -116,7 +116,7 @@ impl Assemble for IntoNodes<'_> {
 
     fn join(&mut self, children: [Self::Subtree; FAN_OUT], depth: u32) -> Self::Subtree {
         let mut growth = Growth::new(self.nodes, self.allocator, &[], &[]);
-        let top = growth.inner(children.map(|(node, _)| Child::from(node)), depth);
+        let top = growth.inner(&children.map(|(node, _)| Child::from(node)), depth);
         (top.node, Hash(growth.finish(self.lanes, top).0))
     }
 }

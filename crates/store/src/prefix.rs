@@ -74,10 +74,27 @@ pub fn leading_word(path: &Path) -> u64 {
     u64::from_be_bytes(path.0.as_chunks().0[0])
 }
 
-/// The order of paths, nearly always settled by one word without a call to `memcmp`.
+#[inline]
+fn halves(path: &Path) -> (u128, u128) {
+    let halves = path.0.as_chunks().0;
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+}
+
+/// The order of paths, without the call to `memcmp` that comparing arrays makes.
 #[inline]
 pub fn compare(left: &Path, right: &Path) -> Ordering {
-    leading_word(left).cmp(&leading_word(right)).then_with(|| left.0.cmp(&right.0))
+    halves(left).cmp(&halves(right))
+}
+
+/// The depth at which two paths part, unless they are equal.
+#[inline]
+pub fn shared_bits(left: &Path, right: &Path) -> Option<u32> {
+    let (left, right) = (halves(left), halves(right));
+    match (left.0 ^ right.0, left.1 ^ right.1) {
+        (0, 0) => None,
+        (0, low) => Some(128 + low.leading_zeros()),
+        (high, _) => Some(high.leading_zeros()),
+    }
 }
 
 /// Checks, across any number of calls, that paths rise strictly and stay in one slice.

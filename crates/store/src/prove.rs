@@ -4,15 +4,18 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof};
 
 use crate::fetch::Place;
-use crate::prefix::{Prefix, digit};
+use crate::prefix::{PATH_BITS, Prefix, digit};
 use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Part, Plan, dangling};
 use crate::{Damage, Error, Pinned};
+
+/// The index and then the records are fetched while the walk waits for its own nodes. By this many
+/// levels down, the index has answered.
+const LEVELS_FOR_INDEX: usize = 6 * DIGIT_BITS as usize;
 
 /// Part of an inner node that the walk passes by: a power of two of its children.
 struct Passed {
     children: [NodeRef; FAN_OUT / 2],
     count: usize,
-    depth: u32,
 }
 
 pub fn prove<R: Hashable>(
@@ -22,6 +25,7 @@ pub fn prove<R: Hashable>(
 ) -> Result<(PathProof, Option<R>), Error> {
     let lanes = pinned.shared.store.lanes;
     let mut passed = Vec::with_capacity(32);
+    pinned.window.segment.index.prefetch(Prefix { start: *path, depth: PATH_BITS });
     let bucket = descend(pinned, path, &mut passed)?;
     let entries = pinned.fetch(&[bucket])?.entries();
     let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
@@ -30,8 +34,8 @@ pub fn prove<R: Hashable>(
     let mut plan =
         Plan::new(Some(&pinned.shared.nodes), &lanes.leaves(&entries.paths, &value_hashes));
     let mut siblings = Vec::with_capacity(passed.len() + 8);
-    for Passed { children, count, depth } in passed {
-        siblings.push(plan.join_all(&mut children.map(Part::stored)[..count], depth));
+    for Passed { children, count } in passed {
+        siblings.push(plan.join_all(&mut children.map(Part::stored)[..count], 0));
     }
     let (mut left, mut depth) = (0..entries.len(), bucket.prefix.depth);
     while left.len() > 1 {
@@ -65,13 +69,17 @@ fn descend<R: Hashable>(
         let children =
             nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
         children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
+        if passed.len() == LEVELS_FOR_INDEX {
+            let segment = &pinned.window.segment;
+            segment.prefetch(&segment.index.span(Prefix { start: *path, depth: PATH_BITS }));
+        }
         let own = digit(path, depth, DIGIT_BITS);
         for level in 1..=DIGIT_BITS {
             let count = FAN_OUT >> level;
             let first = own / count * count;
             let mut other = [NodeRef::EMPTY; FAN_OUT / 2];
             other[..count].copy_from_slice(&children[first ^ count..][..count]);
-            passed.push(Passed { children: other, count, depth: depth + level });
+            passed.push(Passed { children: other, count });
 
             let mut held = (first..first + count).filter(|&i| !children[i].is_empty());
             let end = match (held.next(), held.next()) {

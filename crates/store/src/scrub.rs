@@ -97,7 +97,7 @@ fn check_nodes<R: Hashable>(
 
     for (place, part) in rehashed {
         let stored = Part::stored(place.node);
-        if (plan.hash(part), part.weight) != (plan.hash(stored), stored.weight) {
+        if (plan.hash(part), part.weight()) != (plan.hash(stored), stored.weight()) {
             return Err(
                 Damage::in_memory(place.prefix, "a hash does not match what is below it").into()
             );

@@ -11,8 +11,8 @@ use memmap2::{MmapOptions, MmapRaw};
 
 pub type Slot = u32;
 
-/// Two bits of a `u32` are left for whoever refers to a slot.
-pub const SLOT_BITS: u32 = 30;
+/// Three bits of a `u32` are left for whoever refers to a slot.
+pub const SLOT_BITS: u32 = 29;
 const CHUNK_BITS: u32 = 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -54,7 +54,7 @@ impl Slab {
 
     fn reserve(&self, slot: Slot) {
         let index = (slot >> CHUNK_BITS) as usize;
-        let chunk = self.chunks.get(index).expect("a slice has fewer than 2^30 nodes and changes");
+        let chunk = self.chunks.get(index).expect("a slice has fewer than 2^29 nodes and changes");
         chunk.get_or_init(|| {
             let bytes = (8 * self.slot_words) << CHUNK_BITS;
             let chunk = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();

@@ -26,7 +26,6 @@ pub struct Segment<R> {
     pub piece: Piece<R>,
     pub index: Index,
     /// Whether reads are expected to reach the disk.
-    #[allow(dead_code)]
     pub is_cold: bool,
 }
 

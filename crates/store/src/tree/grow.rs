@@ -67,7 +67,7 @@ impl<'a> Growth<'a> {
             let share = std::mem::replace(&mut start, end)..end;
             self.subtree(share, depth + DIGIT_BITS, capacity, chain)
         });
-        self.inner(children, depth)
+        self.inner(&children, depth)
     }
 
     #[inline]
@@ -82,9 +82,16 @@ impl<'a> Growth<'a> {
     }
 
     #[inline]
-    pub fn inner(&mut self, children: [Child; FAN_OUT], depth: u32) -> Child {
-        let part = self.plan.join_all(&mut children.map(|child| child.part), depth);
-        self.add(Kind::Inner, part, children.map(|child| child.node).into())
+    pub fn inner(&mut self, children: &[Child; FAN_OUT], depth: u32) -> Child {
+        let mut parts: [Part; FAN_OUT] = std::array::from_fn(|i| children[i].part);
+        let nodes: [NodeRef; FAN_OUT] = std::array::from_fn(|i| children[i].node);
+        let part = self.plan.join_all(&mut parts, depth);
+        self.add(Kind::Inner, part, nodes.into())
+    }
+
+    pub fn reserve(&mut self, nodes: usize) {
+        self.slots.reserve(nodes + nodes / 8);
+        self.contents.reserve(nodes + nodes / 8);
     }
 
     #[inline]

@@ -7,6 +7,7 @@
 mod grow;
 mod plan;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_lanes::Digest;
@@ -16,7 +17,7 @@ pub use plan::{Part, Plan};
 
 use crate::overlay::Link;
 use crate::prefix::{PATH_BITS, Prefix};
-use crate::slab::{SLOT_BITS, Slab, Slot};
+use crate::slab::{SLOT_BITS, Slab, Slot, prefetch};
 
 /// The levels of the binary tree that one inner node spans.
 pub const DIGIT_BITS: u32 = 2;
@@ -49,7 +50,7 @@ impl NodeRef {
 
     #[inline]
     pub fn kind(self) -> Kind {
-        [Kind::Empty, Kind::Lone, Kind::Bucket, Kind::Inner][(self.0 >> SLOT_BITS) as usize]
+        [Kind::Empty, Kind::Lone, Kind::Bucket, Kind::Inner][(self.0 >> SLOT_BITS) as usize % 4]
     }
 
     #[inline]
@@ -92,6 +93,17 @@ impl From<Bucket> for Body {
     }
 }
 
+type StoredHash = [AtomicU64; HASH_WORDS];
+
+#[inline]
+fn read_hash(words: &StoredHash) -> Digest {
+    let mut hash = [0; 32];
+    for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = word.load(Relaxed).to_ne_bytes();
+    }
+    hash
+}
+
 /// Reads give `None` where a reference is damaged, and never panic.
 pub struct Nodes {
     pub slab: Slab,
@@ -103,12 +115,14 @@ impl Nodes {
     }
 
     #[inline]
-    pub fn hash(&self, slot: Slot) -> Option<Digest> {
-        let mut hash = [0; 32];
-        for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(&self.slab.get(slot)?[..4]) {
-            *bytes = word.load(Relaxed).to_ne_bytes();
-        }
-        Some(hash)
+    fn hash(&self, slot: Slot) -> Option<&StoredHash> {
+        self.slab.get(slot)?.first_chunk()
+    }
+
+    /// Asks ahead for what [`Self::children`] and [`Self::bucket`] read.
+    #[inline]
+    pub fn prefetch_body(&self, node: NodeRef) {
+        self.slab.get(node.slot()).and_then(<[_]>::last).into_iter().for_each(prefetch);
     }
 
     /// The children of an inner node at `depth`. The limit on depth ends a walk round a cycle.
