@@ -15,7 +15,7 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 
 use crate::exchange::Exchange;
-use crate::local::{Interrupt, Local, found};
+use crate::local::{Interrupt, Local, Scratch, found};
 use crate::report::Report;
 use crate::run::{Load, Run};
 use crate::stages::Stages;
@@ -46,17 +46,13 @@ pub enum Bench {
 #[derive(clap::Args, Debug)]
 pub struct ClusterBench {
     /// Use this running cluster, made by `bench init`, instead of starting one
-    #[arg(short, long, value_name = "DIR", conflicts_with_all = ["Exchange", "Plan", "scratch", "keep"])]
+    #[arg(short, long, value_name = "DIR", conflicts_with_all = ["Exchange", "Plan", "Scratch"])]
     cluster: Option<PathBuf>,
     /// Write a line of JSON for each second to this file
     #[arg(long, value_name = "FILE")]
     timeline: Option<PathBuf>,
-    /// Where the cluster's folder goes [default: the temporary folder]
-    #[arg(long, value_name = "DIR")]
-    scratch: Option<PathBuf>,
-    /// Leave the cluster's folder behind, with its logs
-    #[arg(long)]
-    keep: bool,
+    #[command(flatten)]
+    scratch: Scratch,
     #[command(flatten, next_help_heading = "Books")]
     exchange: Exchange,
     #[command(flatten, next_help_heading = "Load")]
@@ -137,13 +133,11 @@ impl ClusterBench {
     ) -> Result<Summary> {
         let max_rows = self.plan.max_rows.max(self.load.traffic.changes);
         let plan = Plan { max_rows, ..self.plan.clone() };
-        let scratch = self.scratch.clone().unwrap_or_else(std::env::temp_dir);
         let began = Instant::now();
-        let mut local = Local::start(&scratch, &self.exchange, &plan, interrupt)?;
+        let mut local = Local::start(&self.scratch, &self.exchange, &plan, interrupt)?;
         let cluster = local.cluster.clone();
         eprintln!("Made {} entries in {:.1?}", HumanCount(local.founded.entries), began.elapsed());
-        if self.keep {
-            local.folder.disable_cleanup(true);
+        if self.scratch.keep {
             eprintln!("The cluster's folder is {}", cluster.path().display());
         }
         let began = Instant::now();

@@ -1,15 +1,17 @@
 //! A throwaway cluster on this machine.
 
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_books::{Dump, Loading};
 use rootbook_client::status::status;
 use rootbook_cluster::{Cluster, Founded, Plan, Supervisor, init_with, stop_signal};
-use rootbook_wire::State;
+use rootbook_wire::{Role, State};
 use tempfile::TempDir;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -63,13 +65,49 @@ pub struct Local {
     pub supervisor: Supervisor,
     pub cluster: Cluster,
     pub founded: Founded,
-    pub folder: TempDir,
+    _folders: Vec<TempDir>,
+}
+
+/// Where a throwaway cluster keeps its files.
+#[derive(clap::Args, Debug, Default)]
+pub struct Scratch {
+    /// Where the cluster's folder goes [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    /// Put the data of all but the ledger nodes here, so that they do not share the ledger's disk
+    #[arg(long, value_name = "DIR")]
+    follower_scratch: Option<PathBuf>,
+    /// Leave the cluster's folder behind, with its logs
+    #[arg(long)]
+    pub keep: bool,
+}
+
+impl Scratch {
+    fn new_folder(&self, parent: &Path) -> Result<TempDir> {
+        let mut builder = tempfile::Builder::new();
+        let folder = builder.prefix("rootbook-").disable_cleanup(self.keep).tempdir_in(parent);
+        folder.with_context(|| format!("cannot make a folder in {}", parent.display()))
+    }
+}
+
+/// Swaps each follower's `data/`, which is still empty, for a link into `elsewhere`.
+fn move_followers(cluster: &Cluster, elsewhere: &Path) -> Result<()> {
+    let roster = cluster.roster()?;
+    let is_follower = |role| !matches!(role, Role::Ledger | Role::Exchange);
+    for member in roster.members().iter().filter(|member| is_follower(member.role)) {
+        let (link, data) =
+            (cluster.path().join(&member.name).join("data"), elsewhere.join(&member.name));
+        fs::DirBuilder::new().mode(0o700).create(&data)?;
+        fs::remove_dir(&link)?;
+        symlink(std::path::absolute(data)?, link)?;
+    }
+    Ok(())
 }
 
 impl Local {
-    /// Makes the cluster in a new folder under `scratch`, and starts its nodes.
+    /// Makes the cluster in a new folder, and starts its nodes.
     pub fn start(
-        scratch: &Path,
+        scratch: &Scratch,
         exchange: &Exchange,
         plan: &Plan,
         interrupt: &Interrupt,
@@ -78,15 +116,20 @@ impl Local {
             plan.hosts.is_empty() && !plan.no_data,
             "for a cluster on other machines, use `bench init`, then `bench cluster -c DIR`"
         );
-        let folder = tempfile::Builder::new().prefix("rootbook-").tempdir_in(scratch);
-        let folder =
-            folder.with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
+        let folder = scratch.new_folder(&scratch.scratch.clone().unwrap_or_else(env::temp_dir))?;
         let path = folder.path().join("cluster");
         let founded =
             tokio::task::block_in_place(|| found(&path, exchange, plan, interrupt.loading()))?;
         let cluster = Cluster::open(&path)?;
-        let supervisor = Supervisor::start(&std::env::current_exe()?, &cluster)?;
-        Ok(Self { supervisor, cluster, founded, folder })
+        let mut folders = vec![folder];
+        if let Some(parent) = &scratch.follower_scratch {
+            let elsewhere = scratch.new_folder(parent)?;
+            move_followers(&cluster, elsewhere.path())
+                .context("cannot move the followers' data")?;
+            folders.push(elsewhere);
+        }
+        let supervisor = Supervisor::start(&env::current_exe()?, &cluster)?;
+        Ok(Self { supervisor, cluster, founded, _folders: folders })
     }
 
     /// Waits for every node. A cluster can work without some, but that is not what was asked for.

@@ -14,7 +14,7 @@ use sysinfo::System;
 
 use self::view::View;
 use crate::exchange::{Entry, Exchange};
-use crate::local::{Interrupt, Local};
+use crate::local::{Interrupt, Local, Scratch};
 use crate::run::{Load, Run, proof_servers};
 use crate::traffic::Traffic;
 
@@ -94,7 +94,7 @@ impl Demo {
             HumanCount(proof_rate.into()),
         ))?;
         let interrupt = Interrupt::listen()?;
-        let mut local = Local::start(&std::env::temp_dir(), &exchange, &plan, &interrupt)?;
+        let mut local = Local::start(&Scratch::default(), &exchange, &plan, &interrupt)?;
         let passed = interrupt.ends(show(&mut local, &exchange, load, &out)).await?;
         Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
