@@ -10,9 +10,11 @@ use rootbook_client::submit::Reason;
 use rootbook_client::submit::api::{Answer, KeyChange, OutcomeQuery, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_consensus::{Phase, Refused};
+use rootbook_host::Lane;
 use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body, reply};
 use tokio::time::{Instant, timeout};
 
+use crate::judge::{Mismatch, check_repeat};
 use crate::node::{Node, View};
 use crate::record::Motion;
 use crate::reign::{Ordered, Reign};
@@ -43,10 +45,19 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     let (reign, view) = leading(node)?;
     let encoded = read_body(call, Request::max_bytes(view.state.max_rows)).await?;
     let received = Instant::now();
-    admit(&Request::decode(&encoded).map_err(Refusal::bad_request)?, &reign, &view)?;
-    check_archive(node, &view)?;
+    let request = Request::decode(&encoded).map_err(Refusal::bad_request)?;
+    admit(&request, &reign, &view)?;
     let motion = Motion::Submit { time_ms: node.host.clock.unix_ms(), request: encoded };
-    let ordered = start(node, reign, motion).await?;
+    let started = async {
+        check_archive(node, &view)?;
+        start(node, reign, motion).await
+    };
+    let ordered = match started.await {
+        Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
+            return Ok(reply::json(&answer_repeat(node, request).await.ok_or(full)?));
+        }
+        started => started?,
+    };
     if let Some(position) = ordered.position {
         node.timings.reached_at(position, Stage::Arrived, arrived);
         node.timings.reached_at(position, Stage::Received, received);
@@ -57,6 +68,21 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
         Ok(serde_json::to_vec(&answer)?.into())
     };
     Ok(reply::typed(reply::JSON, Body::stream(stream::once(answer))))
+}
+
+/// A saved id sent again changes nothing, so it can be answered when the log has no room.
+async fn answer_repeat(node: &Node, request: Request) -> Option<Answer> {
+    let saved = node.history.archive.header_by_id(request.id).await.ok()??.header;
+    let (workers, secret, batch) = (node.host.workers.clone(), node.keys.secret, saved.batch);
+    let check = move || check_repeat(&*workers, &secret, &request, &saved);
+    let verdict = match node.host.workers.run(Lane::Compute, check).await {
+        Ok(()) => Verdict::AlreadySaved { batch },
+        Err(Mismatch::OtherRows) => {
+            Verdict::Stopped { reason: Reason::SavedWithOtherRows { batch } }
+        }
+        Err(Mismatch::Garbled) => Verdict::Void,
+    };
+    Some(answer(node, Some(verdict)).await)
 }
 
 fn admit(request: &Request, reign: &Reign, view: &View) -> Result<(), Refusal> {

@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Malformed, Reason};
 use rootbook_host::Workers;
-use rootbook_protocol::{AssetList, Digest, Header, Secret, SliceSummary};
+use rootbook_protocol::{AssetList, Header, Secret, SliceSummary};
 use rootbook_replica::{Replica, StageError, Staged};
 
-use crate::entries::{Change, Entries, Tagged, Updates};
+use crate::entries::{Change, Tagged, Updates};
 use crate::fences::Rejection;
 use crate::record::Motion;
 use crate::state::State;
@@ -97,7 +97,15 @@ impl Judge<'_> {
         let (id, last_id) = (request.id, self.state.last_id);
         let is_fenced = self.state.fences.stops(id, request.attempt.ticket);
         let judged = match self.saved {
-            Some(saved) => self.repeat(&request, &saved).map(Judgement::from),
+            Some(saved @ Header { batch, .. }) => {
+                match check_repeat(self.workers, self.secret, &request, &saved) {
+                    Ok(()) => Ok(Verdict::AlreadySaved { batch }.into()),
+                    Err(Mismatch::OtherRows) => {
+                        Err(Failure::Rejected(Reason::SavedWithOtherRows { batch }))
+                    }
+                    Err(Mismatch::Garbled) => Err(Failure::Garbled),
+                }
+            }
             None if id < last_id => Err(Failure::Rejected(Reason::IdTooLow { last_id })),
             None if is_fenced => Err(Failure::Rejected(self.state.fences.reason_for(&request))),
             None => self.fresh(time_ms, &request),
@@ -115,32 +123,22 @@ impl Judge<'_> {
         })
     }
 
-    fn repeat(&self, request: &Request, saved: &Header) -> Result<Verdict, Failure> {
-        let batch = saved.batch;
-        match self.entries(request) {
-            Ok(entries) if self.rows_mark(request, &entries) == saved.rows_mark => {
-                Ok(Verdict::AlreadySaved { batch })
-            }
-            Ok(_) | Err(Failure::Rejected(_)) => {
-                Err(Failure::Rejected(Reason::SavedWithOtherRows { batch }))
-            }
-            Err(other) => Err(other),
-        }
-    }
-
     fn fresh(&mut self, time_ms: u64, request: &Request) -> Result<Judgement, Failure> {
         if let Some(reason) = self.state.out_of_turn(request) {
             return Err(Failure::Rejected(reason));
         }
-        let entries = self.entries(request)?;
-        let rows_mark = self.rows_mark(request, &entries);
-        let updates = entries.into_updates(self.replica.staged_assets());
-        let Updates { assets, by_slice } = updates.map_err(Failure::Rejected)?;
+        let (previous, assets) = (self.previous, self.replica.staged_assets());
+        let tagged = Tagged::new(self.workers, self.secret, previous.slicing, &request.rows)?;
+        (self.reach)(Stage::Tagged);
+        let entries = tagged.net(self.workers, &assets);
+        (self.reach)(Stage::Netted);
+        let rows_mark = self.secret.rows_mark(&previous.ledger, request.id, &entries.rows_digest());
+        let Updates { assets, by_slice } =
+            entries.into_updates(assets).map_err(Failure::Rejected)?;
         let by_slice: Vec<_> = by_slice.into_iter().map(Mutex::new).collect();
         let take = |slice: usize| std::mem::take(&mut *by_slice[slice].lock());
         let staged = self.replica.stage(assets.clone(), self.secret, take, Change::resolve)?;
 
-        let previous = self.previous;
         let is_same_list = assets.count() == previous.asset_count;
         let header = Header {
             ledger: previous.ledger,
@@ -162,18 +160,28 @@ impl Judge<'_> {
             Verdict::Publish { id: header.id, batch: header.batch, header: header.hash() };
         Ok(Judgement { verdict, candidate: Some(Candidate { header, assets, staged }) })
     }
+}
 
-    fn entries(&self, request: &Request) -> Result<Entries, Failure> {
-        let tagged = Tagged::new(self.workers, self.secret, self.previous.slicing, &request.rows)?;
-        (self.reach)(Stage::Tagged);
-        let entries = tagged.net(self.workers, &self.replica.staged_assets());
-        (self.reach)(Stage::Netted);
-        Ok(entries)
-    }
+/// Why a request is not a repeat of the batch that has its id.
+pub enum Mismatch {
+    OtherRows,
+    Garbled,
+}
 
-    fn rows_mark(&self, request: &Request, entries: &Entries) -> Digest {
-        self.secret.rows_mark(&self.previous.ledger, request.id, &entries.rows_digest())
-    }
+/// Holds a request against the header that already has its id. Needs no tree, and blocks.
+pub fn check_repeat(
+    workers: &(dyn Workers + 'static),
+    secret: &Secret,
+    request: &Request,
+    saved: &Header,
+) -> Result<(), Mismatch> {
+    let digest = match Tagged::new(workers, secret, saved.slicing, &request.rows) {
+        Ok(tagged) => tagged.net(workers, &AssetList::default()).rows_digest(),
+        Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
+        Err(_) => return Err(Mismatch::OtherRows),
+    };
+    let is_same = secret.rows_mark(&saved.ledger, saved.id, &digest) == saved.rows_mark;
+    is_same.then_some(()).ok_or(Mismatch::OtherRows)
 }
 
 impl From<Malformed> for Failure {

@@ -153,22 +153,6 @@ impl Shared {
         sleep(self.settings.retry_pause).await;
         None
     }
-
-    /// Gives up on rows that no leader will log. Only the log can say "rejected", since the id may
-    /// be saved already, or about to be by an earlier attempt.
-    async fn give_up(&self, id: u64, reason: Reason) -> Outcome {
-        match (self.fence(id).await, reason) {
-            (Outcome::Saved { batch, .. }, Reason::TooManyRows { .. }) => {
-                Outcome::Rejected(Reason::SavedWithOtherRows { batch })
-            }
-            (Outcome::Saved { batch, .. }, _) => Outcome::Unknown {
-                cause: format!(
-                    "this id is saved, as batch {batch}, but the ledger's disk is too full to compare its rows with these"
-                ),
-            },
-            _ => Outcome::Rejected(reason),
-        }
-    }
 }
 
 struct Submit<'a> {
@@ -187,8 +171,12 @@ impl Submit<'_> {
             if self.was_overtaken(&leader, began).await { 0 } else { leader.ticket.ticket };
         self.progress.send_modify(|progress| progress.ticket = Some(ticket));
         let limit = leader.ticket.max_rows;
+        // Only the log can say "rejected": the id may be saved, or about to be by an earlier submit.
         if self.batch.rows.count() > limit {
-            return shared.give_up(id, Reason::TooManyRows { limit }).await;
+            return Outcome::Rejected(match shared.fence(id).await {
+                Outcome::Saved { batch, .. } => Reason::SavedWithOtherRows { batch },
+                _ => Reason::TooManyRows { limit },
+            });
         }
         loop {
             let attempt = Attempt { ticket, term: leader.ticket.term };
@@ -201,12 +189,15 @@ impl Submit<'_> {
             };
             let request = Request { id, attempt, after, rows: self.batch.rows.clone() };
             match shared.settle(&leader, id, self.send(&leader, request)).await {
-                Some(Outcome::Rejected(Reason::DiskFull)) => {
-                    return shared.give_up(id, Reason::DiskFull).await;
-                }
+                Some(full @ Outcome::Rejected(Reason::DiskFull)) => match shared.fence(id).await {
+                    // Saved since the leader looked. Next time it compares the rows.
+                    Outcome::Saved { .. } => sleep(shared.settings.retry_pause).await,
+                    _ => return full,
+                },
                 Some(outcome) => return outcome,
-                None => leader = shared.finder.find(id).await,
+                None => {}
             }
+            leader = shared.finder.find(id).await;
         }
     }
 

@@ -202,14 +202,17 @@ async fn a_follower_that_is_merely_ahead_of_a_node_does_not_halt_it() {
 #[tokio::test(start_paused = true)]
 async fn full_disks_refuse_clearly_and_recover() {
     let mut cluster = Cluster::start(3).await;
-    cluster.trade(3).await;
+    cluster.trade(2).await;
+    let lines = [traffic(3), vec![(1, "BTC", 1); 20_000]].concat();
+    let (large, saved) = (changes(&lines), cluster.save(3, &lines).await);
     for machine in &cluster.machines {
         machine.disk.set_capacity(Some(machine.disk.used_bytes() + (512 << 10)));
     }
-    let large = changes(&vec![(1, "BTC", 1); 20_000]);
     sleep(Duration::from_secs(2)).await;
     // A refusal at the door was once passed on as "rejected", even for an id that was saved.
-    assert!(matches!(cluster.submit(3, large.clone()).await, Outcome::Unknown { .. }));
+    assert_eq!(cluster.submit(3, large.clone()).await, saved);
+    let other_rows = Outcome::Rejected(Reason::SavedWithOtherRows { batch: 2 });
+    assert_eq!(cluster.submit(2, large.clone()).await, other_rows);
     assert_eq!(cluster.submit(4, large).await, Outcome::Rejected(Reason::DiskFull));
     assert_eq!(cluster.submitter.outcome(4).await, Outcome::Rejected(Reason::Fenced));
     cluster.machines.iter().for_each(|machine| machine.disk.set_capacity(None));
