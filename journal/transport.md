@@ -49,6 +49,20 @@ We began with ring because it builds faster. rustls has deprecated it for lackin
 exchange, and its handshake took three times as long, which five million users would each pay. The
 2.5 MB figures overlap, and either is small beside the 12 ms that a real network takes.
 
+aws-lc has a cost that this benchmark hides: it gathers entropy from CPU jitter when a process first
+uses it, which a profile showed to be most of the 30 to 50 ms of CPU in `rootbook status`. A build
+variable turns that off. We left it on, since it changes where keys' randomness comes from.
+
+## The first seconds were always slow
+
+Proof latency was worst whenever the load generator was opening connections, and the profile showed
+nothing, because the time was spent asleep. A script that only calls `dup` beside one idle thread
+found it: the 256th, 512th, 1,024th, 2,048th and 4,096th descriptors each took 24 to 40 ms, on a
+busy machine. Linux doubles the descriptor table there, and in a process with threads it first waits
+for every processor to pass a quiet point. A rush of users would stall the accept loop just when it
+matters. The command now grows the table once, before it has threads. In the script that took
+0.04 ms, and no later call took over 1 ms.
+
 ## Details that are easy to lose
 
 - **Lingering close.** A server that refuses a large body and closes makes the kernel send a reset,

@@ -2,11 +2,15 @@
 
 use std::io;
 
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::supervisor::SUPERVISED;
+
+/// Room for a full port of connections, and the node's files.
+const DESCRIPTORS_RESERVED: u64 = 32_768;
 
 /// Ends at the first Ctrl-C or SIGTERM after this call.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
@@ -33,10 +37,17 @@ pub(crate) async fn supervisor_gone() {
     let _always_dropped = released.await;
 }
 
-/// The usual soft limit of 1,024 files is too few for a proof server's users.
+/// The usual soft limit of 1,024 files is too few for a proof server's users. Call this before
+/// starting any thread.
 pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // Some systems report no hard limit, yet refuse to lift the soft one that far.
     let current = maximum.or(Some(10_240));
     let _best_effort = setrlimit(Resource::Nofile, Rlimit { current, maximum });
+
+    // Linux doubles the table of descriptors as it fills, and in a process with threads each
+    // doubling stalls whoever opens one for tens of milliseconds. So grow it now, when that is free.
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = allowed.min(DESCRIPTORS_RESERVED).saturating_sub(1);
+    let _closed_at_once = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
