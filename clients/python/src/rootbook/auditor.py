@@ -1,0 +1,105 @@
+"""The auditor's decisions (spec section 5), with no network and no disk."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+
+from .assets import extended_assets
+from .chain import Chain, check_link, halt
+from .errors import Halted, Refused, StateDamaged, require
+from .evidence import Fault, bad_slice_evidence, verify_evidence
+from .headers import SignedHeader
+from .published import PublishedBatch
+from .replay import BrokenRule, SliceDelta, SliceState
+from .wire import digest, sized
+
+
+class Auditor:
+    """Replays one form of a key range.
+
+    `states` come from valid pieces, and `oldest` is the batch of the oldest. `chain` must hold the
+    header of each piece: replay then either links them all or halts on a fork. Nothing before the
+    batch `since` may be cosigned.
+    """
+
+    def __init__(
+        self, chain: Chain, is_open: bool, oldest: PublishedBatch, states: Mapping[int, SliceState]
+    ) -> None:
+        self.is_open = is_open
+        self.slices = range(min(states), max(states) + 1)
+        self.since = max(state.batch for state in states.values())
+        self.last = oldest
+        self._chain = chain
+        self._states = dict(states)
+        self._halted: Halted | None = None
+
+    def raise_if_halted(self) -> None:
+        if self._halted is not None:
+            raise Halted(self._halted.fault, self._halted.evidence)
+
+    def observe(self, header: SignedHeader) -> None:
+        """Step 2, for a header from any source."""
+        with self._latching_halts():
+            self._chain.observe(header)
+
+    def screen(self, published: PublishedBatch) -> None:
+        """Steps 1 to 4, which need no slices."""
+        a, b = self.last.header, published.header
+        with self._latching_halts():
+            self._chain.observe(b)
+            require(b.batch == a.batch + 1, f"expected batch {a.batch + 1}, not {b.batch}")
+            check_link(a, b)
+            if not published.is_coherent():
+                raise halt(Fault.INCOHERENT, published.encoded)
+
+    def accept(
+        self, published: PublishedBatch, asset_list: bytes | None, slices: Sequence[bytes]
+    ) -> None:
+        """Steps 1 to 7. `slices` are those of the key range, in order."""
+        self.screen(published)
+        with self._latching_halts():
+            assets = self._check_assets(published.header, asset_list) if self.is_open else None
+            require(len(slices) == len(self.slices), "the number of slices is wrong")
+            numbered = list(zip(self.slices, slices, strict=True))
+            for number, data in numbered:
+                expected = published.rows[number].delta_digest(self.is_open)
+                require(digest(data) == expected, f"slice {number} is not the table's")
+            self._states |= {
+                number: self._replay(published, number, data, assets)
+                for number, data in numbered
+                if self._states[number].batch < published.header.batch
+            }
+        self._chain.hold(published.header)
+        self.last = published
+
+    def _check_assets(self, header: SignedHeader, asset_list: bytes | None) -> list[bytes]:
+        if asset_list is None:
+            raise Refused("an open auditor needs the asset list")
+        assets = extended_assets(self.last.header, header, asset_list)
+        if assets is None:
+            raise halt(
+                Fault.BAD_ASSETS, self.last.header.encoded, header.encoded, sized(asset_list)
+            )
+        return assets
+
+    def _replay(
+        self, published: PublishedBatch, number: int, data: bytes, assets: Sequence[bytes] | None
+    ) -> SliceState:
+        before = self._states[number]
+        try:
+            return SliceDelta.decode(data, number, published, assets).replay(before)
+        except BrokenRule as rule:
+            evidence = bad_slice_evidence(self.last, published, number, data, before, assets)
+            try:
+                fault = verify_evidence(self._chain.keyring, evidence)
+            except Refused as unfounded:
+                raise StateDamaged(f"slice {number}: {unfounded}") from rule
+            raise Halted(fault, evidence) from rule
+
+    @contextmanager
+    def _latching_halts(self) -> Iterator[None]:
+        self.raise_if_halted()
+        try:
+            yield
+        except Halted as halted:
+            self._halted = halted
+            raise

@@ -1,0 +1,124 @@
+"""The `rootbook-py` command."""
+
+import argparse
+import json
+import logging
+import re
+import signal
+import sys
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+from .conform import serve
+from .errors import Refused
+from .evidence import verify_evidence
+from .follower import Follower, Settings
+from .headers import SignedHeader
+from .identity import client_context, load_key
+from .proofs import verify_proof
+from .receipts import verify_receipt
+from .store import Store
+from .strict_json import hex_bytes
+from .trust import Trust
+from .wire import decode_joined
+
+_REFUSED, _UNUSABLE, _HALTED = 1, 2, 3
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = _parser().parse_args(argv)
+    try:
+        status: int = arguments.run(arguments)
+    except Refused as refusal:
+        print(f"refused: {refusal}", file=sys.stderr)
+        return _REFUSED
+    except OSError as error:
+        print(f"error: {error}", file=sys.stderr)
+        return _UNUSABLE
+    return status
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="rootbook-py", description="Check a Rootbook ledger.")
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    verify = commands.add_parser("verify", help="check a receipt")
+    verify.add_argument("receipt", type=Path)
+    verify.add_argument("--trust", type=Path, required=True, help="trust.json")
+    verify.set_defaults(run=_verify)
+
+    proof = commands.add_parser("proof", help="check a proof against a root that you trust")
+    proof.add_argument("proof", type=Path, help="a file that holds the proof as hex")
+    proof.add_argument("--root", required=True, metavar="HEX")
+    proof.add_argument("--path", required=True, action="append", metavar="HEX", help="repeatable")
+    proof.set_defaults(run=_proof)
+
+    evidence = commands.add_parser("evidence", help="name the fault that evidence shows")
+    evidence.add_argument("evidence", type=Path)
+    evidence.add_argument("--trust", type=Path, required=True, help="trust.json")
+    evidence.add_argument("--handovers", type=Path, help="signed headers, joined")
+    evidence.set_defaults(run=_evidence)
+
+    audit = commands.add_parser("audit", help="follow a cluster, and cosign its batches")
+    audit.add_argument(
+        "--relay", required=True, action="append", metavar="HOST:PORT", help="repeatable"
+    )
+    audit.add_argument("--ca", type=Path, required=True, help="the cluster's ca.pem")
+    audit.add_argument("--trust", type=Path, required=True, help="trust.json")
+    audit.add_argument("--key", type=Path, required=True, help="Ed25519, as PKCS#8 PEM")
+    audit.add_argument("--form", required=True, choices=["open", "blind"])
+    audit.add_argument("--data", type=Path, required=True, help="for its last header and evidence")
+    audit.add_argument("--slices", type=_key_range, metavar="FIRST-LAST", help="default: all")
+    audit.set_defaults(run=_audit)
+
+    conform = commands.add_parser("conform", help="speak the conformance line protocol")
+    conform.set_defaults(run=_conform)
+    return parser
+
+
+def _key_range(text: str) -> range:
+    match = re.fullmatch(r"([0-9]{1,3})-([0-9]{1,3})", text)
+    if match is None or not int(match[1]) <= int(match[2]) <= 255:
+        raise argparse.ArgumentTypeError("expected FIRST-LAST, with FIRST <= LAST <= 255")
+    return range(int(match[1]), int(match[2]) + 1)
+
+
+def _verify(arguments: argparse.Namespace) -> int:
+    verified = verify_receipt(Trust.load(arguments.trust), arguments.receipt.read_bytes())
+    print(json.dumps(verified.to_json()))
+    return 0
+
+
+def _proof(arguments: argparse.Namespace) -> int:
+    proof = hex_bytes(arguments.proof.read_text("ascii", "replace").strip())
+    paths = [hex_bytes(path) for path in arguments.path]
+    values = verify_proof(hex_bytes(arguments.root, 32), paths, proof)
+    print(json.dumps({"values": [value and value.hex() for value in values]}))
+    return 0
+
+
+def _evidence(arguments: argparse.Namespace) -> int:
+    handovers = arguments.handovers.read_bytes() if arguments.handovers else b""
+    keyring = Trust.load(arguments.trust).keyring
+    keyring = keyring.after_handovers(decode_joined(SignedHeader.read, handovers))
+    print(verify_evidence(keyring, arguments.evidence.read_bytes()))
+    return 0
+
+
+def _audit(arguments: argparse.Namespace) -> int:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    keyring, key = Trust.load(arguments.trust).keyring, load_key(arguments.key)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with closing(Store(arguments.data)) as store:
+        tls = client_context(arguments.ca, arguments.key, store.folder)
+        is_open = arguments.form == "open"
+        settings = Settings(arguments.relay, tls, keyring, key, is_open, arguments.slices)
+        with suppress(KeyboardInterrupt):
+            Follower(settings, store).run()
+        return _HALTED if store.evidence_path.exists() else 0
+
+
+def _conform(_: argparse.Namespace) -> int:
+    serve(sys.stdin.buffer, sys.stdout)
+    return 0

@@ -1,0 +1,82 @@
+"""A client of one relay's feed (spec section 9)."""
+
+import ssl
+from collections.abc import Generator, Iterator
+from contextlib import closing, contextmanager
+from http.client import HTTPException, HTTPResponse, HTTPSConnection
+from urllib.parse import urlsplit
+
+from .errors import Refused, require
+
+BINARY = "application/octet-stream"
+
+_SILENCE_SECONDS = 5
+_MAX_FRAME = 64 << 20
+_MAX_ERROR_BODY = 500
+
+
+class FeedError(Exception):
+    """A relay could not be reached, or refused with the HTTP `status`."""
+
+    def __init__(self, message: str, status: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Relay:
+    """Keeps one connection alive between calls, so each thread needs its own."""
+
+    def __init__(self, address: str, context: ssl.SSLContext) -> None:
+        try:
+            parts = urlsplit("//" + address.removeprefix("https://"))
+            host, port = parts.hostname, parts.port
+        except ValueError:
+            host = port = None
+        if not host or not port:
+            raise Refused(f"the relay address {address!r} is not HOST:PORT")
+        self.address = address
+        self._connection = HTTPSConnection(host, port, timeout=_SILENCE_SECONDS, context=context)
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def get(self, path: str) -> bytes:
+        with self._call("GET", path) as response:
+            return response.read()
+
+    def post(self, path: str, body: bytes, content_type: str = BINARY) -> None:
+        with self._call("POST", path, body, content_type) as response:
+            response.read()
+
+    def frames(self, path: str) -> Generator[tuple[int, bytes], None, None]:
+        """Yields each frame's kind and payload, and raises `FeedError` when the stream ends."""
+        with closing(self._connection), self._call("GET", path) as response:
+            while True:
+                prefix = _read_exactly(response, 5)
+                length = int.from_bytes(prefix[1:])
+                require(length <= _MAX_FRAME, "a frame is over 64 MiB")
+                yield prefix[0], _read_exactly(response, length)
+
+    @contextmanager
+    def _call(
+        self, method: str, path: str, body: bytes | None = None, content_type: str = BINARY
+    ) -> Iterator[HTTPResponse]:
+        headers = {} if body is None else {"Content-Type": content_type}
+        try:
+            self._connection.request(method, path, body, headers)
+            with self._connection.getresponse() as response:
+                if response.status // 100 != 2:
+                    why = response.read(_MAX_ERROR_BODY).decode(errors="replace")
+                    self.close()
+                    raise FeedError(f"{path}: {response.status} {why!r}", response.status)
+                yield response
+        except (OSError, HTTPException) as error:
+            self.close()
+            raise FeedError(f"{path}: {error}") from error
+
+
+def _read_exactly(response: HTTPResponse, length: int) -> bytes:
+    data = response.read(length)
+    if len(data) < length:
+        raise ConnectionError("the stream ended")
+    return data

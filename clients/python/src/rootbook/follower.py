@@ -1,0 +1,222 @@
+"""The live auditor: joins, follows the stream, fails over, cosigns and halts (spec section 9)."""
+
+import logging
+import ssl
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from itertools import cycle
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .auditor import Auditor
+from .cosignatures import cosign
+from .courier import RESENT_COSIGNATURES, Courier
+from .errors import Halted, Refused, StateDamaged, require
+from .feed import FeedError, Relay
+from .headers import SignedHeader
+from .joining import join
+from .keyring import Keyring
+from .published import PublishedBatch
+from .slices import form_name
+from .store import Store
+from .wire import decode
+
+_HEARTBEAT, _PUBLISHED, _ASSETS, _SLICE = range(4)
+_GONE = 410
+_RETRY_SECONDS = 0.25
+_STALL_SECONDS = 5
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    relays: Sequence[str]
+    tls: ssl.SSLContext
+    keyring: Keyring
+    key: Ed25519PrivateKey
+    is_open: bool
+    slices: range | None = None
+
+
+class Follower:
+    def __init__(self, settings: Settings, store: Store) -> None:
+        self._settings = settings
+        self._store = store
+        self._relays = [Relay(address, settings.tls) for address in settings.relays]
+        self._couriers = [Courier(Relay(address, settings.tls)) for address in settings.relays]
+        self._stopping = threading.Event()
+        self._durable = store.last_header()
+        self._auditor: Auditor | None = None
+        self._repair_to: int | None = None
+        self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
+        self._gone_from: set[Relay] = set()
+        self._observed: dict[Courier, SignedHeader] = {}
+        self._newest_elsewhere = 0
+        self._last_status: tuple[str, str | None] | None = None
+
+    def stop(self) -> None:
+        self._stopping.set()
+
+    def run(self) -> None:
+        """Runs until `stop`. Once halted it only reports, so that the operator can see why."""
+        evidence = self._store.evidence()
+        self._report("joining" if evidence is None else "halted")
+        for courier in self._couriers:
+            courier.start()
+        try:
+            if evidence is None:
+                self._audit_until_stopped()
+            else:
+                self._stay_halted("halted before this restart", evidence)
+        except Halted as halted:
+            self._store.save_evidence(halted.evidence)
+            self._stay_halted(halted.fault, halted.evidence)
+        finally:
+            for courier in self._couriers:
+                courier.stop()
+
+    def _stay_halted(self, why: str, evidence: bytes) -> None:
+        self._report("halted", f"{why}; the evidence is in {self._store.evidence_path.name}")
+        for courier in self._couriers:
+            courier.send_evidence(evidence)
+        self._stopping.wait()
+
+    def _audit_until_stopped(self) -> None:
+        for relay in cycle(self._relays):
+            try:
+                with closing(relay):
+                    self._follow(relay, self._auditor or self._join(relay))
+            except (FeedError, Refused) as error:
+                self._report("stale" if self._auditor else "joining", f"{relay.address}: {error}")
+                if isinstance(error, FeedError) and error.status == _GONE:
+                    # A second 410 means that every other relay has had its turn in between.
+                    if relay in self._gone_from:
+                        self._auditor = None
+                    self._gone_from.add(relay)
+            except StateDamaged as damage:
+                self._repair_to = self._auditor.last.header.batch if self._auditor else None
+                self._auditor = None
+                self._report("joining", f"repairing its own state: {damage}")
+            if self._stopping.wait(_RETRY_SECONDS):
+                return
+
+    def _join(self, relay: Relay) -> Auditor:
+        settings = self._settings
+        self._auditor = auditor = join(
+            relay,
+            settings.keyring,
+            settings.is_open,
+            settings.slices,
+            self._durable,
+            self._repair_to,
+        )
+        log.info("joined from pieces of batches %d to %d", auditor.last.header.batch, auditor.since)
+        self._gone_from.clear()
+        self._uncosigned.clear()
+        self._cosign_last(auditor)
+        return auditor
+
+    def _follow(self, relay: Relay, auditor: Auditor) -> None:
+        path = (
+            f"/v1/stream/{form_name(auditor.is_open)}?from={auditor.last.header.batch + 1}"
+            f"&slices={auditor.slices[0]}-{auditor.slices[-1]}"
+        )
+        asset_list, newest_here, caught_up_at = None, 0, time.monotonic()
+        with closing(relay.frames(path)) as frames:
+            for kind, payload in frames:
+                if self._stopping.is_set():
+                    return
+                if kind == _HEARTBEAT:
+                    newest_here = decode(lambda reader: reader.uint(8), payload)
+                else:
+                    require(kind == _PUBLISHED, f"a frame of kind {kind} is out of place")
+                    published = decode(PublishedBatch.read, payload)
+                    auditor.screen(published)
+                    asset_list, slices = _read_delta(frames, len(auditor.slices), asset_list)
+                    auditor.accept(published, asset_list, slices)
+                    self._cosign_last(auditor)
+                    self._gone_from.clear()
+                self._observe_heads(auditor)
+                batch = auditor.last.header.batch
+                if kind != _HEARTBEAT or batch >= self._newest_elsewhere:
+                    caught_up_at = time.monotonic()
+                require(time.monotonic() - caught_up_at < _STALL_SECONDS, "it has fallen behind")
+                if batch >= max(newest_here, auditor.since) and not self._is_retracing(auditor):
+                    self._report("ready")
+                else:
+                    self._report("stale", "catching up")
+
+    def _is_retracing(self, auditor: Auditor) -> bool:
+        return self._durable is not None and auditor.last.header.batch < self._durable.batch
+
+    def _cosign_last(self, auditor: Auditor) -> None:
+        header = auditor.last.header
+        if self._repair_to is not None and header.batch > self._repair_to:
+            self._repair_to = None
+        if header.batch < auditor.since:
+            return
+        self._uncosigned.append(header)
+        # Until replay meets the durable header, this history could be a fork of the cosigned one.
+        if self._is_retracing(auditor):
+            return
+        self._store.save_header(header)
+        self._durable = header
+        while self._uncosigned:
+            cosignature = cosign(
+                self._settings.key,
+                self._uncosigned.popleft(),
+                auditor.is_open,
+                auditor.slices,
+                auditor.since,
+            )
+            for courier in self._couriers:
+                courier.send_cosignature(cosignature)
+
+    def _observe_heads(self, auditor: Auditor) -> None:
+        """Compares the other relays' heads, to notice a fork or a stream that has stalled."""
+        for courier in self._couriers:
+            head = courier.head
+            if head is None or self._observed.get(courier) is head:
+                continue
+            self._observed[courier] = head
+            try:
+                auditor.observe(head)
+            except Refused:
+                continue  # It may be signed by a key whose handover is yet to be replayed.
+            self._newest_elsewhere = max(self._newest_elsewhere, head.batch)
+
+    def _report(self, state: str, detail: str | None = None) -> None:
+        header = self._durable
+        for courier in self._couriers:
+            courier.report = {
+                "state": state,
+                "batch": header and header.batch,
+                "root": header and header.post_root.hex(),
+                "header": header and header.encoded.hex(),
+                "detail": detail,
+            }
+        if (state, detail) != self._last_status:
+            self._last_status = (state, detail)
+            level = logging.ERROR if state == "halted" else logging.INFO
+            place = "no batch" if header is None else f"batch {header.batch}"
+            log.log(level, "%s at %s%s", state, place, f": {detail}" if detail else "")
+
+
+def _read_delta(
+    frames: Iterator[tuple[int, bytes]], slice_count: int, asset_list: bytes | None
+) -> tuple[bytes | None, list[bytes]]:
+    slices: list[bytes] = []
+    while len(slices) < slice_count:
+        kind, payload = next(frames)
+        if kind == _SLICE:
+            slices.append(payload)
+        elif kind == _ASSETS and not slices:
+            asset_list = payload
+        else:
+            require(kind == _HEARTBEAT, f"a frame of kind {kind} is out of place")
+    return asset_list, slices

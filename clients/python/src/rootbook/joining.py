@@ -1,0 +1,84 @@
+"""Starting an auditor from a relay's snapshot pieces (spec sections 4 and 5)."""
+
+from .assets import assets_of
+from .auditor import Auditor
+from .chain import Chain, check_link, halt
+from .errors import require
+from .evidence import Fault
+from .feed import Relay
+from .headers import SignedHeader
+from .keyring import Keyring
+from .published import PublishedBatch
+from .replay import load_piece
+from .slices import Slice, form_name
+from .wire import decode, decode_joined
+
+_HEADERS_PER_CALL = 4096
+
+
+def join(
+    relay: Relay,
+    keyring: Keyring,
+    is_open: bool,
+    slices: range | None,
+    remembered: SignedHeader | None,
+    no_later_than: int | None,
+) -> Auditor:
+    """Builds an auditor that halts unless the relay's history passes through `remembered`."""
+    handovers = decode_joined(SignedHeader.read, relay.get("/v1/handovers"))
+    chain = Chain(keyring.after_handovers(handovers))
+    if remembered is not None:
+        chain.observe(remembered)
+        chain.hold(remembered)
+    head = decode(PublishedBatch.read, relay.get("/v1/head")).header
+    chain.observe(head)
+    slices = slices or range(head.slice_count)
+    require(slices.stop <= head.slice_count, f"the ledger has only {head.slice_count} slices")
+
+    batches: dict[int, tuple[PublishedBatch, list[bytes] | None]] = {}
+    states = {}
+    for number in slices:
+        piece = Slice.decode(relay.get(f"/v1/pieces/{form_name(is_open)}/{number}"), is_open)
+        require(piece.number == number, "the piece is of another slice")
+        require(
+            no_later_than is None or piece.batch <= no_later_than,
+            f"a repair needs pieces from batch {no_later_than} or earlier, not {piece.batch}",
+        )
+        if piece.batch not in batches:
+            batches[piece.batch] = _fetch_batch(relay, chain, piece.batch, is_open)
+        states[number] = load_piece(piece, *batches[piece.batch])
+        require(batches[piece.batch][0].header.slice_bits == head.slice_bits, "slice_bits differs")
+
+    oldest, _ = batches[min(batches)]
+    if remembered is not None:
+        _walk_headers(relay, chain, remembered, oldest.header.batch)
+    return Auditor(chain, is_open, oldest, states)
+
+
+def _fetch_batch(
+    relay: Relay, chain: Chain, batch: int, is_open: bool
+) -> tuple[PublishedBatch, list[bytes] | None]:
+    published = decode(PublishedBatch.read, relay.get(f"/v1/batches/{batch}"))
+    header = published.header
+    require(header.batch == batch, "the relay gave another batch")
+    chain.observe(header)
+    if not published.is_coherent():
+        raise halt(Fault.INCOHERENT, published.encoded)
+    chain.hold(header)
+    if not is_open:
+        return published, None
+    return published, assets_of(header, relay.get(f"/v1/assets/{header.asset_count}"))
+
+
+def _walk_headers(relay: Relay, chain: Chain, last: SignedHeader, until: int) -> None:
+    """Links the batches that went by while the auditor was away, which replay will not visit."""
+    while last.batch < until:
+        count = min(until - last.batch, _HEADERS_PER_CALL)
+        page = relay.get(f"/v1/headers?from={last.batch + 1}&count={count}")
+        require(page, f"the relay has no header after {last.batch}")
+        for header in decode_joined(SignedHeader.read, page)[:count]:
+            require(header.batch == last.batch + 1, "the relay's headers are not in a row")
+            chain.observe(header)
+            check_link(last, header)
+            chain.hold(header)
+            last = header

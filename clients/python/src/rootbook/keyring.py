@@ -1,0 +1,62 @@
+"""Which of the ledger's keys are trusted, and for which batches (spec section 6)."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from .certificates import Certificate
+from .errors import require
+from .headers import SignedHeader
+from .signatures import key_id, signature_holds
+
+
+@dataclass(frozen=True, slots=True)
+class LedgerKey:
+    key: bytes
+    last_batch: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Keyring:
+    ledger: bytes
+    keys: tuple[LedgerKey, ...]
+
+    def with_key(self, key: bytes) -> "Keyring":
+        # A listed key keeps its last_batch, or a stolen key could lift its own limit.
+        if any(known.key == key for known in self.keys):
+            return self
+        return Keyring(self.ledger, (*self.keys, LedgerKey(key)))
+
+    def after_handovers(self, handovers: Iterable[SignedHeader]) -> "Keyring":
+        keyring, last_batch = self, -1
+        for handover in handovers:
+            require(handover.is_handover, "a header among the handovers is not one")
+            require(handover.batch > last_batch, "the handovers' batches do not rise")
+            last_batch = handover.batch
+            if keyring._with_id(handover.key_id):
+                keyring.check_header(handover)
+                keyring = keyring.with_key(handover.next_key)
+        return keyring
+
+    def check_header(self, header: SignedHeader) -> None:
+        require(header.ledger == self.ledger, "the header is of another ledger")
+        require(
+            any(
+                (known.last_batch is None or header.batch <= known.last_batch)
+                and signature_holds(known.key, header.message, header.signature)
+                for known in self._with_id(header.key_id)
+            ),
+            f"header {header.batch} is not signed by a key that is trusted for it",
+        )
+
+    def check_certificate(self, certificate: Certificate) -> None:
+        require(certificate.ledger == self.ledger, "the certificate is of another ledger")
+        require(
+            any(
+                signature_holds(known.key, certificate.message, certificate.signature)
+                for known in self._with_id(certificate.key_id)
+            ),
+            "the certificate is not signed by a trusted key",
+        )
+
+    def _with_id(self, wanted: bytes) -> list[LedgerKey]:
+        return [known for known in self.keys if key_id(known.key) == wanted]

@@ -1,0 +1,66 @@
+"""Typed access to JSON, refusing the leniencies of Python's own readers."""
+
+import binascii
+import json
+from collections.abc import Set
+
+from .errors import Refused, require
+
+
+def parse(document: str | bytes) -> object:
+    try:
+        return json.loads(document, object_pairs_hook=_without_repeats)
+    except (ValueError, RecursionError) as error:
+        raise Refused(f"not JSON: {error}") from error
+
+
+def _without_repeats(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    # Parsers disagree on which repeat wins, so a reader could be shown an unchecked value.
+    members = dict(pairs)
+    require(len(members) == len(pairs), "a JSON field is repeated")
+    return members
+
+
+def fields(
+    value: object, required: Set[str], optional: Set[str] = frozenset()
+) -> dict[str, object]:
+    if not isinstance(value, dict):
+        raise Refused("expected a JSON object")
+    missing, unknown = required - value.keys(), value.keys() - required - optional
+    require(not missing, f"missing fields: {sorted(missing)}")
+    require(not unknown, f"unknown fields: {sorted(unknown)}")
+    return value
+
+
+def array(value: object) -> list[object]:
+    if not isinstance(value, list):
+        raise Refused("expected a JSON array")
+    return value
+
+
+def text(value: object) -> str:
+    if not isinstance(value, str):
+        raise Refused("expected a JSON string")
+    return value
+
+
+def boolean(value: object) -> bool:
+    if not isinstance(value, bool):
+        raise Refused("expected a JSON boolean")
+    return value
+
+
+def u64(value: object) -> int:
+    if type(value) is not int or not 0 <= value < 1 << 64:
+        raise Refused("expected a whole number that fits a u64")
+    return value
+
+
+def hex_bytes(value: object, length: int | None = None) -> bytes:
+    try:
+        # Unlike bytes.fromhex, this does not skip white space.
+        data = binascii.unhexlify(text(value))
+    except ValueError as error:
+        raise Refused("expected hex") from error
+    require(length is None or len(data) == length, f"expected {length} bytes of hex")
+    return data

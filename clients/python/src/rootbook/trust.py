@@ -1,0 +1,114 @@
+"""The trust file, and the cosignatures that it requires (spec section 6)."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from .cosignatures import Cosignature
+from .errors import require
+from .headers import SignedHeader
+from .keyring import Keyring, LedgerKey
+from .strict_json import array, boolean, fields, hex_bytes, parse, text, u64
+
+
+@dataclass(frozen=True, slots=True)
+class TrustedAuditor:
+    name: str
+    key: bytes
+    is_open: bool
+    groups: frozenset[str]
+    last_batch: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Requirement:
+    at_least: int
+    open_only: bool = False
+    group: str | None = None
+
+    def counts(self, auditor: TrustedAuditor, cosignature: Cosignature) -> bool:
+        return (self.group is None or self.group in auditor.groups) and (
+            not self.open_only or (auditor.is_open and cosignature.is_open)
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Trust:
+    keyring: Keyring
+    auditors: Mapping[bytes, TrustedAuditor]
+    requirements: tuple[Requirement, ...]
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        return cls.from_json(parse(Path(path).read_bytes()))
+
+    @classmethod
+    def from_json(cls, value: object) -> Self:
+        file = fields(value, {"version", "ledger", "ledger_keys", "auditors", "require"})
+        require(u64(file["version"]) == 1, "the trust file is not version 1")
+        keys = tuple(map(_ledger_key, array(file["ledger_keys"])))
+        listed = list(map(_auditor, array(file["auditors"])))
+        auditors = {auditor.key: auditor for auditor in listed}
+        require(len(auditors) == len(listed), "an auditor's key is listed twice")
+        requirements = tuple(map(_requirement, array(file["require"])))
+        return cls(Keyring(hex_bytes(file["ledger"], 32), keys), auditors, requirements)
+
+    def check_cosignatures(self, header: SignedHeader, cosignatures: Sequence[Cosignature]) -> int:
+        """Refuses unless every requirement is met. Returns the number of cosigners."""
+        counted = []
+        for cosignature in cosignatures:
+            cosignature.check(header)
+            auditor = self.auditors.get(cosignature.key)
+            if auditor and (auditor.last_batch is None or header.batch <= auditor.last_batch):
+                counted.append((auditor, cosignature))
+
+        def fewest_names(requirement: Requirement) -> int:
+            names: list[set[str]] = [set() for _ in range(header.slice_count)]
+            for auditor, cosignature in counted:
+                if requirement.counts(auditor, cosignature):
+                    for number in cosignature.slices:
+                        names[number].add(auditor.name)
+            return min(map(len, names))
+
+        for requirement in self.requirements:
+            found = fewest_names(requirement)
+            require(found >= requirement.at_least, f"{found} cosigners do not meet {requirement}")
+        return fewest_names(Requirement(at_least=0))
+
+
+def parse_form(value: object) -> bool:
+    """True for the open form."""
+    require(value in ("open", "blind"), "a form is open or blind")
+    return value == "open"
+
+
+def _last_batch(entry: Mapping[str, object]) -> int | None:
+    value = entry.get("last_batch")
+    return None if value is None else u64(value)
+
+
+def _ledger_key(value: object) -> LedgerKey:
+    entry = fields(value, {"key"}, {"last_batch"})
+    return LedgerKey(hex_bytes(entry["key"], 32), _last_batch(entry))
+
+
+def _auditor(value: object) -> TrustedAuditor:
+    entry = fields(value, {"name", "key", "form"}, {"groups", "last_batch"})
+    return TrustedAuditor(
+        name=text(entry["name"]),
+        key=hex_bytes(entry["key"], 32),
+        is_open=parse_form(entry["form"]),
+        groups=frozenset(map(text, array(entry.get("groups", [])))),
+        last_batch=_last_batch(entry),
+    )
+
+
+def _requirement(value: object) -> Requirement:
+    entry = fields(value, {"at_least"}, {"open", "group"})
+    group = entry.get("group")
+    return Requirement(
+        at_least=u64(entry["at_least"]),
+        open_only=boolean(entry.get("open", False)),
+        group=None if group is None else text(group),
+    )
