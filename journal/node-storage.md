@@ -52,8 +52,13 @@ sum of a checksum of each record. Any run of buckets is then checked by one subt
 ## The pace of folding
 
 Rewriting 15 GB within 30 MB a batch, of which the log and the archive take 5, needs a cycle of 600
-batches. A smaller ledger folds sooner, once three fifths of it could have changed, because memory then
-matters more than writes: 6.7 MB a batch at 30M entries, log included.
+batches. At first a smaller ledger folded sooner, once three fifths of it could have changed, to save
+memory. With 35 nodes of 20M entries on one disk, that made each blind auditor write 10 MiB/s, and the
+ledger's syncs queued behind them for 175 ms.
+
+Looking for memory to trade showed a mistake. Slices fold in turn, so on average half a cycle's changes
+are waiting. But each slice had its own slab, which stayed at its peak: 1.4 GB at 30M entries, the whole
+cycle. The slices now share one slab, and the saving pays for the full 600 batches from 20M entries up.
 
 ## What the tests found
 

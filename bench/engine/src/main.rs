@@ -120,7 +120,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         "fold_p50_ms": percentile(folds, 50), "cpu_ms": milliseconds(cost.cpu / batches as u32),
         "read_mb": megabytes(cost.read_bytes / batches),
         "written_mb": megabytes(cost.written_bytes / batches),
-        "memory_mb": memory, "tree_mb": megabytes(usage.tree), "overlay_mb": megabytes(usage.overlay),
+        "memory_mb": memory, "tree_mb": megabytes(usage.tree), "overlay_mb": megabytes(engine.overlay_bytes()),
         "index_mb": megabytes(usage.index), "disk_mb": megabytes(usage.disk),
         "proofs_per_s": proofs_per_second(&engine, &mut traffic)?,
         "open_ms": milliseconds(opening), "replay_batches": replay,

@@ -204,10 +204,13 @@ impl<R: FromUpdate> Rootbook<R> {
         self.slices[0].batch() - self.readers.iter().map(Reader::segment_batch).min().unwrap_or(0)
     }
 
+    pub fn overlay_bytes(&self) -> u64 {
+        self.store.overlay_bytes()
+    }
+
     pub fn usage(&self) -> Usage {
         self.slices.iter().map(Slice::usage).fold(Usage::default(), |sum, usage| Usage {
             tree: sum.tree + usage.tree,
-            overlay: sum.overlay + usage.overlay,
             index: sum.index + usage.index,
             disk: sum.disk + usage.disk,
         })

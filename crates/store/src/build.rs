@@ -6,7 +6,6 @@ use rootbook_protocol::{Hash, Path, Subtree};
 use crate::overlay::Link;
 use crate::prefix::Prefix;
 use crate::settings::MAX_BUCKET_CAPACITY;
-use crate::slab::Allocator;
 use crate::tree::{Child, DIGIT_BITS, FAN_OUT, Growth, NodeRef, Nodes, Plan};
 
 /// The most leaves that are hashed as one subtree. Anything larger is certainly no bucket.
@@ -101,7 +100,6 @@ impl Assemble for HashOnly {
 pub struct IntoNodes<'a> {
     pub lanes: Lanes,
     pub nodes: &'a Nodes,
-    pub allocator: &'a mut Allocator,
     pub capacity: usize,
 }
 
@@ -109,13 +107,13 @@ impl Assemble for IntoNodes<'_> {
     type Subtree = (NodeRef, Hash);
 
     fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> Self::Subtree {
-        let mut growth = Growth::new(self.nodes, self.allocator, paths, leaves);
+        let mut growth = Growth::new(self.nodes, paths, leaves);
         let top = growth.subtree(0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
         (top.node, Hash(growth.finish(self.lanes, top).0))
     }
 
     fn join(&mut self, children: [Self::Subtree; FAN_OUT], depth: u32) -> Self::Subtree {
-        let mut growth = Growth::new(self.nodes, self.allocator, &[], &[]);
+        let mut growth = Growth::new(self.nodes, &[], &[]);
         let top = growth.inner(&children.map(|(node, _)| Child::from(node)), depth);
         (top.node, Hash(growth.finish(self.lanes, top).0))
     }

@@ -145,9 +145,7 @@ impl<R: Hashable> Fold<R> {
     }
 
     fn start(shared: &Arc<Shared<R>>, batch: u64) -> Result<Self, Error> {
-        // The window keeps the overlay's slots from reuse, and is dropped after the runs.
-        let window = shared.window.load_full();
-        let base = window.segment.clone();
+        let base = shared.window.load().segment.clone();
         let unfolded = base.piece.batch() + 1..=batch;
         let history = shared.history.lock();
         let runs: Vec<_> =
@@ -162,7 +160,6 @@ impl<R: Hashable> Fold<R> {
             }
         }
         let expected_count = runs.last().expect("every published batch has a run").count;
-        drop((runs, window));
 
         let store = &shared.store;
         let label = Label { form: R::FORM, slicing: store.slicing, slice: shared.slice, batch };

@@ -7,7 +7,6 @@ use arc_swap::ArcSwap;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{AssetList, Path, Slicing, Subtree};
 
-use crate::apply::Allocators;
 use crate::build::{Assemble, Builder, HashOnly, IntoNodes};
 use crate::overlay::Overlay;
 use crate::prefix::{Prefix, Rising};
@@ -139,10 +138,9 @@ pub fn open<R: Hashable>(
     let (slice, batch, count) = (piece.slice(), piece.batch(), piece.count());
     let (lanes, prefix, capacity) = (store.lanes, store.prefix(slice), store.capacity_for(count));
     let nodes = Nodes::new(count / 4);
-    let mut allocators = Allocators::default();
     let mut index = Index::new(prefix.depth, count, capacity);
 
-    let assembler = IntoNodes { lanes, nodes: &nodes, allocator: &mut allocators.nodes, capacity };
+    let assembler = IntoNodes { lanes, nodes: &nodes, capacity };
     let mut intake = Intake::new(lanes, prefix, assembler);
     for first in (0..count).step_by(BLOCK_RECORDS) {
         let records = piece.records(first, BLOCK_RECORDS)?;
@@ -167,9 +165,9 @@ pub fn open<R: Hashable>(
         slice,
         prefix,
         nodes,
-        overlay: Overlay::new(count / 4),
+        overlay: Overlay::new(&store.overlays, count * store.slices_held),
         window: ArcSwap::from_pointee(window),
         history: Default::default(),
     };
-    Ok(Slice::new(shared, allocators))
+    Ok(Slice::new(shared))
 }

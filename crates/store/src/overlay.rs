@@ -6,6 +6,7 @@
 
 use std::marker::PhantomData;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use rootbook_protocol::{Form, Record};
 
@@ -47,16 +48,28 @@ impl Link {
 
 /// A slot is a record, then the link to the change before it. An open one fills one cache line.
 pub struct Overlay<R> {
-    pub slab: Slab,
+    pub slab: Arc<Slab>,
     record: PhantomData<R>,
+}
+
+/// A slab for each form, which all of a store's slices share. Slices fold in turn, so what one
+/// gives back the others take, and together they need half the sum of their peaks.
+#[derive(Default)]
+pub struct Slabs([OnceLock<Arc<Slab>>; 2]);
+
+impl Slabs {
+    pub fn peak_bytes(&self) -> u64 {
+        self.0.iter().filter_map(OnceLock::get).map(|slab| slab.peak_bytes()).sum()
+    }
 }
 
 impl<R: Record> Overlay<R> {
     const RECORD_WORDS: usize = R::BYTES.div_ceil(8);
     pub const CHANGE_BYTES: u64 = 8 * (Self::RECORD_WORDS as u64 + 1);
 
-    pub fn new(expected_changes: u64) -> Self {
-        Self { slab: Slab::new(Self::RECORD_WORDS + 1, expected_changes), record: PhantomData }
+    pub fn new(slabs: &Slabs, expected_changes: u64) -> Self {
+        let new = || Arc::new(Slab::new(Self::RECORD_WORDS + 1, expected_changes));
+        Self { slab: slabs.0[R::FORM as usize].get_or_init(new).clone(), record: PhantomData }
     }
 
     /// The change that `at` points to, and the link onward.
@@ -88,9 +101,9 @@ impl<R: Record> Overlay<R> {
     }
 }
 
-/// The overlay slots that one batch wrote.
-#[derive(Default)]
+/// The overlay slots that one batch wrote. Dropping it frees them.
 pub struct Run {
+    pub slab: Arc<Slab>,
     pub batch: u64,
     /// The slice's entries after the batch.
     pub count: u64,
@@ -98,4 +111,11 @@ pub struct Run {
     pub changes: Vec<Slot>,
     /// Records written again because their bucket split, merged or had too long a chain.
     pub copies: Vec<Slot>,
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        self.slab.free(std::mem::take(&mut self.changes));
+        self.slab.free(std::mem::take(&mut self.copies));
+    }
 }

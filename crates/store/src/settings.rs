@@ -26,12 +26,14 @@ impl Default for Settings {
             memory_mib: 0,
             bucket_capacity: 12,
             fold_cycle_batches: 600,
-            fold_cycle_changes: 2_000_000,
+            fold_cycle_changes: 5_000_000,
         }
     }
 }
 
 pub const MAX_BUCKET_CAPACITY: usize = 1024;
+
+const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
 
 impl Settings {
     fn memory_bytes(&self) -> Option<u64> {
@@ -48,8 +50,8 @@ impl Settings {
 
     /// How many changes one cycle of folding may let pile up. Half as many wait on average.
     pub(crate) fn changes_in_a_cycle(&self, entries: u64, change_bytes: u64) -> u64 {
-        // This holds the bytes written to under twice the bytes changed.
-        let thrifty = entries / 5 * 3;
+        // This keeps the bytes written below the bytes changed.
+        let thrifty = (entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
         let affordable = self.memory_bytes().map_or(u64::MAX, |memory| memory / 2 / change_bytes);
         thrifty.max(self.fold_cycle_changes).min(affordable).max(1)
     }

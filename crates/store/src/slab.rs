@@ -1,4 +1,4 @@
-//! Memory in slots of one size, which one writer fills while any number of threads read.
+//! Memory in slots of one size, each filled by one writer and then read by any number of threads.
 //!
 //! Slots never move and hold atomic words, so a reader needs no lock, and a slot that is reused too
 //! early would be a wrong value, never undefined behaviour. Ordering comes from publication: the
@@ -8,12 +8,15 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 
 use memmap2::{MmapOptions, MmapRaw};
+use parking_lot::Mutex;
 
 pub type Slot = u32;
 
 /// Three bits of a `u32` are left for whoever refers to a slot.
 pub const SLOT_BITS: u32 = 29;
 const CHUNK_BITS: u32 = 20;
+/// Unused slots are taken this many at a time. It divides a chunk.
+const NEW_SLOTS: Slot = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Slab {
@@ -22,12 +25,22 @@ pub struct Slab {
     small_start: bool,
     /// Address space, which becomes memory only as it is first written.
     chunks: Box<[OnceLock<MmapRaw>; 1 << (SLOT_BITS - CHUNK_BITS)]>,
+    spare: Mutex<Spare>,
+}
+
+#[derive(Default)]
+struct Spare {
+    /// Whole lists, as they were given back, so that freeing a version costs nothing.
+    lists: Vec<Vec<Slot>>,
+    /// The first slot that was never used.
+    unused: Slot,
 }
 
 impl Slab {
     pub fn new(slot_words: usize, expected_slots: u64) -> Self {
         let small_start = expected_slots * 8 * (slot_words as u64) < HUGE_PAGE_BYTES as u64 / 2;
-        Self { slot_words, small_start, chunks: Box::new([const { OnceLock::new() }; _]) }
+        let chunks = Box::new([const { OnceLock::new() }; _]);
+        Self { slot_words, small_start, chunks, spare: Mutex::default() }
     }
 
     /// `None` only for a slot that was never handed out, to which only damage could refer.
@@ -52,59 +65,70 @@ impl Slab {
         }
     }
 
-    fn reserve(&self, slot: Slot) {
-        let index = (slot >> CHUNK_BITS) as usize;
-        let chunk = self.chunks.get(index).expect("a slice has fewer than 2^29 nodes and changes");
+    /// Gives slots back. Nobody may read them any more.
+    pub fn free(&self, slots: Vec<Slot>) {
+        if !slots.is_empty() {
+            self.spare.lock().lists.push(slots);
+        }
+    }
+
+    /// The most memory that was ever in use at once. It is kept for reuse.
+    pub fn peak_bytes(&self) -> u64 {
+        u64::from(self.spare.lock().unused) * 8 * self.slot_words as u64
+    }
+
+    /// Some free slots, the lowest last if they are new.
+    fn take(&self) -> Vec<Slot> {
+        let mut spare = self.spare.lock();
+        spare.lists.pop().unwrap_or_else(|| {
+            let first = spare.unused;
+            spare.unused += NEW_SLOTS;
+            self.reserve((first >> CHUNK_BITS) as usize);
+            (first.max(1)..spare.unused).rev().collect()
+        })
+    }
+
+    fn reserve(&self, index: usize) {
+        let chunk = self.chunks.get(index).expect("a slab has fewer than 2^29 slots in use");
         chunk.get_or_init(|| {
             let bytes = (8 * self.slot_words) << CHUNK_BITS;
             let chunk = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
             let chunk = chunk.expect("there is address space left");
             // Every access is random, so on ordinary pages each would also miss the TLB.
-            let skipped = if index == 0 && self.small_start { HUGE_PAGE_BYTES } else { 0 };
             #[cfg(target_os = "linux")]
-            let _best_effort =
-                chunk.advise_range(memmap2::Advice::HugePage, skipped, bytes - skipped);
+            {
+                let skipped = if index == 0 && self.small_start { HUGE_PAGE_BYTES } else { 0 };
+                let advice = memmap2::Advice::HugePage;
+                let _best_effort = chunk.advise_range(advice, skipped, bytes - skipped);
+            }
             chunk.into()
         });
     }
 }
 
-/// The writer's record of which slots are free. Slot 0 is never handed out.
-#[derive(Default)]
-pub struct Allocator {
-    highest: Slot,
-    /// Whole lists, as they were given back, so that freeing a version costs nothing.
-    freed: Vec<Vec<Slot>>,
-    current: Vec<Slot>,
+/// Hands out a slab's slots, one at a time and never slot 0, and gives back what is left over.
+pub struct Allocator<'a> {
+    slab: &'a Slab,
+    taken: Vec<Slot>,
 }
 
-impl Allocator {
+impl<'a> Allocator<'a> {
+    pub fn new(slab: &'a Slab) -> Self {
+        Self { slab, taken: Vec::new() }
+    }
+
     #[inline]
-    pub fn allocate(&mut self, slab: &Slab) -> Slot {
-        self.current.pop().unwrap_or_else(|| self.refill(slab))
-    }
-
-    fn refill(&mut self, slab: &Slab) -> Slot {
-        while let Some(list) = self.freed.pop() {
-            self.current = list;
-            if let Some(slot) = self.current.pop() {
-                return slot;
-            }
+    pub fn allocate(&mut self) -> Slot {
+        if self.taken.is_empty() {
+            self.taken = self.slab.take();
         }
-        self.highest += 1;
-        slab.reserve(self.highest);
-        self.highest
+        self.taken.pop().expect("no list of free slots is empty")
     }
+}
 
-    pub fn free(&mut self, slots: Vec<Slot>) {
-        if !slots.is_empty() {
-            self.freed.push(slots);
-        }
-    }
-
-    /// The most slots that were ever in use at once.
-    pub fn peak(&self) -> u64 {
-        self.highest.into()
+impl Drop for Allocator<'_> {
+    fn drop(&mut self) {
+        self.slab.free(std::mem::take(&mut self.taken));
     }
 }
 

@@ -6,17 +6,14 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
-use crate::apply::{Allocators, Staged, apply};
-use crate::overlay::Overlay;
+use crate::apply::{Staged, apply};
 use crate::shared::{Shared, Version, Window};
 use crate::slab::Slot;
-use crate::tree::NODE_BYTES;
 use crate::{Applied, ApplyError, Error, Reader};
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {
     shared: Arc<Shared<R>>,
-    allocators: Allocators,
     published: Version,
     staged: VecDeque<Staged>,
     /// For each published batch, the nodes that only older versions use.
@@ -27,16 +24,15 @@ pub struct Slice<R> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub tree: u64,
-    pub overlay: u64,
     pub index: u64,
     pub disk: u64,
 }
 
 impl<R: Hashable> Slice<R> {
-    pub(crate) fn new(shared: Shared<R>, allocators: Allocators) -> Self {
+    pub(crate) fn new(shared: Shared<R>) -> Self {
         let published = shared.window.load().newest();
         let (staged, replaced_nodes) = Default::default();
-        Self { shared: Arc::new(shared), allocators, published, staged, replaced_nodes }
+        Self { shared: Arc::new(shared), published, staged, replaced_nodes }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -76,8 +72,7 @@ impl<R: Hashable> Slice<R> {
         if batch.checked_sub(1) != Some(parent.batch) {
             return Err(Error::OutOfTurn { expected: parent.batch + 1, received: batch }.into());
         }
-        let (staged, applied) =
-            apply(&self.shared, &mut self.allocators, parent, assets, paths, resolver)?;
+        let (staged, applied) = apply(&self.shared, parent, assets, paths, resolver)?;
         self.staged.push_back(staged);
         Ok(applied)
     }
@@ -98,9 +93,7 @@ impl<R: Hashable> Slice<R> {
     /// Forgets every staged version after `batch`. Published ones stay.
     pub fn discard_after(&mut self, batch: u64) {
         while let Some(staged) = self.staged.pop_back_if(|staged| staged.version.batch > batch) {
-            self.allocators.nodes.free(staged.new_nodes);
-            self.allocators.overlay.free(staged.run.changes);
-            self.allocators.overlay.free(staged.run.copies);
+            self.shared.nodes.slab.free(staged.new_nodes);
         }
     }
 
@@ -132,24 +125,19 @@ impl<R: Hashable> Slice<R> {
             }
         });
         history.runs.push_back(Arc::new(run));
-        while let Some(run) = history.runs.pop_front_if(|run| run.batch <= reach.segment) {
-            let run = Arc::into_inner(run).expect("a fold holds a window while it holds runs");
-            self.allocators.overlay.free(run.changes);
-            self.allocators.overlay.free(run.copies);
-        }
+        while history.runs.pop_front_if(|run| run.batch <= reach.segment).is_some() {}
         drop(history);
 
         let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= reach.oldest_version;
         while let Some((_, nodes)) = self.replaced_nodes.pop_front_if(is_unreachable) {
-            self.allocators.nodes.free(nodes);
+            self.shared.nodes.slab.free(nodes);
         }
     }
 
     pub fn usage(&self) -> Usage {
         let window = self.shared.window.load();
         Usage {
-            tree: self.allocators.nodes.peak() * NODE_BYTES,
-            overlay: self.allocators.overlay.peak() * Overlay::<R>::CHANGE_BYTES,
+            tree: self.shared.nodes.slab.peak_bytes(),
             index: window.segment.index.bytes(),
             disk: window.segment.piece.file_bytes(),
         }

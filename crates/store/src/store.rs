@@ -7,11 +7,12 @@ use rootbook_host::Disk;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{AssetList, SliceRange, Slicing};
 
+use crate::overlay::Slabs;
 use crate::prefix::Prefix;
 use crate::segment::{Draft, Label, Piece, file_name};
 use crate::{Error, Loader, Settings, Slice, load};
 
-/// Cheap to make and to clone. It holds no slice itself.
+/// Cheap to make and to clone. Slices opened from it and its clones share memory for changes.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
@@ -20,6 +21,7 @@ pub struct Store {
     pub(crate) slices_held: u64,
     pub(crate) settings: Settings,
     pub(crate) lanes: Lanes,
+    pub(crate) overlays: Arc<Slabs>,
 }
 
 impl Store {
@@ -31,7 +33,14 @@ impl Store {
         settings: Settings,
     ) -> Self {
         let slices_held = held.slices().count() as u64;
-        Self { disk, slicing, slices_held, settings, lanes: Lanes::fastest() }
+        Self {
+            disk,
+            slicing,
+            slices_held,
+            settings,
+            lanes: Lanes::fastest(),
+            overlays: Arc::default(),
+        }
     }
 
     /// The same store on another hashing back end.
@@ -66,6 +75,11 @@ impl Store {
     pub fn load<R: Hashable>(&self, slice: usize, batch: u64) -> Result<Loader<R>, Error> {
         let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
         Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, "loading")?))
+    }
+
+    /// The memory for changes that are not yet folded, at its peak. It is kept for reuse.
+    pub fn overlay_bytes(&self) -> u64 {
+        self.overlays.peak_bytes()
     }
 
     pub(crate) fn prefix(&self, slice: usize) -> Prefix {

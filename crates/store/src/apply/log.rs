@@ -11,7 +11,7 @@ use crate::slab::Allocator;
 /// Writes one batch's records into the overlay.
 pub struct Log<'a, R> {
     overlay: &'a Overlay<R>,
-    allocator: &'a mut Allocator,
+    allocator: Allocator<'a>,
     run: Run,
     /// The link onward from each change. Every change is kept for folding, on a chain or not.
     onward: Vec<Link>,
@@ -19,14 +19,12 @@ pub struct Log<'a, R> {
 }
 
 impl<'a, R: Hashable> Log<'a, R> {
-    pub fn new(
-        overlay: &'a Overlay<R>,
-        allocator: &'a mut Allocator,
-        mut run: Run,
-        changes: usize,
-    ) -> Self {
-        run.changes = (0..changes).map(|_| allocator.allocate(&overlay.slab)).collect();
-        let onward = vec![Link::end(run.batch); changes];
+    /// For `batch`, which makes `changes` changes and leaves `count` entries.
+    pub fn new(overlay: &'a Overlay<R>, batch: u64, count: u64, changes: usize) -> Self {
+        let mut allocator = Allocator::new(&overlay.slab);
+        let onward = vec![Link::end(batch); changes];
+        let changes = (0..changes).map(|_| allocator.allocate()).collect();
+        let run = Run { slab: overlay.slab.clone(), batch, count, changes, copies: Vec::new() };
         Self { overlay, allocator, run, onward, scratch: Vec::new() }
     }
 
@@ -42,8 +40,7 @@ impl<'a, R: Hashable> Log<'a, R> {
     /// A chain that holds a whole bucket.
     pub fn copy(&mut self, records: &[R]) -> Link {
         records.iter().fold(Link::end(self.run.batch), |chain, record| {
-            let at =
-                Link { batch: self.run.batch, slot: self.allocator.allocate(&self.overlay.slab) };
+            let at = Link { batch: self.run.batch, slot: self.allocator.allocate() };
             self.overlay.write(at, record, chain, &mut self.scratch);
             self.run.copies.push(at.slot);
             at

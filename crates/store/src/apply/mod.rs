@@ -16,7 +16,7 @@ use crate::ApplyError;
 use crate::overlay::Run;
 use crate::prefix::Rising;
 use crate::shared::{Shared, Version};
-use crate::slab::{Allocator, Slot};
+use crate::slab::Slot;
 use crate::tree::Growth;
 
 /// What a batch did to a slice.
@@ -46,15 +46,8 @@ pub struct Staged {
     pub replaced_nodes: Vec<Slot>,
 }
 
-#[derive(Default)]
-pub struct Allocators {
-    pub nodes: Allocator,
-    pub overlay: Allocator,
-}
-
 pub fn apply<R: Hashable, E>(
     shared: &Shared<R>,
-    allocators: &mut Allocators,
     parent: Version,
     assets: &AssetList,
     paths: &[Path],
@@ -75,9 +68,8 @@ pub fn apply<R: Hashable, E>(
     let removed = changes.iter().filter(|change| change.new.is_delete()).count() as u64;
     let (batch, count) = (parent.batch + 1, parent.subtree.count + added - removed);
 
-    let run = Run { batch, count, ..Run::default() };
-    let mut log = Log::new(&shared.overlay, &mut allocators.overlay, run, changes.len());
-    let mut growth = Growth::new(&shared.nodes, &mut allocators.nodes, &entries.paths, &leaves);
+    let mut log = Log::new(&shared.overlay, batch, count, changes.len());
+    let mut growth = Growth::new(&shared.nodes, &entries.paths, &leaves);
     growth.reserve(buckets.len() + descent.branches.len());
     for bucket in buckets {
         let node = match bucket.fate {

@@ -29,7 +29,7 @@ impl From<NodeRef> for Child {
 
 pub struct Growth<'a> {
     nodes: &'a Nodes,
-    allocator: &'a mut Allocator,
+    allocator: Allocator<'a>,
     /// The paths of the plan's leaves.
     paths: &'a [Path],
     plan: Plan<'a>,
@@ -38,13 +38,8 @@ pub struct Growth<'a> {
 }
 
 impl<'a> Growth<'a> {
-    pub fn new(
-        nodes: &'a Nodes,
-        allocator: &'a mut Allocator,
-        paths: &'a [Path],
-        leaves: &[Digest],
-    ) -> Self {
-        let plan = Plan::new(Some(nodes), leaves);
+    pub fn new(nodes: &'a Nodes, paths: &'a [Path], leaves: &[Digest]) -> Self {
+        let (allocator, plan) = (Allocator::new(&nodes.slab), Plan::new(Some(nodes), leaves));
         Self { nodes, allocator, paths, plan, slots: Vec::new(), contents: Vec::new() }
     }
 
@@ -96,7 +91,7 @@ impl<'a> Growth<'a> {
 
     #[inline]
     fn add(&mut self, kind: Kind, part: Part, body: Body) -> Child {
-        let slot = self.allocator.allocate(&self.nodes.slab);
+        let slot = self.allocator.allocate();
         self.slots.push(slot);
         self.contents.push((part, body));
         Child { node: NodeRef::new(kind, slot), part }

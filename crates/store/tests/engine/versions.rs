@@ -60,10 +60,9 @@ fn a_pin_outlives_200_batches_and_its_memory_is_reused_afterwards() {
 
     drop(pinned);
     churn(&mut rig, 1);
-    let before = rig.slices[0].usage();
+    let before = (rig.slices[0].usage().tree, rig.store.overlay_bytes());
     churn(&mut rig, 200);
-    let after = rig.slices[0].usage();
-    assert_eq!((after.tree, after.overlay), (before.tree, before.overlay));
+    assert_eq!((rig.slices[0].usage().tree, rig.store.overlay_bytes()), before);
 }
 
 #[test]
@@ -80,7 +79,7 @@ fn churn_with_splits_merges_and_discards_leaks_no_slot() {
             rig.fold_all();
         }
         rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
-        usage.push(rig.slices[0].usage());
+        usage.push((rig.slices[0].usage(), rig.store.overlay_bytes()));
     }
     assert_eq!(usage[1], usage[5]);
 }
@@ -141,4 +140,27 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
         is_done.store(true, SeqCst);
         outcome.unwrap();
     });
+}
+
+/// Each slice once had an overlay of its own, which stayed at its peak: twice what was needed.
+#[test]
+fn slices_share_the_memory_for_changes_and_a_dropped_slice_gives_its_part_back() {
+    let rng = &mut rng(8);
+    let mut setup = Setup::new(3, 1024, 1);
+    setup.settings.fold_cycle_batches = 32;
+    let mut rig = Rig::<BlindRecord>::new(&setup, []);
+    let mut inserts = || keys(rng, 40).into_iter().map(|key| BlindRecord::new(key, 1));
+    for _ in 0..100 {
+        rig.commit(inserts());
+        rig.fold_step();
+    }
+    let peak = rig.store.overlay_bytes();
+    assert!(peak < 32 * 40 * 72 * 4 / 5, "{peak}");
+    rig.fold_all();
+    for _ in 0..40 {
+        rig.stage(inserts());
+        rig.models.pop();
+        rig.reopen();
+    }
+    assert_eq!(rig.store.overlay_bytes(), peak);
 }
