@@ -99,6 +99,15 @@ impl File for OsFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn start_reading(&self, offset: u64, length: u64) {
+        // A length of zero would mean the whole rest of the file.
+        if let Some(length) = std::num::NonZero::new(length) {
+            let advice = rustix::fs::Advice::WillNeed;
+            let _best_effort = rustix::fs::fadvise(&self.0, offset, Some(length), advice);
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }

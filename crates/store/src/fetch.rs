@@ -18,8 +18,6 @@ use crate::tree::{Bucket, NodeRef, dangling};
 
 /// A chain is cut long before this. Only damage could go on, round a cycle.
 const MAX_CHAIN: usize = 4 * MAX_BUCKET_CAPACITY;
-/// How many buckets ahead the segment's records are asked for.
-const READ_AHEAD: usize = 8;
 const NONE: u32 = u32::MAX;
 
 /// A node and where it is.
@@ -184,20 +182,13 @@ fn read_segment<R: Hashable>(
     sources: &mut [Sources],
     records: &mut Vec<R>,
 ) -> Result<(), Damage> {
-    let spans: Vec<_> = (0..places.len())
-        .filter(|&i| matches!(sources[i].link.target(segment.piece.batch()), Target::Segment))
-        .map(|i| (i, segment.index.span(places[i].prefix)))
-        .collect();
-    spans.iter().take(READ_AHEAD).for_each(|(_, span)| segment.prefetch(span));
-    for (position, (i, span)) in spans.iter().enumerate() {
-        if let Some((_, ahead)) = spans.get(position + READ_AHEAD) {
-            segment.prefetch(ahead);
-        }
-        let start = records.len() as u32;
-        segment.read(shared.store.lanes, places[*i].prefix, span, records)?;
-        sources[*i].from_segment = start..records.len() as u32;
-    }
-    Ok(())
+    let needs_it =
+        |&i: &usize| matches!(sources[i].link.target(segment.piece.batch()), Target::Segment);
+    let wanted: Vec<_> = (0..places.len()).filter(needs_it).collect();
+    let prefixes: Vec<_> = wanted.iter().map(|&i| places[i].prefix).collect();
+    segment.read(shared.store.lanes, &prefixes, records, |at, read| {
+        sources[wanted[at]].from_segment = read.start as u32..read.end as u32;
+    })
 }
 
 /// Puts a change into the sorted bucket that is `live[first..]`.

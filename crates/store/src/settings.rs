@@ -58,6 +58,6 @@ impl Settings {
 
     /// Whether segments of this size will mostly be out of the page cache.
     pub(crate) fn is_cold(&self, segment_bytes: u64) -> bool {
-        self.memory_bytes().is_some_and(|memory| segment_bytes > memory / 2)
+        self.memory_bytes().is_some_and(|memory| segment_bytes > memory / 3 * 2)
     }
 }

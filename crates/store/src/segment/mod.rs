@@ -19,8 +19,12 @@ use crate::prefix::Prefix;
 use crate::slab::prefetch;
 use crate::{Damage, Store};
 
-/// Hashed paths never crowd one cell of the index like this. Crafted ones may.
+/// A cell of the index with more records than this is bisected. Crafted paths make such cells.
 const CROWD: usize = 256;
+/// How many buckets ahead records are asked for.
+const READ_AHEAD: usize = 12;
+/// Further on, the processor sees the pattern by itself.
+const MAX_PREFETCH_BYTES: usize = 2048;
 
 pub struct Segment<R> {
     pub piece: Piece<R>,
@@ -38,27 +42,53 @@ impl<R: Hashable> Segment<R> {
     /// Starts to bring a span in from memory.
     #[inline]
     pub fn prefetch(&self, span: &Span) {
+        const LINE_BYTES: usize = 64;
         let bytes = self.piece.unchecked(span.records.clone()).unwrap_or_default();
-        bytes.iter().step_by(64).take(32).chain(bytes.last()).for_each(prefetch);
+        let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
+        for line in bytes.chunks(LINE_BYTES) {
+            prefetch(&line[0]);
+        }
+        bytes.last().into_iter().for_each(prefetch);
     }
 
-    /// Appends records that include all those under `prefix`, whose span is `span`.
-    #[inline]
+    /// For each prefix, appends records that include all those under it, and tells `done` where.
     pub fn read(
         &self,
         lanes: Lanes,
-        prefix: Prefix,
-        span: &Span,
+        prefixes: &[Prefix],
         out: &mut Vec<R>,
+        mut done: impl FnMut(usize, Range<usize>),
     ) -> Result<(), Damage> {
-        if span.records.len() > CROWD && self.index.is_coarser_than(prefix) {
-            return self.read_from_crowd(lanes, prefix, span.records.clone(), out);
+        let spans: Vec<_> = prefixes.iter().map(|&prefix| self.index.span(prefix)).collect();
+        let is_crowd =
+            |at: usize| spans[at].records.len() > CROWD && self.index.is_coarser_than(prefixes[at]);
+        // A page fault waits for one read at a time, so a cold file is not read through its map.
+        let mut copied = Vec::new();
+        if self.is_cold {
+            let wanted = (0..spans.len()).filter(|&at| !is_crowd(at));
+            copied = self.piece.copy_unchecked(wanted.map(|at| spans[at].records.clone()))?;
+        } else {
+            spans.iter().take(READ_AHEAD).for_each(|span| self.prefetch(span));
         }
-        let bytes = self.piece.unchecked(span.records.clone());
-        let Some(bytes) = bytes.filter(|bytes| span.matches(bytes.chunks_exact(R::BYTES))) else {
-            return Err(self.piece.damage(span.records.clone(), "records fail their checksum"));
-        };
-        out.extend(bytes.chunks_exact(R::BYTES).map(R::read));
+        let mut copied = &copied[..];
+        for (at, span) in spans.iter().enumerate() {
+            let (records, start) = (span.records.clone(), out.len());
+            if is_crowd(at) {
+                self.read_from_crowd(lanes, prefixes[at], records, out)?;
+            } else {
+                let bytes = if self.is_cold {
+                    copied.split_off(..records.len() * R::BYTES)
+                } else {
+                    spans.get(at + READ_AHEAD).into_iter().for_each(|span| self.prefetch(span));
+                    self.piece.unchecked(records.clone())
+                };
+                let bytes = bytes.filter(|bytes| span.matches(bytes.chunks_exact(R::BYTES)));
+                let bytes = bytes
+                    .ok_or_else(|| self.piece.damage(records, "a bucket fails its checksum"))?;
+                out.extend(bytes.chunks_exact(R::BYTES).map(R::read));
+            }
+            done(at, start..out.len());
+        }
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use crate::{Damage, Error};
 /// has replaced the file, and it holds back no memory.
 #[derive(Clone)]
 pub struct Piece<R> {
-    _file: Arc<dyn File>,
+    file: Arc<dyn File>,
     bytes: Bytes,
     layout: Layout,
     record: PhantomData<R>,
@@ -29,7 +29,7 @@ impl<R: Record> Piece<R> {
         if layout.label != (Label { form: R::FORM, slicing, slice, ..layout.label }) {
             return Err(damage(slice, misplaced()).into());
         }
-        Ok(Self { _file: file, bytes, layout, record: PhantomData })
+        Ok(Self { file, bytes, layout, record: PhantomData })
     }
 
     pub fn slice(&self) -> usize {
@@ -74,8 +74,7 @@ impl<R: Record> Piece<R> {
 
     fn checked(&self, records: Range<usize>) -> Result<&[u8], Damage> {
         let bytes = self.unchecked(records.clone());
-        let bytes =
-            bytes.ok_or_else(|| self.damage(records.clone(), "the index points outside"))?;
+        let bytes = bytes.ok_or_else(|| self.outside(records.clone()))?;
         for block in records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS) {
             let checked = self.layout.check_block(&self.bytes, block);
             checked.map_err(|fault| damage(self.slice(), fault))?;
@@ -87,6 +86,32 @@ impl<R: Record> Piece<R> {
     pub(crate) fn unchecked(&self, records: Range<usize>) -> Option<&[u8]> {
         let all = &self.bytes[HEAD_BYTES..][..self.layout.count * R::BYTES];
         all.get(records.start * R::BYTES..records.end * R::BYTES)
+    }
+
+    /// Reads runs of records from the file itself, all at once, and joins them.
+    pub(crate) fn copy_unchecked(
+        &self,
+        runs: impl Iterator<Item = Range<usize>>,
+    ) -> Result<Vec<u8>, Damage> {
+        let mut ranges: Vec<(u64, usize)> = Vec::new();
+        for run in runs.filter(|run| !run.is_empty()) {
+            let bytes = self.unchecked(run.clone()).ok_or_else(|| self.outside(run.clone()))?;
+            let offset = self.layout.offset_of(run.start) as u64;
+            match ranges.last_mut() {
+                Some((start, length)) if *start + *length as u64 == offset => {
+                    *length += bytes.len()
+                }
+                _ => ranges.push((offset, bytes.len())),
+            }
+        }
+        let mut joined = vec![0; ranges.iter().map(|(_, length)| length).sum()];
+        let read = self.file.read_many(&ranges, &mut joined);
+        read.map_err(|_| self.damage(0..self.layout.count, "the disk failed to read part of it"))?;
+        Ok(joined)
+    }
+
+    fn outside(&self, records: Range<usize>) -> Damage {
+        self.damage(records, "the index points outside the file")
     }
 
     #[cold]

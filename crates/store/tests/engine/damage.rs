@@ -46,10 +46,21 @@ fn every_flipped_bit_and_every_cut_of_a_segment_is_refused() {
 
 #[test]
 fn a_segment_that_rots_while_open_gives_errors_and_never_a_wrong_answer() {
+    rot_a_segment(0);
+}
+
+#[test]
+fn the_same_holds_for_a_segment_that_is_too_large_for_the_memory() {
+    rot_a_segment(1);
+}
+
+fn rot_a_segment(memory_mib: u64) {
+    let mut setup = Setup::new(0, 12, 1);
+    setup.settings.memory_mib = memory_mib;
     let folder = tempfile::tempdir().unwrap();
     let disk = Arc::new(OsDisk::lock(folder.path()).unwrap());
-    let genesis = by_path(keys(&mut rng(2), 3000).into_iter().map(|key| OpenRecord::new(key, 4)));
-    let mut rig = Rig::on(disk.clone(), &Setup::new(0, 12, 1), genesis.values().copied());
+    let genesis = by_path(keys(&mut rng(2), 15_000).into_iter().map(|key| OpenRecord::new(key, 4)));
+    let mut rig = Rig::on(disk.clone(), &setup, genesis.values().copied());
     rig.commit([]);
     let (path, victim) = genesis.iter().nth(1500).unwrap();
     let amount_byte = 16 + 1500 * 50 + 49;
@@ -72,7 +83,7 @@ fn a_segment_that_rots_while_open_gives_errors_and_never_a_wrong_answer() {
         }
         Err(_) => false,
     });
-    assert!(right.count() > 2900);
+    assert!(right.count() > 14_900);
 }
 
 #[test]

@@ -54,10 +54,22 @@ fn six_clustered_keys_go_from_every_subset_to_every_other() {
 
 #[test]
 fn thousands_of_paths_may_share_all_but_their_last_bits() {
+    crowd_one_prefix(0);
+}
+
+#[test]
+fn the_same_holds_with_too_little_memory_for_the_segment() {
+    crowd_one_prefix(1);
+}
+
+fn crowd_one_prefix(memory_mib: u64) {
+    let mut setup = Setup::new(0, 12, 1);
+    setup.settings.memory_mib = memory_mib;
     let rng = &mut rng(3);
     let keys: Vec<_> = (0..6000).map(|n| key(243, &format!("{n:013b}"))).collect();
     let genesis = keys.iter().map(|&key| BlindRecord::new(key, 9));
-    let mut rig = Rig::new(&Setup::new(0, 12, 1), genesis);
+    let spread = crate::rig::keys(rng, 6000).into_iter().map(|key| BlindRecord::new(key, 1));
+    let mut rig = Rig::new(&setup, genesis.chain(spread));
     for round in 0..4 {
         rig.commit(updates(rng, &keys, 300, 0.3));
         rig.assert_readable(rig.batch(), &[keys[0], keys[3001], keys[5999], key(243, "11")]);
