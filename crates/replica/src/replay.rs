@@ -28,14 +28,15 @@ fn require(holds: bool) -> Result<(), Mismatch> {
 }
 
 impl<R: Kept> Replica<R> {
-    /// Stages `batch` in every slice that is just before it. If any differs, nothing stays staged.
+    /// Stages `batch` in every slice that is just before it. If any differs, none keeps it.
     ///
     /// The slices travel with the job, so dropping this future loses them until the next restore.
     pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
         let (mut slices, batch) = (mem::take(&mut self.slices), batch.clone());
-        let workers = self.host.workers.clone();
+        let (workers, parent) = (self.host.workers.clone(), batch.number() - 1);
         let job = move || {
-            let due = slices.values_mut().filter(|slice| slice.batch() + 1 == batch.number());
+            let due =
+                slices.values_mut().filter(|slice| slice.staged_batch() + 1 == batch.number());
             let replayed = workers.map(due, |slice| {
                 replay_slice(slice, &batch).err().map(|mismatch| (slice.number(), mismatch))
             });
@@ -46,7 +47,7 @@ impl<R: Kept> Replica<R> {
         if mismatches.is_empty() {
             return Ok(());
         }
-        self.discard_after(0);
+        self.discard_after(parent);
         Err(mismatches)
     }
 }

@@ -38,6 +38,11 @@ impl<R: Kept> Slice<R> {
         self.edition.batch()
     }
 
+    /// The newest batch, staged or published.
+    pub fn staged_batch(&self) -> u64 {
+        self.tree.batch()
+    }
+
     pub fn reader(&self) -> rootbook_store::Reader<R> {
         self.tree.reader()
     }

@@ -130,3 +130,53 @@ async fn a_halt_is_durable_when_reported_and_a_dead_disk_does_not_silence_it() {
         assert_eq!(rig.halts().await.fault, Fault::Fork);
     }
 }
+
+/// Leaves an auditor that has cosigned batch 2, with later batches staged behind a sync that fails.
+async fn with_a_stalled_disk(form: Form, forge_batch_6: bool) -> Rig {
+    let mut rig = Rig::new(form, 1).await;
+    (rig.settings.replica.retry_ms, rig.settings.replica.upkeep_ms) = (1000, 3_600_000);
+    rig.start();
+    rig.cosigns(rig.world.grow(2)).await;
+    rig.disk.fail_after(0, DiskFault::Error(ErrorKind::Other, Aftermath::Lost));
+    let mut chain = rig.world.chain();
+    chain.grow(3);
+    let draft = chain.draft(20);
+    let mut unsigned = chain.compute(draft);
+    unsigned.table[0].subtree.count += u64::from(forge_batch_6);
+    chain.sign(unsigned, |_| {});
+    chain.grow(3);
+    rig.world.serve(&chain);
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(rig.cosigned(), [0, 1, 2]);
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sync_covers_a_backlog_and_a_torn_one_leaves_no_batch_uncosigned() {
+    // Rewriting the file for batch 3, then two writes for each of six batches, and one sync.
+    let calls = 5 + 2 * 6 + 1;
+    let rig = with_a_stalled_disk(Form::Blind, false).await;
+    let before = rig.disk.calls();
+    rig.cosigns(9).await;
+    assert_eq!(rig.disk.calls() - before, calls);
+
+    for seed in 0..40 {
+        let mut rig = with_a_stalled_disk(Form::Blind, false).await;
+        rig.disk.fail_after(calls - 1, DiskFault::PowerOff);
+        settle().await;
+        rig.cut_power(seed).await;
+        rig.start();
+        rig.cosigns(9).await;
+        assert!(rig.cosigned().into_iter().eq(0..=9), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_batch_on_top_of_unsynced_ones_halts_after_they_are_cosigned() {
+    for form in FORMS {
+        let rig = with_a_stalled_disk(form, true).await;
+        assert_eq!(rig.halts().await.batch, Some(6));
+        settle().await;
+        assert!(rig.cosigned().into_iter().eq(0..=5));
+    }
+}

@@ -1,6 +1,7 @@
 //! An auditor's own damage is repaired. It is never blamed on the ledger, and never excuses it.
 
 use rootbook_protocol::{Fault, Form, Path};
+use rootbook_replica::GenesisSlice;
 
 use crate::support::*;
 use crate::{FORMS, Rig};
@@ -135,4 +136,23 @@ async fn damaged_evidence_still_keeps_it_halted() {
     rig.start();
     settle().await;
     assert!(rig.has_halted() && rig.cosigned() == [0, 1, 2, 3]);
+}
+
+/// Every checksum in it holds, so only the signed slice table can tell.
+#[tokio::test(start_paused = true)]
+async fn a_sound_segment_with_other_contents_counts_as_missing() {
+    let mut rig = Rig::following(Form::Open, 0).await;
+    rig.cut_power(1).await;
+    let other = Chain::new(2, 150);
+    let assets = other.at(0).assets.clone().into();
+    let mut segment = GenesisSlice::create(&rig.disk, other.slicing, 1, assets).unwrap();
+    let records = other.entries(0, 1).into_iter().map(|record| (record.tag.path(), record));
+    segment.push(&Vec::from_iter(records)).unwrap();
+    segment.finish(&Default::default()).unwrap();
+
+    rig.world.hub().pieces_served.clear();
+    rig.start();
+    settle().await;
+    assert_eq!(rig.world.hub().pieces_served, [1]);
+    rig.cosigns(rig.world.grow(1)).await;
 }

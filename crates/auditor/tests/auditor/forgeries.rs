@@ -2,6 +2,7 @@
 //! These are rows 3, 10, 12 and 17 of the known failures.
 
 use rootbook_protocol::*;
+use rootbook_replica::{Replica, RestoreError};
 
 use crate::support::*;
 use crate::{FORMS, Rig};
@@ -292,4 +293,28 @@ async fn a_swapped_header_in_the_middle_of_a_pruned_stretch() {
     rig.start();
     assert_eq!(rig.halts().await.fault, Fault::BrokenLink(LinkError::Previous));
     assert_eq!(rig.cosigned(), [0, 1, 2]);
+}
+
+/// The feed's client compares only the newest headers, and has forgotten batch 20 by the time the
+/// replay reaches it. The two chains have the same contents, so no slice differs either.
+#[tokio::test(start_paused = true)]
+async fn a_piece_from_one_side_of_a_fork_does_not_join_the_other() {
+    let rig = Rig::new(Form::Blind, 1).await;
+    rig.world.grow(300);
+    let mut other = rig.world.chain().at(20).published.clone();
+    other.signed = Header { time_ms: 1, ..other.signed.header }.sign(&ledger_key());
+    let mut once = Some(other.encode());
+    rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+        if let Some(other) = once.take_if(|_| name == "published 20") {
+            *bytes = other;
+        }
+    }));
+    rig.world.hub().pieces = vec![0, 20, 300, 300];
+    let feed = rig.world.feed(&host(&rig.disk));
+    feed.headers(150, 150).await.unwrap();
+    let mut replica = Replica::<BlindRecord>::new(host(&rig.disk), settings(1));
+    let Err(RestoreError::Contradicted(evidence)) = replica.restore(&feed, None, 300).await else {
+        panic!("the restore went through");
+    };
+    assert_eq!(evidence.check(&keyring()), Ok(Finding { batch: Some(20), fault: Fault::Fork }));
 }

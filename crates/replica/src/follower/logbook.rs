@@ -20,6 +20,8 @@ const FILE: &str = "accepted";
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 /// More than the provable roots, whose cosignatures an auditor must be able to make again.
 const ENTRIES: usize = 128;
+/// The most entries under one sync.
+pub const MAX_GROUP: usize = 8;
 /// One sector, so that a torn write harms no neighbour.
 const SLOT_BYTES: usize = 512;
 
@@ -98,7 +100,8 @@ impl Logbook {
         let by_batch: BTreeMap<_, _> = whole.map(|entry| (entry.batch(), entry)).collect();
         let mut logbook = Self { disk, file: None, entries: by_batch.into_values().collect() };
         if !logbook.entries.is_empty() {
-            logbook.rewrite(None)?;
+            logbook.drop_torn_group();
+            logbook.rewrite(&[])?;
         } else if !bytes.is_empty() {
             tracing::warn!("no accepted header can be read back, so this node joins afresh");
         }
@@ -113,26 +116,46 @@ impl Logbook {
         self.entries.back().copied()
     }
 
-    /// Durably adds an entry. After an error it may be called again.
-    pub fn add(&mut self, accepted: Accepted) -> io::Result<()> {
+    /// A crash may keep a group's later entries and lose an earlier one. None of them was cosigned,
+    /// so replay resumes at the hole and leaves no batch without its cosignature.
+    fn drop_torn_group(&mut self) {
+        let newest = self.last().map_or(0, |last| last.batch());
+        let is_hole = |(before, after): (&Accepted, &Accepted)| {
+            let claims_no_gap = after.since <= before.batch();
+            let is_recent = newest - before.batch() <= MAX_GROUP as u64;
+            after.batch() != before.batch() + 1 && claims_no_gap && is_recent
+        };
+        if let Some(place) = self.entries.iter().zip(self.entries.iter().skip(1)).position(is_hole)
+        {
+            self.entries.truncate(place + 1);
+        }
+    }
+
+    /// Durably adds up to [`MAX_GROUP`] entries. After an error it may be called again.
+    pub fn add(&mut self, group: &[Accepted]) -> io::Result<()> {
         // A file whose write or sync has failed can never be believed again, so it is replaced.
         match self.file.take() {
-            None => self.rewrite(Some(accepted))?,
+            None => self.rewrite(group)?,
             Some(file) => {
-                let slot = accepted.to_slot();
-                accepted.offsets().iter().try_for_each(|&at| file.write_at(at as u64, &slot))?;
+                for accepted in group {
+                    let slot = accepted.to_slot();
+                    accepted
+                        .offsets()
+                        .iter()
+                        .try_for_each(|&at| file.write_at(at as u64, &slot))?;
+                }
                 file.sync()?;
                 self.file = Some(file);
             }
         }
-        self.entries.push_back(accepted);
+        self.entries.extend(group);
         self.entries.drain(..self.entries.len().saturating_sub(ENTRIES));
         Ok(())
     }
 
-    fn rewrite(&mut self, newest: Option<Accepted>) -> io::Result<()> {
+    fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
         let mut bytes = vec![0; 2 * ENTRIES * SLOT_BYTES];
-        for entry in self.entries.iter().chain(&newest) {
+        for entry in self.entries.iter().chain(group) {
             for offset in entry.offsets() {
                 bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
             }

@@ -1,13 +1,14 @@
 //! The loop of every auditor and proof server: fetch, check, apply, compare.
 
 mod logbook;
+mod pending;
 mod records;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_feed::{FeedClient, FeedError};
+use rootbook_feed::{Batch, FeedClient, FeedError};
 use rootbook_host::{Host, Lane};
 use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
 use tokio::sync::watch;
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use logbook::{Accepted, check as check_logbook};
+use pending::{Pending, Replayed};
 pub use records::EVIDENCE_FILE;
 use records::{Patient, Records};
 
@@ -53,6 +55,14 @@ pub struct Follower<R = OpenRecord> {
     progress: watch::Sender<Progress>,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
+}
+
+/// Why the loop stopped taking batches.
+enum Stop {
+    Damaged,
+    Gone,
+    Contradicted(Box<Evidence>),
+    Mismatched(Batch, Vec<(usize, Mismatch)>),
 }
 
 impl From<Box<Evidence>> for RestoreError {
@@ -139,40 +149,75 @@ impl<R: Kept> Follower<R> {
         records: &mut Records,
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Result<Phase, RestoreError> {
-        let mut last = self.restore(records, on_accepted).await?;
+        let start = self.restore(records, on_accepted).await?;
         self.enter(Phase::Following);
-        let reader = self.reader();
-        let mut batches = self.feed.follow(last.signed, R::FORM, Some(last.slices));
-        loop {
-            // The feed has checked the signature, the link, the asset list and the digests.
-            let batch = tokio::select! {
-                biased;
-                () = reader.damaged() => return Ok(Phase::Repairing),
-                batch = batches.next() => batch,
-            };
-            let batch = match batch {
-                Ok(batch) => batch,
-                Err(FeedError::Contradiction(evidence)) => return Err(Box::new(evidence).into()),
-                Err(_) => {
-                    self.is_outdated = true;
-                    return Ok(Phase::Joining);
-                }
-            };
-            let edition = Edition::new(batch.published.clone(), batch.assets.clone())?;
-            if let Err(mismatches) = self.replica.replay(&batch).await {
+        let mut pending = Pending::default();
+        let stop = self.follow(start, records, &mut pending, on_accepted).await;
+        while let Some(durable) = pending.durable(records).await {
+            self.publish(durable, on_accepted);
+        }
+        match stop {
+            Stop::Damaged => Ok(Phase::Repairing),
+            Stop::Gone => {
+                self.is_outdated = true;
+                Ok(Phase::Joining)
+            }
+            Stop::Contradicted(evidence) => Err(evidence.into()),
+            Stop::Mismatched(batch, mismatches) => {
                 if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs)) {
                     // From here on no crash, outage or repair can carry the node past this batch.
                     records.mark_unjudged(batch.number()).await;
                 }
                 self.replica.judge(&self.feed, &batch, &mismatches).await?;
-                return Ok(Phase::Repairing);
+                Ok(Phase::Repairing)
             }
-            last.signed = edition.signed();
-            records.accept(last).await;
-            // A crash before this line cosigned nothing. After it, no fork of the batch can be.
+        }
+    }
+
+    async fn follow(
+        &mut self,
+        start: Accepted,
+        records: &Records,
+        pending: &mut Pending,
+        on_accepted: &mut (impl FnMut(Accepted) + Send),
+    ) -> Stop {
+        let reader = self.reader();
+        let mut batches = self.feed.follow(start.signed, R::FORM, Some(start.slices));
+        loop {
+            let batch = tokio::select! {
+                biased;
+                Some(durable) = pending.durable(records) => {
+                    self.publish(durable, on_accepted);
+                    continue;
+                }
+                () = reader.damaged() => return Stop::Damaged,
+                batch = batches.next(), if !pending.is_full() => batch,
+            };
+            // The feed has checked the signature, the link, the asset list and the digests.
+            let batch = match batch {
+                Ok(batch) => batch,
+                Err(FeedError::Contradiction(evidence)) => {
+                    return Stop::Contradicted(evidence.into());
+                }
+                Err(_) => return Stop::Gone,
+            };
+            let edition = match Edition::new(batch.published.clone(), batch.assets.clone()) {
+                Ok(edition) => edition,
+                Err(evidence) => return Stop::Contradicted(evidence),
+            };
+            if let Err(mismatches) = self.replica.replay(&batch).await {
+                return Stop::Mismatched(batch, mismatches);
+            }
+            pending.push((Accepted { signed: edition.signed(), ..start }, edition), records);
+        }
+    }
+
+    /// Nothing has acted on these batches until now, when no crash can let a fork of them in.
+    fn publish(&mut self, durable: Vec<Replayed>, on_accepted: &mut impl FnMut(Accepted)) {
+        for (accepted, edition) in durable {
             self.replica.advance(&edition);
             self.replica.show();
-            self.announce(last, on_accepted);
+            self.announce(accepted, on_accepted);
         }
     }
 
@@ -207,7 +252,7 @@ impl<R: Kept> Follower<R> {
                     let (from, to) = (before.batch() + 1, landed.batch());
                     tracing::warn!(from, to, "these batches can no longer be replayed");
                 }
-                records.accept(landed).await;
+                records.accept(vec![landed]).await;
             }
         }
         self.replica.show_repaired(&repaired);

@@ -26,6 +26,7 @@ pub struct Records {
     unjudged: Option<u64>,
 }
 
+#[derive(Clone)]
 pub struct Patient {
     pub host: Host,
     pub pause: Duration,
@@ -82,9 +83,10 @@ impl Records {
         self.logbook.lock().last()
     }
 
-    pub async fn accept(&mut self, accepted: Accepted) {
-        let logbook = self.logbook.clone();
-        self.disk.insist(move |_| logbook.lock().add(accepted)).await;
+    /// Makes headers durable. One such call must end before any other call begins.
+    pub fn accept(&self, group: Vec<Accepted>) -> impl Future<Output = ()> + Send + use<> {
+        let (disk, logbook) = (self.disk.clone(), self.logbook.clone());
+        async move { disk.insist(move |_| logbook.lock().add(&group)).await }
     }
 
     /// Whether the batch after the last accepted one must be replayed, whatever it takes.

@@ -66,6 +66,10 @@ impl Setback {
     fn passing(cause: impl ToString) -> Self {
         Self::Passing(cause.to_string())
     }
+
+    fn lacking_delta(error: FeedError) -> Self {
+        if let FeedError::Gone = error { Self::Outdated } else { error.into() }
+    }
 }
 
 impl From<Box<Evidence>> for Setback {
@@ -292,7 +296,7 @@ impl<R: Kept> Restore<'_, R> {
         self.check_landmarks(oldest.signed())?;
         self.replica.remember(&oldest);
         // The next restart checks the oldest segment against this batch, perhaps with no peer up.
-        self.history.archive(oldest.batch()).await?;
+        self.history.archive(oldest.batch()).await.map_err(Setback::lacking_delta)?;
 
         let behind = self.replica.slices.values().filter(|slice| slice.batch() < target);
         let behind: Vec<_> = behind.map(|slice| slice.number() as u8).collect();
@@ -301,10 +305,7 @@ impl<R: Kept> Restore<'_, R> {
             let mut deltas = self.history.after(oldest.signed(), range);
             for number in oldest.batch() + 1..=target {
                 (self.tell)(format!("replaying batch {number} of {target}"));
-                let batch = deltas.next().await.map_err(|error| match error {
-                    FeedError::Gone => Setback::Outdated,
-                    other => other.into(),
-                })?;
+                let batch = deltas.next().await.map_err(Setback::lacking_delta)?;
                 self.replay_one(&batch).await?;
             }
         }

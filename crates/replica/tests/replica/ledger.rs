@@ -1,6 +1,7 @@
 //! Staging, publishing, serving pieces, and restoring from the node's own archive.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use rootbook_feed::{Archive, Batch, Pieces as _};
@@ -175,10 +176,7 @@ async fn an_empty_disk_is_filled_from_peers_and_then_needs_none() {
 
     world.hub().is_down = true;
     let restarted = disk.power_cut(1);
-    let node = tokio::time::timeout(
-        std::time::Duration::from_secs(60),
-        Node::start(&world, &restarted, 12),
-    );
+    let node = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &restarted, 12));
     let reader = node.await.expect("it waited for a peer").replica.reader();
     (9..=12).for_each(|batch| prove_everything(&reader, &chain, batch));
 }
@@ -196,4 +194,26 @@ async fn a_node_far_behind_catches_up_from_pieces() {
     let feed = world.feed(&node.host);
     node.replica.restore(&feed, Some(&node.archive), 20).await.unwrap();
     (17..=20).for_each(|batch| prove_everything(&node.replica.reader(), &chain, batch));
+}
+
+/// Found by the simulator: the restore asked for ever for the pruned batch that its pieces were at.
+#[tokio::test(start_paused = true)]
+async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(20);
+    let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
+    world.hub().pieces = vec![5; 4];
+    world.hub().tamper = Some(Box::new(|name, bytes| {
+        if name.starts_with("slice 5 ") {
+            bytes.clear();
+        }
+    }));
+    let prune = async {
+        settle().await;
+        world.hub().pieces = vec![16; 4];
+        world.hub().kept_from = 12;
+    };
+    let start = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &disk, 5));
+    let (node, ()) = tokio::join!(start, prune);
+    assert_eq!(node.expect("it never ended").replica.reader().window(), Some(16..=16));
 }

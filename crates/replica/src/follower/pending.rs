@@ -1,0 +1,55 @@
+//! Batches that have been replayed, and are waiting for their headers to be durable.
+//!
+//! Replay goes on during a sync, and the next sync covers all that it staged meanwhile. So a slow
+//! disk delays each cosignature, but does not keep a follower from catching up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tokio_util::task::AbortOnDropHandle;
+
+use super::logbook::{Accepted, MAX_GROUP};
+use super::records::Records;
+use crate::edition::Edition;
+
+pub type Replayed = (Accepted, Arc<Edition>);
+
+#[derive(Default)]
+pub struct Pending {
+    /// Oldest first.
+    replayed: VecDeque<Replayed>,
+    /// The sync under way, and how many of the oldest it covers.
+    syncing: Option<(AbortOnDropHandle<()>, usize)>,
+}
+
+impl Pending {
+    pub fn is_full(&self) -> bool {
+        self.replayed.len() >= MAX_GROUP
+    }
+
+    pub fn push(&mut self, replayed: Replayed, records: &Records) {
+        self.replayed.push_back(replayed);
+        self.start_sync(records);
+    }
+
+    /// The next batches to become durable, or `None` if none is waiting. Safe to cancel.
+    pub async fn durable(&mut self, records: &Records) -> Option<Vec<Replayed>> {
+        let (sync, _) = self.syncing.as_mut()?;
+        if sync.await.is_err() {
+            // The runtime is shutting down. The headers may not be durable, so nothing may follow.
+            std::future::pending::<()>().await;
+        }
+        let (_, count) = self.syncing.take()?;
+        let durable = self.replayed.drain(..count).collect();
+        self.start_sync(records);
+        Some(durable)
+    }
+
+    fn start_sync(&mut self, records: &Records) {
+        if self.syncing.is_none() && !self.replayed.is_empty() {
+            let group = self.replayed.iter().map(|(accepted, _)| *accepted).collect();
+            let sync = AbortOnDropHandle::new(tokio::spawn(records.accept(group)));
+            self.syncing = Some((sync, self.replayed.len()));
+        }
+    }
+}
