@@ -1,0 +1,80 @@
+# The commit protocol
+
+A batch must be published within 50 ms of its close, by a majority that has both stored it and computed the
+same header, and "rejected" must be safe to act on. These are the choices made on the way.
+
+## What goes in the log
+
+| Option | For | Against |
+|---|---|---|
+| The leader computes, then logs the delta and header | One round; followers need no secret | Followers start only when the leader is done, so checking doubles the largest cost. Not checking publishes one machine's flipped bit. |
+| Log the request, and every node computes after the commit | Plain Raft | Replication, sync and hashing run one after another, and nothing compares the results before they are signed. |
+| **Log the request, compute at once, log a seal** | Hashing overlaps replication and the sync | A second commit, and versions that may have to be thrown away. |
+
+The first two were set aside by reasoning, not built. The third costs little: on a quiet machine (20M entries,
+50,000 rows, 8 threads a node, loopback) the medians after the request's first byte were received 1.0 ms,
+logged 1.7, tagged 6.3, netted 10.7, computed 51, agreed 54, sealed 56. So agreeing and sealing took 5 ms, and
+the tree, before it was tuned, took 40. When 35 nodes shared one disk and all began to fold, the seal's sync
+alone took 175 ms: the log's disk must not be a busy one.
+
+The leader does not wait for the request's own commit before it proposes the seal. The seal comes later in the
+same log, so its commit implies the request's.
+
+## Every verdict is sealed, not only roots
+
+If rejections skipped agreement, a leader with a damaged balance could report an overdraft while the others
+applied the batch and built the next on it. So a submit, a fence and a change of key are all *motions* with a
+*verdict*, and there is one path for all three. It also settles a race at no cost: a fence is judged after
+every request before it in the log, and sealed after them, so `outcome` never has to wait specially.
+
+The seal carries the whole verdict, and the leader seals the majority's even when its own differs. Two things
+follow. A wrong leader halts by the same line of code as a wrong follower. And the state beside the tree (last
+id, fences, next key) follows from the seals alone, so a node whose restore lands *past* its checkpoint just
+reads on through the log without computing. A snapshot is then a few hundred bytes, and the tree travels the
+way a proof server's does.
+
+An uncommitted entry can be truncated, and so can the new term's first entry that voided it, which brings it
+back. Undoing each case by hand looked error-prone. The docket only keeps marks, and the stack of unpublished
+versions is cut back to the part that still matches it.
+
+One task judges and publishes in turn. In a backlog a root may therefore wait for the next batch's hashing;
+at the normal cadence nothing is behind it. That was accepted for a loop with no concurrency in it.
+
+## Making "rejected" final
+
+The enemy is a request that arrives late: a copy from before a reconnect, or the retry of a `submit` that is
+still running in another process.
+
+| Option | Why not |
+|---|---|
+| A deadline in each request | Rests on clocks. |
+| Remember each dead attempt's random id | A fence cannot name an attempt that it has not seen. |
+| Burn the id | The same id must be allowed after a rejection. |
+| One fence for all ids | Asking about an old batch would reject the one in flight. |
+| A ticket cached by the client | A submit that meets a fence cannot tell whether it began before it, so the first submit after any `outcome` would be rejected. |
+
+Chosen: each submit first takes a *ticket*, the index of the newest sealed motion, and keeps it for all its
+retries. Every rejection raises a fence on its id at its own index, and no older ticket passes. It costs one
+small round trip, which also finds the leader before a megabyte is uploaded. A request stopped by a fence
+raises none, or a late copy could end the fresh submit. Past 1,024 fences the oldest is widened to all ids,
+so the state is bounded.
+
+One gap is inherent. A submit that has never reached the ledger looks exactly like one that starts later.
+The leader tells each submit how long ago it fenced that id, and the submit compares that with how long it has
+been waiting. This uses stopwatches, but only to reject more.
+
+## Bugs that tests found
+
+- **Saved after "rejected".** That comparison first used the time at which the question was *sent*. A question
+  held up in the network, across an `outcome`, came back with a ticket from after the fence. Using the time of
+  the answer would reject honest fresh submits, so in the doubtful case the client now asks again.
+- **"Rejected" for a saved id.** The client turned a full disk's refusal into "rejected" whenever it had sent
+  nothing itself. The simulator sent a saved id again on a full disk. The first fix answered "unknown", and
+  the simulator refused that too. Now the client never rejects by itself: it commits a fence first. And a
+  leader with no room compares a repeat's rows without logging them. The client got shorter.
+- **A destroyed key halted a node.** After a change of key, a node that restarted without the old one had to
+  sign the handover again while replaying its log. The test failed in about a third of runs, whenever no
+  checkpoint had come between. A node now takes that signature from its archive or a peer's.
+- **One I/O error cost a voter until somebody came.** A failed sync was treated as a halt, and such a node
+  answers no roll call, so the others could not restart either. Halting is now for contradictions alone, and a
+  failed disk ends the process.
