@@ -63,6 +63,12 @@ One gap is inherent. A submit that has never reached the ledger looks exactly li
 The leader tells each submit how long ago it fenced that id, and the submit compares that with how long it has
 been waiting. This uses stopwatches, but only to reject more.
 
+## Whether the tests bite
+
+Four bugs were planted in turn. Sealing the first verdict heard failed 3 tests, ignoring fences 8, and keeping
+voided versions 3. Checkpointing ahead of the archive failed none, because an archive in memory is never behind.
+A test with every archive stuck now catches it.
+
 ## Bugs that tests found
 
 - **Saved after "rejected".** That comparison first used the time at which the question was *sent*. A question

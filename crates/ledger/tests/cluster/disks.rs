@@ -1,6 +1,7 @@
 //! Restarts, and disks that are behind, empty, damaged, old or full.
 
 use std::io::ErrorKind;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rootbook_client::submit::{Outcome, Reason};
@@ -31,6 +32,21 @@ async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window()
             assert_eq!(pinned.published().crown().root(), signed.header.post_root);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_keeps_what_no_archive_has_synced_and_then_takes_no_more() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(5).await;
+    cluster.archives_are_stuck.store(true, Ordering::Relaxed);
+    cluster.trade(cluster.machines[0].settings.max_unarchived + 1).await;
+    let refused = cluster.submit(cluster.id + 1, changes(&[])).await;
+    assert_eq!(refused, Outcome::Rejected(Reason::DiskFull));
+    cluster.kill_all();
+    cluster.archives_are_stuck.store(false, Ordering::Relaxed);
+    cluster.start_all().await;
+    cluster.expect_all_level().await;
+    cluster.trade(2).await;
 }
 
 /// Saves batches until every other node has trimmed the deltas that `node` would need next.

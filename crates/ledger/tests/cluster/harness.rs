@@ -1,7 +1,7 @@
 //! A cluster of ledger nodes, an exchange, and the books that it keeps beside them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::books::{Books, Line, SECRET, asset, changes, tag, traffic};
 use crate::network::Wires;
+use crate::stuck_disk::StuckDisk;
 
 pub const MAX_ROWS: u32 = 70_000;
 const LEDGER: LedgerId = LedgerId([1; 32]);
@@ -57,6 +58,7 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     pub wires: Wires,
     pub clock: Arc<SetClock>,
+    pub archives_are_stuck: Arc<AtomicBool>,
     pub submitter: Submitter,
     pub books: Books,
     /// The newest batch that the books include, and its id.
@@ -109,6 +111,7 @@ impl Cluster {
             machines: names.iter().map(machine).collect(),
             wires,
             clock: Arc::default(),
+            archives_are_stuck: Arc::default(),
             submitter: Submitter::new(exchange.clone(), SubmitterSettings::default()),
             books: Books::genesis(),
             batch: 0,
@@ -140,8 +143,8 @@ impl Cluster {
         let killed = CancellationToken::new();
         let network = self.wires.host(&machine.name, killed.clone());
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
-        let host =
-            Host { network, clock: self.clock.clone(), ..Host::inline(machine.disk.clone()) };
+        let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
+        let host = Host { network, clock: self.clock.clone(), ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(1).public(), Vec::new()))).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
         let replica = Replica::new(host.clone(), settings.replica.clone());

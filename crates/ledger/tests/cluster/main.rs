@@ -3,6 +3,7 @@
 mod books;
 mod harness;
 mod network;
+mod stuck_disk;
 
 mod disks;
 mod failover;
