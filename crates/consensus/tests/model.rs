@@ -447,19 +447,13 @@ fn a_shortcut_without_a_fresh_entry_loses_a_commit() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "too slow for every run"]
 fn three_terms_lose_nothing() {
     assert_eq!(Cluster { last_term: 3, restarts: 2, ..THREE }.find_loss(), None);
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn five_voters_lose_nothing_by_roll_call_or_shortcut() {
-    assert_eq!(Cluster { roll_call: true, ..FIVE_BY_SHORTCUT }.find_loss(), None);
-}
-
-#[test]
-#[ignore = "takes minutes"]
+#[ignore = "too slow for every run"]
 fn five_voters_with_two_old_disks_lose_nothing_by_the_shortcut() {
     assert_eq!(Cluster { restarts: 2, ..FIVE_BY_SHORTCUT }.find_loss(), None);
 }

@@ -100,8 +100,8 @@ pub struct State {
     pub manifest: Option<Arc<Manifest>>,
     pub chain: Chain,
     pub committed: Option<LogId>,
-    /// The highest id that the disk, when loaded, showed it had once held.
-    pub reached: Option<LogId>,
+    /// Where the log ended before it was damaged, until the roll call has made that good.
+    pub lost_up_to: Option<LogId>,
     pub failure: Option<Failure>,
     /// Whether the roll call has vouched for this load.
     joined: bool,
@@ -182,7 +182,7 @@ impl Log {
             term: found.term,
             manifest: found.manifest,
             chain: found.chain,
-            reached: found.reached,
+            lost_up_to: found.lost_up_to,
             shelf: Shelf::new(found.files),
             ..State::default()
         };
@@ -266,7 +266,7 @@ impl Log {
     }
 
     pub fn note_joined(&self) {
-        self.update(|state| state.joined = true);
+        self.update(|state| (state.joined, state.lost_up_to) = (true, None));
     }
 
     pub fn note_committed(&self, id: LogId) {

@@ -20,8 +20,8 @@ pub struct Recovered {
     /// Includes the checkpoint's entry, and is empty without one.
     pub chain: Chain,
     pub term: u64,
-    /// The highest id that the files show was ever synced here.
-    pub reached: Option<LogId>,
+    /// The last entry that the files speak of, if the chain does not lead to it.
+    pub lost_up_to: Option<LogId>,
     pub files: Vec<Closed>,
     pub unsynced: Vec<(Arc<LogFile>, Range<u64>)>,
     pub damage: Vec<Damage>,
@@ -38,7 +38,9 @@ impl Recovered {
         for stamp in disk.list()?.iter().filter_map(|name| Stamp::from_file_name(name)) {
             found.replay_file(LogFile::open(disk, stamp)?)?;
         }
+        found.lost_up_to.take_if(|last| found.chain.holds(*last));
         if let Some(applied) = found.applied() {
+            found.lost_up_to.take_if(|last| last.index <= applied.index);
             found.chain.include(applied);
             found.term = found.term.max(applied.term);
         }
@@ -57,11 +59,11 @@ impl Recovered {
                 Meaning::Term(term) => self.term = self.term.max(term),
                 Meaning::Synced { term, last } => {
                     self.term = self.term.max(term);
-                    self.reached = self.reached.max(Some(last));
+                    self.lost_up_to = Some(last);
                 }
                 Meaning::Entry { id, kind, previous_term } => {
                     self.term = self.term.max(id.term);
-                    self.reached = self.reached.max(Some(id));
+                    self.lost_up_to = Some(id);
                     highest_index = highest_index.max(Some(id.index));
                     let place = Some(Place { file: file.clone(), offset });
                     let body_bytes = header.body_bytes.into();

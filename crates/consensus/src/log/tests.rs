@@ -130,7 +130,7 @@ async fn run_changes(disk: &MemoryDisk) -> Vec<Expected> {
 async fn reopen(disk: &MemoryDisk, allowed: Vec<Expected>) -> (Arc<Log>, Expected) {
     assert_eq!(check(&shared(disk)).unwrap(), []);
     let log = open(disk).await.unwrap();
-    assert!(log.look(|state| state.reached <= state.chain.last()), "it thinks it lost entries");
+    assert!(log.look(|state| state.lost_up_to.is_none()), "it thinks it lost entries");
     for expected in &allowed {
         if expected.matches(&log).await {
             return (log, expected.clone());
@@ -186,7 +186,7 @@ async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_the_roll_
             assert_eq!(found.term, 7);
             if found.chain.last() != Some(entries[8].id) {
                 losses += 1;
-                assert_eq!(found.reached, Some(entries[8].id));
+                assert_eq!(found.lost_up_to, Some(entries[8].id));
                 let [Damage { file: named, offset, .. }] = &found.damage[..] else { panic!() };
                 assert!(*named == file && (*offset..*offset + 300).contains(&(bit / 8)));
             }
@@ -196,6 +196,17 @@ async fn a_flipped_bit_anywhere_is_harmless_or_both_named_and_known_to_the_roll_
         }
     }
     assert!(losses >= entries.iter().map(Logged::size).sum());
+}
+
+/// The highest id ever held once counted as the measure of what a disk had lost. With one other
+/// disk empty, that made a majority of losses, and a sound cluster waited for an operator.
+#[tokio::test]
+async fn entries_that_were_replaced_by_older_ones_are_not_a_loss() {
+    let disk = founded();
+    let log = open(&disk).await.unwrap();
+    append(&log, vec![entry(1, 1), entry(3, 2), entry(3, 3)]).await.unwrap();
+    append(&log, vec![entry(2, 2)]).await.unwrap();
+    assert_eq!(open(&disk).await.unwrap().look(|state| state.lost_up_to), None);
 }
 
 #[tokio::test]

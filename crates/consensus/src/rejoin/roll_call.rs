@@ -19,7 +19,7 @@ pub fn presence(state: &State) -> Presence {
         term: state.term,
         voters: state.manifest.as_ref().map(|it| it.voters.clone()).unwrap_or_default(),
         last: state.chain.last(),
-        reached: state.reached,
+        lost_up_to: state.lost_up_to,
     }
 }
 
@@ -95,7 +95,7 @@ fn decide(round: &Round, voters: usize, excused: &[String]) -> Result<Floor, Str
     let (id, holder) = highest.ok_or("a voter that has a log")?;
     let lost: Vec<_> = round
         .iter()
-        .filter(|(_, presence)| presence.last.is_none() || presence.reached > Some(id))
+        .filter(|(_, presence)| presence.last.is_none() || presence.lost_up_to > Some(id))
         .map(|(name, _)| *name)
         .filter(|name| !excused.iter().any(|excused| excused == name))
         .collect();

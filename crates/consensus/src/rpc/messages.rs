@@ -108,8 +108,8 @@ pub struct Presence {
     pub voters: Vec<String>,
     /// `None` on an empty disk.
     pub last: Option<LogId>,
-    /// Above `last` if the disk is known to have lost entries.
-    pub reached: Option<LogId>,
+    /// Where the log ended, if it is known to have lost entries.
+    pub lost_up_to: Option<LogId>,
 }
 
 /// Asks the leader to commit a fresh entry, and to name it.

@@ -15,10 +15,13 @@ use tokio_util::sync::CancellationToken;
 const BUFFER_BYTES: usize = 64 << 10;
 const DELAY: Duration = Duration::from_millis(1);
 
+/// A listening process, and where its new connections go.
+type Bound = (Port, mpsc::UnboundedSender<DuplexStream>);
+
 /// Clones share the network.
 #[derive(Clone, Default)]
 pub struct Switch {
-    listeners: Arc<Mutex<BTreeMap<String, (Port, mpsc::UnboundedSender<DuplexStream>)>>>,
+    listeners: Arc<Mutex<BTreeMap<String, Bound>>>,
     /// Bytes from the first machine to the second are held back.
     cuts: watch::Sender<BTreeSet<(usize, usize)>>,
 }

@@ -1,0 +1,70 @@
+# Old and empty disks
+
+## The problem
+
+Raft trusts its disk. Restore one node of three from a backup and it forgets what it acknowledged, and can elect a
+node that never had it. For a ledger that is a published root taken back. The design's answer is a roll call at
+every start, which had been through a random search but not an exhaustive one, and without the direct copy.
+
+## The model
+
+`crates/consensus/tests/model.rs` is Raft without messages, in `stateright`. A vote or an acknowledgement stays
+counted whatever becomes of its sender. A leader's newest entries may be unsynced. Each question of a roll call and
+each copied entry is a step. A fault is a restart, or a rollback to any prefix of the log, with at most a minority
+old at once. The property: no commit is contradicted, or gone from every disk.
+
+| Voters | Rejoin by | Terms | Faults | States | Losses | Runs in CI |
+|---|---|---|---|---|---|---|
+| 3 | Roll call and copy | 2 | 3 | 3,177,209 | 0 | yes |
+| 3 | Roll call or shortcut | 2 | 2 | 1,395,018 | 0 | yes |
+| 5 | Shortcut | 2 | 1 | 2,577,760 | 0 | yes |
+| 3 | Roll call and copy | 3 | 2 | 2,457,048 | 0 | no |
+| 5 | Shortcut | 2 | 2 | 16,206,448 | 0 | no |
+
+Five voters with the full roll call did not finish in seven minutes, so that case rests on the seeded tests. The
+model also leaves out snapshots, and rollbacks to a branch that was later overwritten.
+
+Each weaker rule loses a commit within the bounds of the first row (the last, within those of the second and third):
+
+| Rule | Steps | The shortest loss |
+|---|---|---|
+| No roll call | 4 | Both followers acknowledge an entry that the leader has not synced, then forget it in turn. One old disk is enough too, in more steps. |
+| Ask only a quorum | 6 | The leader rolls back, and asks only the node that missed the entry. Then the last holder rolls back. |
+| One round | 7 | The entry moves to a node that has answered, and the leader loses its unsynced copy before it is asked. Then the last holder rolls back. |
+| Report only synced entries | 8 | The leader hides an entry, syncs it, and commits on the forgotten acknowledgement. Then it rolls back. |
+| Do not adopt the term | 11 | A node forgets its vote for a new leader, and helps the old one to commit. |
+| Shortcut without a fresh entry | 5 | The floor misses an entry whose forgotten acknowledgement is still counted. |
+
+The one-round rule needs three faults in a row to fail, which is why the first row allows three.
+
+## Choices
+
+**Always copy directly.** The design copies from the leader when there is one, which needs a Raft that follows
+but neither votes nor campaigns, and openraft has no such switch. The direct copy was needed anyway, for after a power
+cut. Using it always leaves one path, and no Raft to filter until the node may vote. To find where two logs part, the
+copy steps back by doubling. Starting from the checkpoint would be simpler, but a deposed leader would then fetch
+everything since that checkpoint after each failover.
+
+**Adopt the term, not the vote.** The node starts with a vote for nobody in the highest term that it heard of. It can
+follow that term's leader and grant nothing in it, whatever it did before. A restarted follower does not disturb the
+leader.
+
+**Refuse a known majority of losses.** The rule as designed would go on with two empty disks of three, and silently
+drop whatever the third had missed. Rollbacks are invisible, but empty and damaged disks are not, so each answer
+also says where a damaged log had ended. If a majority is empty or ended beyond the floor, the node waits for an
+operator. The same line stops a lone voter from forgetting the entries after a damaged record. Two damaged disks
+are still repaired if the third has everything.
+
+**Damage and a full disk are restarts.** A node that meets either stops Raft, reloads its log under a new boot id
+and calls the roll. There is no separate repair code. The cost: with three voters, a repair needs both peers.
+
+## What the tests showed
+
+- With the roll call removed, 7 of 30 cluster tests fail, among them the first seed of the mixed faults.
+- A node whose sync has failed cannot vouch for its log, so it answers no roll call. It first stayed up, halted. The
+  whole-cluster simulation showed the cost: one more restart, and three voters were stuck until a person came. Now
+  its process ends, to be restarted.
+- Seed 1984 of the mixed faults left three voters waiting for an operator with only one disk wiped. The measure of a
+  loss was the highest id that a disk had ever held, and that can be an entry that was rightly replaced. Now it is
+  the last id that the files speak of, and it is forgotten once the node has rejoined.
+- `raft-log.md` has a bug that made a roll call's answer too low for a moment.
