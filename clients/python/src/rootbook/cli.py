@@ -20,6 +20,7 @@ from .proofs import verify_proof
 from .receipts import verify_receipt
 from .store import Store
 from .strict_json import hex_bytes
+from .tree import relax_cycle_collector
 from .trust import Trust
 from .wire import decode_joined
 
@@ -109,6 +110,7 @@ def _evidence(arguments: argparse.Namespace) -> int:
 def _audit(arguments: argparse.Namespace) -> int:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     keyring, key = Trust.load(arguments.trust).keyring, load_key(arguments.key)
+    relax_cycle_collector()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with closing(Store(arguments.data)) as store:
         tls = client_context(arguments.ca, arguments.key, store.folder)

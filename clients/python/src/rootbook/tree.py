@@ -1,8 +1,7 @@
 """An immutable sparse Merkle tree with batched updates (spec section 2).
 
-Nodes are bare bytes and tuples: a million class instances would cost several times the memory,
-and the cycle collector would keep walking them. An update shares every untouched node with the
-old tree, so a failed batch needs no undoing.
+Nodes are bare bytes and tuples, which are smaller and quicker to make than class instances. An
+update shares every untouched node with the old tree, so a failed batch needs no undoing.
 
     empty   EMPTY
     hidden  its 32-byte hash (only in proofs and witnesses)
@@ -10,6 +9,7 @@ old tree, so a failed batch needs no undoing.
     inner   (hash, left, right)
 """
 
+import gc
 from bisect import bisect_left
 from collections.abc import Sequence
 from hashlib import sha256
@@ -25,6 +25,11 @@ HASH = slice(0, 32)
 PATH = slice(32, 64)
 VALUE_HASH = slice(64, 96)
 OPEN_RECORD = slice(96, None)
+
+
+def relax_cycle_collector() -> None:
+    """For a process that holds a large tree. It has no cycles, yet each pass stalls a batch."""
+    gc.set_threshold(500_000)
 
 
 def make_leaf(path: bytes, value_hash: bytes, open_record: bytes = b"") -> bytes:

@@ -1,0 +1,173 @@
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import pytest
+from model_ledger import KEYRING, SLICES, ModelLedger
+from model_relay import ModelRelay, server_context, write_key
+
+from rootbook import Refused, verify_evidence
+from rootbook.follower import Follower, Settings
+from rootbook.headers import SignedHeader
+from rootbook.identity import client_context
+from rootbook.store import Store
+from rootbook.wire import decode
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 15
+    while not condition():
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.01)
+
+
+class Cluster:
+    def __init__(self, folder: Path, form: str) -> None:
+        self.folder, self.form, self.ledger = folder, form, ModelLedger()
+        context = server_context(folder)
+        self.relays = [ModelRelay(self.ledger, context) for _ in range(2)]
+        self._key = write_key(folder / "key.pem")
+
+    @contextmanager
+    def auditing(self, slices: range | None = None) -> Iterator[Store]:
+        with closing(Store(self.folder / "data")) as store:
+            tls = client_context(self.folder / "ca.pem", self.folder / "key.pem", store.folder)
+            addresses = [relay.address for relay in self.relays]
+            settings = Settings(addresses, tls, KEYRING, self._key, self.form == "open", slices)
+            follower = Follower(settings, store)
+            thread = threading.Thread(target=follower.run, daemon=True)
+            thread.start()
+            try:
+                yield store
+            finally:
+                follower.stop()
+                thread.join()
+
+    def grow(self, batches: int) -> None:
+        for _ in range(batches):
+            batch = len(self.ledger.batches)
+            self.ledger.publish({batch: 0, batch + 20: 1000 + batch, batch + 100: 7})
+
+    def await_cosignature(self, batch: int) -> None:
+        live = [relay for relay in self.relays if not relay.down.is_set()]
+        eventually(lambda: all(batch in relay.cosignatures for relay in live))
+        header = decode(SignedHeader.read, self.ledger.batches[batch].header)
+        for relay in live:
+            relay.cosignatures[batch].check(header)
+
+    def await_halt(self) -> str:
+        eventually(
+            lambda: all(r.evidence and r.report.get("state") == "halted" for r in self.relays)
+        )
+        return verify_evidence(KEYRING, self.relays[0].evidence)
+
+
+@pytest.fixture(params=["open", "blind"])
+def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path, request.param)
+    yield cluster
+    for relay in cluster.relays:
+        relay.close()
+
+
+def test_it_joins_from_pieces_of_different_batches(cluster: Cluster) -> None:
+    cluster.ledger.publish({39: 5}, hand_over=True)
+    cluster.grow(5)
+    relay = cluster.relays[0]
+    relay.piece_batches = [2, 4, 0, 3]
+    with cluster.auditing() as store:
+        cluster.await_cosignature(6)
+        eventually(lambda: relay.report.get("state") == "ready")
+        assert store.last_header() == decode(SignedHeader.read, cluster.ledger.batches[6].header)
+    assert {batch: c.since for batch, c in relay.cosignatures.items()} == {4: 4, 5: 4, 6: 4}
+    assert relay.report["root"] == cluster.ledger.batches[6].root.hex()
+
+
+def test_it_cosigns_only_its_key_range(cluster: Cluster) -> None:
+    cluster.grow(2)
+    with cluster.auditing(range(1, 3)):
+        cluster.await_cosignature(2)
+    assert cluster.relays[0].cosignatures[2].slices == range(1, 3)
+
+
+def test_it_fails_over_and_resends_to_a_relay_that_returns(cluster: Cluster) -> None:
+    first = cluster.relays[0]
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        first.down.set()
+        cluster.grow(3)
+        cluster.await_cosignature(3)
+        first.cosignatures.clear()
+        first.down.clear()
+        cluster.await_cosignature(3)
+    assert sorted(first.cosignatures) == [0, 1, 2, 3]
+
+
+def test_damaged_slices_are_fetched_elsewhere(cluster: Cluster) -> None:
+    cluster.relays[0].damages_slices = True
+    cluster.grow(2)
+    with cluster.auditing() as store:
+        cluster.await_cosignature(2)
+        assert store.evidence() is None
+
+
+def test_it_starts_again_from_pieces_when_its_batch_is_gone(cluster: Cluster) -> None:
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        for relay in cluster.relays:
+            relay.down.set()
+        time.sleep(0.1)
+        cluster.grow(6)
+        for relay in cluster.relays:
+            relay.oldest_delta, relay.piece_batches = 5, [4 for _ in SLICES]
+            relay.down.clear()
+        cluster.await_cosignature(6)
+    assert cluster.relays[0].cosignatures[6].since == 4
+
+
+def test_a_halt_outlasts_a_restart(cluster: Cluster) -> None:
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        cluster.ledger.publish({1: 0, 2: 9}, unlisted={3: 1_000_000})
+        assert cluster.await_halt() == "bad slice: subtree"
+    cluster.ledger.batches.pop()
+    cluster.grow(2)
+    for relay in cluster.relays:
+        relay.evidence, relay.report = b"", {}
+    with cluster.auditing():
+        assert cluster.await_halt() == "bad slice: subtree"
+    assert list(cluster.relays[0].cosignatures) == [0]
+
+
+@pytest.mark.parametrize(("pieces_at", "fault"), [(0, "fork"), (4, "broken link")])
+def test_history_rewritten_during_a_restart_is_never_cosigned(
+    cluster: Cluster, pieces_at: int, fault: str
+) -> None:
+    cluster.grow(2)
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+    del cluster.ledger.batches[1:]
+    cluster.ledger.publish({39: 77})
+    cluster.grow(4)
+    for relay in cluster.relays:
+        relay.cosignatures.clear()
+        relay.piece_batches = [pieces_at for _ in SLICES]
+    with cluster.auditing():
+        assert cluster.await_halt() == fault
+    assert not cluster.relays[0].cosignatures
+
+
+def test_a_fork_between_relays_halts_it(cluster: Cluster) -> None:
+    cluster.grow(1)
+    other = ModelLedger()
+    other.publish({39: 77})
+    cluster.relays[1].ledger = other
+    with cluster.auditing():
+        assert cluster.await_halt() == "fork"
+
+
+def test_a_data_folder_serves_one_auditor(tmp_path: Path) -> None:
+    with closing(Store(tmp_path)), pytest.raises(Refused, match="another auditor"):
+        Store(tmp_path)
