@@ -54,7 +54,13 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     };
     let ordered = match started.await {
         Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
-            return Ok(reply::json(&answer_repeat(node, request).await.ok_or(full)?));
+            return match answer_repeat(node, request).await {
+                Some(answer) => Ok(reply::json(&answer)),
+                None if node.throne.offer_to_others().await => {
+                    Err(Refusal::unavailable(full.message))
+                }
+                None => Err(full),
+            };
         }
         started => started?,
     };

@@ -29,6 +29,7 @@ mod witness;
 mod intake;
 mod reign;
 mod tally;
+mod throne;
 
 // The outside.
 mod genesis;

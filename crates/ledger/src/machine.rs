@@ -67,6 +67,7 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
         tokio::select! {
             biased;
             () = machine.reader.damaged() => machine.repair().await?,
+            () = machine.node.throne.offered() => machine.set_may_lead(false),
             event = events.next() => match event {
                 Some(event) => machine.take_in(event).await?,
                 None => return Ok(()),

@@ -13,9 +13,9 @@ use tokio::time::timeout;
 use crate::halt::Halt;
 use crate::history::History;
 use crate::record::Seal;
-use crate::reign::Throne;
 use crate::state::State;
 use crate::tally::Reports;
+use crate::throne::Throne;
 use crate::timings::Timings;
 use crate::{Keys, Settings};
 

@@ -22,7 +22,7 @@ const KEPT_FENCE_TIMES: usize = 256;
 pub struct Reign {
     pub term: u64,
     node: Arc<Node>,
-    over: CancellationToken,
+    pub over: CancellationToken,
     tally: Tally,
     /// One permit for each motion that may be under way.
     room: Arc<Semaphore>,
@@ -52,12 +52,11 @@ pub async fn lead(node: &Arc<Node>) {
     while let Ok(term) = status.wait_for(|status| status.leading).await.map(|status| status.term) {
         let reign = Arc::new(Reign::new(node.clone(), term));
         let _ends_with_the_term = reign.over.clone().drop_guard();
-        let _vacated_with_the_term = node.throne.vacate_on_drop();
         let serve = async {
             // Until the term's first entry is committed, older seals may be yet to take effect.
             node.view_when(|view| view.settled.term >= term).await;
             tracing::info!(term, "leading");
-            node.throne.seat(reign.clone());
+            let _until_the_term_ends = node.throne.seat(reign.clone());
             reign.tally.collect(node, term).await
         };
         tokio::select! {
@@ -150,27 +149,3 @@ impl Reign {
 }
 
 type Announce = oneshot::Sender<Result<LogId, Refused>>;
-
-/// Holds the reign while this node is ready to take motions.
-#[derive(Default)]
-pub struct Throne(Mutex<Option<Arc<Reign>>>);
-
-impl Throne {
-    pub fn reign(&self) -> Option<Arc<Reign>> {
-        self.0.lock().clone()
-    }
-
-    fn seat(&self, reign: Arc<Reign>) {
-        *self.0.lock() = Some(reign);
-    }
-
-    fn vacate_on_drop(&self) -> impl Drop {
-        struct Vacate<'a>(&'a Throne);
-        impl Drop for Vacate<'_> {
-            fn drop(&mut self) {
-                self.0.0.lock().take();
-            }
-        }
-        Vacate(self)
-    }
-}

@@ -238,6 +238,17 @@ async fn full_disks_refuse_clearly_and_recover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_is_short_of_room_hands_over_and_nothing_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.leader().await;
+    let disk = &cluster.machines[leader].disk;
+    disk.set_capacity(Some(disk.used_bytes() + (512 << 10)));
+    sleep(Duration::from_secs(2)).await;
+    let _ = cluster.save(1, &vec![(1, "BTC", 1); 20_000]).await;
+    assert_ne!(cluster.leader().await, leader);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_disk_fills_up_drops_out_and_comes_back() {
     let mut cluster = Cluster::start(3).await;
     cluster.trade(3).await;
