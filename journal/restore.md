@@ -1,0 +1,87 @@
+# One way to restore, and never crying wolf
+
+## The problem
+
+A tree has to be rebuilt in five situations: a restart, a new follower, a ledger node that has fallen
+behind, a damaged slice, and an auditor whose replay differs. Five code paths would mean four that hardly
+ever run, and rows 9 and 14 of the known failures are both bugs in such paths.
+
+## One procedure
+
+Slices are independent trees, and every header binds each slice's subtree. So any copy of a slice can be
+checked alone, at whatever batch it happens to be, wherever it came from:
+
+1. Get each slice at some batch: from memory, else its own segment, else a peer's piece. Check it.
+2. Replay from the oldest of those batches. A slice joins in when the replay reaches it.
+
+A damaged segment, a segment too old to check and a slice with a flipped bit are all just missing. The only
+writes are whole segments, renamed into place after their check. So there is no restore state on disk, and
+nothing to recover after a crash but by running it again.
+
+| Set aside | Why |
+|---|---|
+| A snapshot of all slices at one batch | A ledger node would have to pin every slice through a whole download, or fold them all at once. |
+| Replaying each slice on its own stream | 64 streams a follower, each checking the same headers. One stream costs some slices that are not needed yet. |
+| Dropping old slices on the first 410 | A relay with a fresh disk says 410 too. They now stay until a later piece has been checked. |
+| Pinning all 64 slices for a reader | A proof touches one. The header is held and the slice pinned for each proof, so a slow reader holds back no memory. The price is a refusal if the batch leaves the window in between. |
+
+These were argued, not built.
+
+## Whose fault is a mismatch?
+
+The fast replay only says that a slice differs. It names no rule. The auditor then builds the evidence from
+its own tree, encodes it, decodes it, and runs it through the protocol crate's checker, which shares no code
+with the engine. That one step is the design's check of the touched paths against the signed pre-root, its
+second replay, and the third party's check. If it shows no fault, the damage is ours. So neither a flipped
+bit nor a bug in the engine can halt an auditor: at worst it repairs for ever and cosigns nothing.
+
+A repair must not carry an auditor past the batch in question, and a crash must not either. The batch's
+number is therefore made durable before the verdict. If the slice can then only be had from later, the
+auditor waits for its operator. Without such a mark, an auditor whose next delta is gone everywhere joins
+again by itself, after checking the headers in between. Its cosignatures show the new start.
+
+## The accepted header
+
+It is synced before each cosignature. Replacing a file costs two syncs, so it is a ring of sectors instead.
+Each entry is there twice: with one copy, a flipped bit in the newest would let the auditor cosign a second
+header for that batch. The ring also lets it make its last 100 cosignatures again, so none is stored.
+
+At first the loop waited for each sync before the next replay. That was a wrong guess about disks. With 35
+trees folding on one disk, syncs took over 200 ms, replay about 230, and the auditors' backlog grew. Replay
+now goes on beside the sync, and one sync covers up to 8 batches. That brought a new case: a torn group can
+keep batch N + 2 and lose N + 1, which would never be cosigned. Opening the ring cuts it at such a hole.
+
+## Measured
+
+One run at 10 million entries and 50,000 changes every 500 ms, with the load average between 55 and 90 on 32
+cores, before the sync was moved beside the replay:
+
+| | Open | Blind |
+|---|---|---|
+| Join, with 100 batches to catch up | 11.4 s | 11.0 s |
+| Restart after `kill -9` | 3.4 s | 3.2 s |
+
+A profile of an open auditor put about 40% in the hashing lanes, 11% on the background thread, and 2% in the
+digests of slices. Its memory was 0.6 GB with 4 compute threads. With 32 it was 1.3 to 1.6 GB, and in the one
+process that we looked at, most of that was in huge pages.
+
+## Bugs found
+
+| By | Bug |
+|---|---|
+| A test | A ledger node filled from its peers archived the batches after its oldest piece, but not that piece's own. It could not check that segment, so it could not restart without a peer. |
+| The simulator | The fix for that retried a 410 for ever, if the peers pruned that batch during the restore. It now takes later pieces. |
+| Reading | A halt was reported before it was durable, so a power cut could undo it. It is now written first, unless the disk takes over 2 s. |
+| Reading | A segment does not record its totals' blinder, which an open auditor's evidence needs. It is fetched when needed. |
+
+We also removed 13 checks and durable steps, one at a time, to see whether the tests noticed. They missed two:
+the check of a node's own segment against the signed table, and the check that the replayed chain runs through
+each piece's header. Checksums and the feed client's memory of recent headers had been covering for them. Each
+now has a test that fails without it.
+
+## Known limits
+
+- An open auditor that restarts at genesis can get genesis's blinder only from a piece of batch 0. If batch 1
+  is bad and no such piece is left, it refuses the batch for ever but has no evidence.
+- A piece whose totals differ from the signed commitment is refused for ever, but is not evidence, since nobody
+  signed the blinder that came with it.
