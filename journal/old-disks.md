@@ -68,3 +68,4 @@ and calls the roll. There is no separate repair code. The cost: with three voter
   loss was the highest id that a disk had ever held, and that can be an entry that was rightly replaced. Now it is
   the last id that the files speak of, and it is forgotten once the node has rejoined.
 - `raft-log.md` has a bug that made a roll call's answer too low for a moment.
+- With both fixed, seeds 0 to 2,999 pass: 60 faults and repairs each, half on three voters and half on five.
