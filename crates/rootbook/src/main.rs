@@ -67,6 +67,8 @@ enum Command {
     Explain(explain::Explain),
     /// Run any verifier or auditor through the conformance suite
     Conform(rootbook_conform::Conform),
+    /// Cause faults under load on real processes, and check that every promise holds
+    Torture(rootbook_torture::Torture),
     /// Measure a cluster under load
     #[command(subcommand)]
     Bench(rootbook_load::Bench),
@@ -92,6 +94,7 @@ impl Command {
             Self::Check(check) => check.run(output),
             Self::Explain(explain) => explain.run(output),
             Self::Conform(conform) => conform.run(output.json),
+            Self::Torture(torture) => on_every_core(torture.run(output.json)),
             Self::Bench(bench) => on_every_core(bench.run(output.json)),
         }
     }

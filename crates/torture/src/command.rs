@@ -1,0 +1,115 @@
+//! The command line.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use fastrand::Rng;
+use rootbook_cluster::{Cluster, stop_signal};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::clients::{Clients, Rates};
+use crate::recorder::Recorder;
+use crate::workload::Workload;
+
+#[derive(clap::Args)]
+pub struct Torture {
+    /// How long the faults and the load last
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    seconds: u32,
+    /// Decides the cluster, the batches and the faults
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Only load and record this running cluster from `bench init`, whose faults come from outside
+    #[arg(short, long, value_name = "DIR", requires_all = ["no_faults", "record"])]
+    cluster: Option<PathBuf>,
+    /// Cause no faults
+    #[arg(long)]
+    no_faults: bool,
+    /// Keep the record here. With -c, a later run may add to it
+    #[arg(long, value_name = "FOLDER")]
+    record: Option<PathBuf>,
+    /// Check this record, and run nothing
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["cluster", "record", "seconds", "seed"])]
+    check: Option<PathBuf>,
+    /// Rows in each batch [default: 300, or 50000 with -c]
+    #[arg(long, value_name = "ROWS")]
+    changes: Option<u32>,
+    /// The time between batches [default: 50, or 500 with -c]
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=60_000))]
+    period_ms: Option<u64>,
+    /// Requests for proofs each second [default: 500, or 20000 with -c]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=200_000))]
+    proof_rate: Option<u32>,
+    /// How long the cluster may take to be whole again at the end
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    recovery_seconds: u32,
+}
+
+impl Torture {
+    /// Needs tokio's multi-threaded runtime.
+    pub async fn run(self, json: bool) -> Result<ExitCode> {
+        match (&self.check, &self.cluster, &self.record) {
+            (Some(record), ..) => check(record, json),
+            (_, Some(cluster), Some(record)) => self.record_only(cluster, record, json).await,
+            _ => anyhow::bail!("give -c or --check"),
+        }
+    }
+
+    fn clients(&self, cluster: &Cluster, record: &Path) -> Result<Arc<Clients>> {
+        let (rows, period_ms, proofs) =
+            if self.cluster.is_some() { (50_000, 500, 20_000) } else { (300, 50, 500) };
+        let rates = Rates {
+            rows: self.changes.unwrap_or(rows),
+            period: Duration::from_millis(self.period_ms.unwrap_or(period_ms)),
+            proofs_a_second: self.proof_rate.unwrap_or(proofs),
+        };
+        let max_rows = cluster.max_rows()?;
+        ensure!(rates.rows <= max_rows, "--changes: this ledger takes at most {max_rows} rows");
+        let workload = block_in_place(|| Workload::read(cluster.path()))?;
+        Ok(Arc::new(Clients::new(cluster, Recorder::open(record, cluster)?, workload, rates)?))
+    }
+
+    async fn record_only(&self, cluster: &Path, record: &Path, json: bool) -> Result<ExitCode> {
+        let cluster = Cluster::open(cluster)?;
+        let clients = self.clients(&cluster, record)?;
+        let interrupt = stop_signal()?;
+        let load = async {
+            tokio::select! {
+                () = interrupt => {}
+                () = sleep(seconds(self.seconds)) => {}
+            }
+            Ok(())
+        };
+        // A run that adds to a record must not repeat its batches.
+        let random = Rng::with_seed(self.seed ^ clients.recorder.last_id << 32);
+        clients.run(cluster.transport()?, random, load, seconds(self.recovery_seconds)).await?;
+        let mut out = std::io::stdout();
+        if json {
+            writeln!(out, "{}", serde_json::json!({ "record": record, "batches": clients.head() }))?;
+        } else {
+            writeln!(out, "Recorded. Next: rootbook torture --check {}", record.display())?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn seconds(count: u32) -> Duration {
+    Duration::from_secs(count.into())
+}
+
+fn check(record: &Path, json: bool) -> Result<ExitCode> {
+    let report = block_in_place(|| rootbook_checker::check(record, &Workload::read(record)?))?;
+    let mut out = std::io::stdout();
+    if json {
+        writeln!(out, "{}", serde_json::to_string(&report)?)?;
+    } else {
+        write!(out, "{report}")?;
+    }
+    Ok(if report.violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,11 @@
+//! `rootbook torture`: faults under load on real processes.
+//!
+//! The [`clients`] put a cluster under load and record all that they send and get back. Then
+//! `rootbook_checker` holds the record against the promises in `docs/guarantees.md`.
+
+mod clients;
+mod command;
+mod recorder;
+mod workload;
+
+pub use command::Torture;
