@@ -35,9 +35,11 @@ impl Chain {
         for (header, seen) in read {
             let (batch, node) = (header.batch, &seen.node);
             let mut report = |promise, rule, detail: &str| {
-                findings.add(promise, seen.at, rule, || format!("batch {batch} from {node}{detail}"));
+                findings
+                    .add(promise, seen.at, rule, || format!("batch {batch} from {node}{detail}"));
             };
-            if header.ledger != history.trust.ledger || !keys.iter().any(|it| header.is_signed_by(it))
+            if header.ledger != history.trust.ledger
+                || !keys.iter().any(|it| header.is_signed_by(it))
             {
                 report(Promise::OneRoot, "untrusted header", "");
             } else if let Some(first) = chain.get(batch) {
@@ -48,7 +50,8 @@ impl Chain {
                 report(Promise::Saved, "header missing", ": no node gave the one before it");
                 break;
             } else {
-                if let Some(Err(why)) = chain.headers.last().map(|last| header.check_follows(last)) {
+                if let Some(Err(why)) = chain.headers.last().map(|last| header.check_follows(last))
+                {
                     report(Promise::OneRoot, "broken link", &format!(": {why}"));
                 }
                 keys.insert(header.next_key);
@@ -78,7 +81,8 @@ impl Chain {
             for node in &status.nodes {
                 if node.state == "halted" {
                     // No fault makes the ledger lie, so a halt is a mismatch or a false alarm.
-                    findings.add(Promise::OneRoot, status.at, "node halted", || format!("{node:?}"));
+                    findings
+                        .add(Promise::OneRoot, status.at, "node halted", || format!("{node:?}"));
                 } else if let (Some(batch), Some(root)) = (node.batch, &node.root)
                     && self.get(batch).is_none_or(|header| hex::encode(header.post_root) != *root)
                 {
@@ -88,9 +92,10 @@ impl Chain {
                 }
             }
         }
-        let faults = history.attested.par_iter().filter_map(|attested| {
-            Some((attested, check_attested(attested).err()?))
-        });
+        let faults = history
+            .attested
+            .par_iter()
+            .filter_map(|attested| Some((attested, check_attested(attested).err()?)));
         for (Attested { node, batch, .. }, why) in faults.collect::<Vec<_>>() {
             let at = self.seen_at.get(*batch as usize).copied().unwrap_or_default();
             findings.add(Promise::OneRoot, at, "bad cosignature", || {

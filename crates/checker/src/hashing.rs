@@ -11,7 +11,8 @@ pub fn hash(parts: &[&[u8]]) -> Hash {
 }
 
 fn hmac(key: &Hash, message: &[u8]) -> Hash {
-    let padded = |pad: u8| -> [u8; 64] { std::array::from_fn(|at| key.get(at).unwrap_or(&0) ^ pad) };
+    let padded =
+        |pad: u8| -> [u8; 64] { std::array::from_fn(|at| key.get(at).unwrap_or(&0) ^ pad) };
     hash(&[&padded(0x5c), &hash(&[&padded(0x36), message])])
 }
 

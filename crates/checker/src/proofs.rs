@@ -116,13 +116,23 @@ impl Proofs {
         self.submitted_at.partition_point(|&sent| sent <= at).saturating_sub(1) as u64
     }
 
-    fn check_answer(&self, fetch: &Fetch, proved: Proved, chain: &Chain, starts: &[Micros]) -> Broken {
+    fn check_answer(
+        &self,
+        fetch: &Fetch,
+        proved: Proved,
+        chain: &Chain,
+        starts: &[Micros],
+    ) -> Broken {
         let Proved { batch, root, stale } = proved;
         if fetch.batch.is_some_and(|asked| asked != batch) {
             let detail = format!("asked for {:?}, and got {batch}", fetch.batch);
             return Some((Promise::Provable, "proof for another batch", detail));
         } else if chain.get(batch).is_none_or(|header| header.post_root != root) {
-            return Some((Promise::Provable, "proof under an unpublished root", format!("{batch}")));
+            return Some((
+                Promise::Provable,
+                "proof under an unpublished root",
+                format!("{batch}"),
+            ));
         } else if fetch.batch.is_some() {
             return None;
         }
@@ -133,7 +143,8 @@ impl Proofs {
             let detail = format!("batch {batch}, when {head} was already published");
             Some((Promise::Fresh, "old answer called fresh", detail))
         } else if batch + ALLOWED_LAG < head_at_start {
-            let detail = format!("batch {batch}, when {head_at_start} was published before it started");
+            let detail =
+                format!("batch {batch}, when {head_at_start} was published before it started");
             Some((Promise::Recovery, "answer before catching up", detail))
         } else {
             None

@@ -35,25 +35,65 @@ pub struct Line {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// A run starts. A [`Fetch`] names its server by its place in `servers`.
-    Began { servers: Vec<String> },
+    Began {
+        servers: Vec<String>,
+    },
     /// The faults and the load are over, and the cluster has this long to be whole.
-    Calm { recovery_ms: u64 },
+    Calm {
+        recovery_ms: u64,
+    },
     /// `call` tells apart the calls of a record.
-    Submit { call: u64, id: u64, after: u64, recipe: Recipe, digest: Hex },
-    AskOutcome { call: u64, id: u64 },
-    Answer { call: u64, outcome: Outcome },
+    Submit {
+        call: u64,
+        id: u64,
+        after: u64,
+        recipe: Recipe,
+        digest: Hex,
+    },
+    AskOutcome {
+        call: u64,
+        id: u64,
+    },
+    Answer {
+        call: u64,
+        outcome: Outcome,
+    },
     /// A signed header that had not been seen before.
-    Header { node: String, signed: Hex },
+    Header {
+        node: String,
+        signed: Hex,
+    },
     /// A hub gave this many headers in a row from genesis on, when asked for all.
-    Archive { node: String, headers: u64 },
-    Attested { node: String, batch: u64, header: Hex, cosignatures: Vec<Hex> },
-    Status { asked_at: Micros, nodes: Vec<NodeStatus> },
+    Archive {
+        node: String,
+        headers: u64,
+    },
+    Attested {
+        node: String,
+        batch: u64,
+        header: Hex,
+        cosignatures: Vec<Hex>,
+    },
+    Status {
+        asked_at: Micros,
+        nodes: Vec<NodeStatus>,
+    },
     /// It ends now.
-    Fault { kind: String, nodes: Vec<String>, began_at: Micros },
+    Fault {
+        kind: String,
+        nodes: Vec<String>,
+        began_at: Micros,
+    },
     /// A node's process is about to start.
-    Start { node: String },
+    Start {
+        node: String,
+    },
     /// A node's process ended, and no fault ended it. `code` is missing after a signal.
-    Exit { node: String, code: Option<i32>, log: String },
+    Exit {
+        node: String,
+        code: Option<i32>,
+        log: String,
+    },
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,7 +41,8 @@ fn check_whole(history: &History, run: &Run, chain: &Chain, proofs: &Proofs) -> 
     ensure!(status.asked_at >= run.calm_at, "there is no status from after the faults");
     let mut calm_calls = history.calls.iter().filter(|call| call.began_at >= run.calm_at);
     ensure!(
-        calm_calls.any(|call| matches!(call.outcome, Outcome::Saved { batch, .. } if batch == head)),
+        calm_calls
+            .any(|call| matches!(call.outcome, Outcome::Saved { batch, .. } if batch == head)),
         "no batch was saved"
     );
     for hub in status.nodes.iter().filter(|node| ["ledger", "relay"].contains(&&*node.role)) {

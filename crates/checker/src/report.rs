@@ -83,9 +83,14 @@ impl Findings {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { faults, batches, changes, proofs, stale_proofs, cosignatures, timing, .. } = self;
+        let Self { faults, batches, changes, proofs, stale_proofs, cosignatures, timing, .. } =
+            self;
         let list = |counts: &BTreeMap<String, u64>| {
-            counts.iter().map(|(name, count)| format!("{name}: {count}")).collect::<Vec<_>>().join(", ")
+            counts
+                .iter()
+                .map(|(name, count)| format!("{name}: {count}"))
+                .collect::<Vec<_>>()
+                .join(", ")
         };
         if !timing.costs.is_empty() {
             writeln!(out, "Median and worst, in ms:")?;
@@ -111,7 +116,10 @@ impl fmt::Display for Report {
         }
         writeln!(out, "Violations    {}", self.violations)?;
         self.findings.0.iter().try_for_each(|Finding { promise, rule, times, unix_ms, detail }| {
-            writeln!(out, "  Promise {promise}, {rule} ({times} times, first at {unix_ms}): {detail}")
+            writeln!(
+                out,
+                "  Promise {promise}, {rule} ({times} times, first at {unix_ms}): {detail}"
+            )
         })
     }
 }

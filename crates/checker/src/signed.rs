@@ -97,7 +97,8 @@ impl Cosignature {
     pub fn verify(signed: &[u8]) -> Result<Self> {
         let mut fields = Fields::of_kind(b'C', signed)?;
         let (batch, header, _open) = (fields.u64()?, fields.array()?, fields.flag()?);
-        let (first, last, since, key) = (fields.u8()?, fields.u8()?, fields.u64()?, fields.array()?);
+        let (first, last, since, key) =
+            (fields.u8()?, fields.u8()?, fields.u64()?, fields.array()?);
         fields.bytes(SIGNATURE_BYTES)?;
         fields.end()?;
         ensure!(first <= last && since <= batch, "it is malformed");
@@ -109,6 +110,7 @@ impl Cosignature {
 fn is_signed(signed: &[u8], key: &Hash) -> bool {
     signed.split_last_chunk().is_some_and(|(message, signature)| {
         let signature = Signature::from_bytes(signature);
-        VerifyingKey::from_bytes(key).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        VerifyingKey::from_bytes(key)
+            .is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
     })
 }

@@ -80,7 +80,12 @@ impl<'a, I: Inputs> Replay<'a, I> {
     }
 
     /// Applies the submit that gives the header's root, if one does, and counts its rows.
-    fn apply(&mut self, header: &Header, books: &mut Books<I>, findings: &mut Findings) -> Result<u64> {
+    fn apply(
+        &mut self,
+        header: &Header,
+        books: &mut Books<I>,
+        findings: &mut Findings,
+    ) -> Result<u64> {
         let before = &self.chain.headers[header.batch as usize - 1];
         let seen_at = self.chain.seen_at[header.batch as usize];
         let submits = self.calls(header.id).filter(|call| call.began_at <= seen_at);
@@ -116,7 +121,8 @@ impl<'a, I: Inputs> Replay<'a, I> {
 
     /// Whether anybody had seen the id saved before the call began.
     fn was_saved_before(&self, call: &Call) -> bool {
-        let told = |it: &Call| matches!(it.outcome, Outcome::Saved { .. }) && it.ended_at < call.began_at;
+        let told =
+            |it: &Call| matches!(it.outcome, Outcome::Saved { .. }) && it.ended_at < call.began_at;
         let seen = |&batch: &u64| self.chain.seen_at[batch as usize] < call.began_at;
         self.calls(call.id).any(told) || self.batches_by_id.get(&call.id).is_some_and(seen)
     }
@@ -124,14 +130,18 @@ impl<'a, I: Inputs> Replay<'a, I> {
     fn check_outcome(&self, call: &Call) -> Result<(), (&'static str, String)> {
         let require = |holds: bool, rule| if holds { Ok(()) } else { Err((rule, String::new())) };
         let saved_rows = self.saved_rows.get(&call.id);
-        let has_saved_rows = call.sent.as_ref().zip(saved_rows).map(|(it, rows)| it.digest == **rows);
+        let has_saved_rows =
+            call.sent.as_ref().zip(saved_rows).map(|(it, rows)| it.digest == **rows);
         match &call.outcome {
             Outcome::Unknown { .. } => Ok(()),
             Outcome::Saved { batch, root } => {
                 let header = self.chain.get(*batch);
                 if header.is_none_or(|it| (it.id, it.post_root) != (call.id, *root)) {
                     let id = header.map(|header| header.id);
-                    return Err(("saved batch lost", format!(", but that batch has the id {id:?}")));
+                    return Err((
+                        "saved batch lost",
+                        format!(", but that batch has the id {id:?}"),
+                    ));
                 }
                 require(has_saved_rows != Some(false), "saved with other rows")
             }
@@ -144,9 +154,10 @@ impl<'a, I: Inputs> Replay<'a, I> {
                         self.batches_by_id.contains_key(&call.id) && has_saved_rows != Some(true)
                     }
                     "id_too_low" => later_id.is_some(),
-                    "overdraft" => call.sent.as_ref().is_none_or(|sent| {
-                        self.batches_by_id.contains_key(&sent.after)
-                    }),
+                    "overdraft" => call
+                        .sent
+                        .as_ref()
+                        .is_none_or(|sent| self.batches_by_id.contains_key(&sent.after)),
                     "not_after" | "after_rejected" | "fenced" | "disk_full" => true,
                     // The exchange sends no malformed rows.
                     _ => false,

@@ -26,7 +26,11 @@ pub struct Node {
     folder: Folder,
     config: Config,
     absent_voters: Vec<String>,
+    wrap_host: WrapHost,
 }
+
+/// Given a node's folder and its real host, gives the host that it runs on.
+pub type WrapHost = fn(&Path, Host) -> Result<Host>;
 
 impl Node {
     pub fn open(path: &Path) -> Result<Self> {
@@ -37,7 +41,13 @@ impl Node {
             path.display(),
             folder::CONFIG
         );
-        Ok(Self { config: Config::read(&folder)?, folder, absent_voters: Vec::new() })
+        let config = Config::read(&folder)?;
+        Ok(Self { config, folder, absent_voters: Vec::new(), wrap_host: |_, real| Ok(real) })
+    }
+
+    /// For fault tests. No configuration leads here.
+    pub fn with_wrapped_host(self, wrap_host: WrapHost) -> Self {
+        Self { wrap_host, ..self }
     }
 
     /// The operator's override: finish this start's roll call without these ledger nodes.
@@ -83,6 +93,7 @@ impl Node {
         let host = self
             .folder
             .claim_data(|data| Host::real(data, self.config.machine.compute_threads()))?;
+        let host = (self.wrap_host)(&self.folder.0, host)?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
         tokio::spawn(reload(self.folder.clone(), transport.clone(), trust));
 

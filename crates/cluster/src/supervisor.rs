@@ -31,6 +31,7 @@ const STRAGGLER_GRACE: Duration = Duration::from_secs(10);
 /// Dropping it kills whatever still runs. A node that ends is not started again unless asked.
 pub struct Supervisor {
     program: PathBuf,
+    node_command: &'static str,
     cluster: Cluster,
     children: BTreeMap<String, Child>,
 }
@@ -55,7 +56,14 @@ impl Supervisor {
 
     /// A supervisor that has started nothing yet.
     pub fn idle(program: &Path, cluster: &Cluster) -> Self {
-        Self { program: program.to_owned(), cluster: cluster.clone(), children: BTreeMap::new() }
+        let (program, cluster) = (program.to_owned(), cluster.clone());
+        Self { program, node_command: "node", cluster, children: BTreeMap::new() }
+    }
+
+    /// Starts nodes with this subcommand in place of `node`.
+    pub fn with_node_command(mut self, node_command: &'static str) -> Self {
+        self.node_command = node_command;
+        self
     }
 
     /// Starts one node, after killing it if it is running.
@@ -70,7 +78,7 @@ impl Supervisor {
         }
         let log = self.open_log(name)?;
         let mut command = Command::new(&self.program);
-        command.arg("node").arg(self.cluster.path().join(name)).env(SUPERVISED, "1");
+        command.arg(self.node_command).arg(self.cluster.path().join(name)).env(SUPERVISED, "1");
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         // Ctrl-C then reaches only the supervisor. And should that die while the node is paused,
         // the kernel hangs up the orphaned group.

@@ -69,6 +69,9 @@ enum Command {
     Conform(rootbook_conform::Conform),
     /// Cause faults under load on real processes, and check that every promise holds
     Torture(rootbook_torture::Torture),
+    /// How `torture` starts its nodes: on a disk and a clock that misbehave to order
+    #[command(hide = true)]
+    TorturedNode(run::Node),
     /// Measure a cluster under load
     #[command(subcommand)]
     Bench(rootbook_load::Bench),
@@ -95,6 +98,7 @@ impl Command {
             Self::Explain(explain) => explain.run(output),
             Self::Conform(conform) => conform.run(output.json),
             Self::Torture(torture) => on_every_core(torture.run(output.json)),
+            Self::TorturedNode(node) => node.run_tortured(output),
             Self::Bench(bench) => on_every_core(bench.run(output.json)),
         }
     }

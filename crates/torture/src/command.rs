@@ -6,14 +6,16 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use clap::value_parser;
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ValueEnum, value_parser};
 use fastrand::Rng;
 use rootbook_cluster::{Cluster, stop_signal};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::clients::{Clients, Rates};
+use crate::faults::{Kind, Stage, Storm};
+use crate::local::Shape;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
 
@@ -27,10 +29,17 @@ pub struct Torture {
     seed: u64,
     /// Only load and record this running cluster from `bench init`, whose faults come from outside
     #[arg(short, long, value_name = "DIR", requires_all = ["no_faults", "record"])]
+    #[arg(conflicts_with = "Shape")]
     cluster: Option<PathBuf>,
     /// Cause no faults
     #[arg(long)]
     no_faults: bool,
+    /// Cause only these faults
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',', conflicts_with = "no_faults")]
+    faults: Vec<Kind>,
+    /// Let the cluster recover after each fault, to measure what each costs
+    #[arg(long, conflicts_with = "no_faults")]
+    one_at_a_time: bool,
     /// Keep the record here. With -c, a later run may add to it
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
@@ -49,6 +58,12 @@ pub struct Torture {
     /// How long the cluster may take to be whole again at the end
     #[arg(long, value_name = "S", default_value_t = 60)]
     recovery_seconds: u32,
+    /// Where the cluster's folder goes. It is left there if a promise is broken [default: the
+    /// temporary folder]
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    scratch: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Cluster")]
+    shape: Shape,
 }
 
 impl Torture {
@@ -57,7 +72,7 @@ impl Torture {
         match (&self.check, &self.cluster, &self.record) {
             (Some(record), ..) => check(record, json),
             (_, Some(cluster), Some(record)) => self.record_only(cluster, record, json).await,
-            _ => anyhow::bail!("give -c or --check"),
+            _ => self.torture(json).await,
         }
     }
 
@@ -73,6 +88,47 @@ impl Torture {
         ensure!(rates.rows <= max_rows, "--changes: this ledger takes at most {max_rows} rows");
         let workload = block_in_place(|| Workload::read(cluster.path()))?;
         Ok(Arc::new(Clients::new(cluster, Recorder::open(record, cluster)?, workload, rates)?))
+    }
+
+    async fn torture(&self, json: bool) -> Result<ExitCode> {
+        let interrupt = stop_signal()?;
+        let scratch = self.scratch.clone().unwrap_or_else(std::env::temp_dir);
+        let mut folder = tempfile::Builder::new()
+            .prefix("rootbook-torture-")
+            .tempdir_in(std::path::absolute(&scratch)?)
+            .with_context(|| format!("cannot make a folder in {}", scratch.display()))?;
+        let record = self.record.clone().unwrap_or_else(|| folder.path().join("record"));
+        let cluster = folder.path().join("cluster");
+        tokio::select! {
+            () = interrupt => bail!("interrupted"),
+            stormed = self.storm(&cluster, &record) => stormed?,
+        }
+        let verdict = check(&record, json)?;
+        if verdict != ExitCode::SUCCESS {
+            folder.disable_cleanup(true);
+            eprintln!("The nodes' logs are in {}", cluster.display());
+        }
+        Ok(verdict)
+    }
+
+    async fn storm(&self, cluster: &Path, record: &Path) -> Result<()> {
+        let (mut random, rows) = (Rng::with_seed(self.seed), self.changes.unwrap_or(0));
+        let cluster = block_in_place(|| self.shape.found(cluster, rows, &mut random))?;
+        let clients = self.clients(&cluster, record)?;
+        let stage = Stage::start(&std::env::current_exe()?, &cluster, clients.clone()).await?;
+        let kinds = match self.faults.is_empty() && !self.no_faults {
+            true => Kind::value_variants().to_vec(),
+            false => self.faults.clone(),
+        };
+        let storm =
+            Storm { kinds, one_at_a_time: self.one_at_a_time, length: seconds(self.seconds) };
+        let (faults, recovery) = (storm.run(&stage, random.fork()), seconds(self.recovery_seconds));
+        // Read only now, so that the exchange dials through the proxies.
+        let transport = cluster.transport()?;
+        tokio::select! {
+            failed = stage.keep_running() => failed,
+            ended = clients.run(transport, random, faults, recovery) => ended,
+        }
     }
 
     async fn record_only(&self, cluster: &Path, record: &Path, json: bool) -> Result<ExitCode> {
@@ -91,7 +147,11 @@ impl Torture {
         clients.run(cluster.transport()?, random, load, seconds(self.recovery_seconds)).await?;
         let mut out = std::io::stdout();
         if json {
-            writeln!(out, "{}", serde_json::json!({ "record": record, "batches": clients.head() }))?;
+            writeln!(
+                out,
+                "{}",
+                serde_json::json!({ "record": record, "batches": clients.head() })
+            )?;
         } else {
             writeln!(out, "Recorded. Next: rootbook torture --check {}", record.display())?;
         }

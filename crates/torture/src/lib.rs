@@ -1,11 +1,16 @@
 //! `rootbook torture`: faults under load on real processes.
 //!
-//! The [`clients`] put a cluster under load and record all that they send and get back. Then
-//! `rootbook_checker` holds the record against the promises in `docs/guarantees.md`.
+//! The clients put a cluster under load and record all that they send and get back, while faults
+//! strike its processes, links and disks. Then `rootbook_checker` holds the record against the
+//! promises in `docs/guarantees.md`.
 
 mod clients;
 mod command;
+mod faults;
+mod local;
 mod recorder;
+mod sabotage;
 mod workload;
 
 pub use command::Torture;
+pub use sabotage::sabotage;

@@ -86,7 +86,15 @@ pub struct Node {
 
 impl Node {
     pub fn run(self, output: Output) -> Result<ExitCode> {
+        self.play(rootbook_cluster::Node::open(&self.path)?, output)
+    }
+
+    pub fn run_tortured(self, output: Output) -> Result<ExitCode> {
         let node = rootbook_cluster::Node::open(&self.path)?;
+        self.play(node.with_wrapped_host(rootbook_torture::sabotage), output)
+    }
+
+    fn play(&self, node: rootbook_cluster::Node, output: Output) -> Result<ExitCode> {
         if self.settings {
             let settings = node.settings()?;
             return output.print(&settings, &settings);
@@ -101,7 +109,7 @@ impl Node {
         } else {
             logs.init()
         }
-        node.without_voters(self.absent)?.run()?;
+        node.without_voters(self.absent.clone())?.run()?;
         Ok(ExitCode::SUCCESS)
     }
 }

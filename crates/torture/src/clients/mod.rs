@@ -54,7 +54,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(cluster: &Cluster, recorder: Recorder, workload: Workload, rates: Rates) -> Result<Self> {
+    pub fn new(
+        cluster: &Cluster,
+        recorder: Recorder,
+        workload: Workload,
+        rates: Rates,
+    ) -> Result<Self> {
         let authority = std::fs::read_to_string(cluster.path().join("exchange/ca.pem"))?;
         let connect = |(name, url): (String, String)| {
             let authority = url.starts_with("https:").then_some(authority.as_str());
@@ -126,9 +131,10 @@ impl Clients {
     async fn recover(&self, exchange: &mut Exchange, random: Rng) -> Result<()> {
         let head = exchange.finish().await?;
         loop {
-            let archives = self.hubs().into_iter().map(|hub| async move {
-                anyhow::Ok(self.read_archive(&hub).await? > head)
-            });
+            let archives = self
+                .hubs()
+                .into_iter()
+                .map(|hub| async move { anyhow::Ok(self.read_archive(&hub).await? > head) });
             let windows = (0..self.proof_servers.len()).map(|server| {
                 let mut random = random.clone();
                 async move {

@@ -35,7 +35,10 @@ impl Clients {
     }
 
     pub(super) fn hubs(&self) -> Vec<Peer> {
-        [Role::Ledger, Role::Relay].into_iter().flat_map(|role| self.transport.peers(role)).collect()
+        [Role::Ledger, Role::Relay]
+            .into_iter()
+            .flat_map(|role| self.transport.peers(role))
+            .collect()
     }
 
     async fn watch_status(self: Arc<Self>) -> Result<()> {

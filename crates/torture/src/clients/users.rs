@@ -68,7 +68,9 @@ impl Clients {
         let reply = match (answer, proved) {
             (Ok(_), Some(proved)) if !keep_whole => Reply::Verified(proved),
             (Ok(answer), _) => Reply::Raw(answer.into()),
-            (Err(error), _) => error.status().map_or(Reply::Silence, |it| Reply::Refused(it.into())),
+            (Err(error), _) => {
+                error.status().map_or(Reply::Silence, |it| Reply::Refused(it.into()))
+            }
         };
         self.recorder.fetch(&Fetch { asked_at, took, server, batch, entries, reply })?;
         self.proofs.fetch_add(proved.is_some().into(), Ordering::Relaxed);

@@ -1,0 +1,70 @@
+//! Founds the cluster that a seed names, on this machine.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use fastrand::Rng;
+use rootbook_books::Loading;
+use rootbook_cluster::{Cluster, Plan};
+use rootbook_load::{Exchange, found};
+use rootbook_wire::Role;
+
+/// With these, a minute sees the folds, trims and scrubs that the defaults spread over an hour.
+const HURRIED_REPLICA: &str = "
+[settings.replica]
+scrub_records_per_s = 20000
+[settings.replica.store]
+fold_cycle_batches = 60
+";
+const HURRIED_LEDGER: &str = "
+[settings]
+log_kept_entries = 40
+";
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Entries at genesis
+    #[arg(long, value_name = "N", default_value_t = 20_000)]
+    entries: u64,
+    /// Ledger nodes [default: 3 or 5, by the seed]
+    #[arg(long, value_name = "N")]
+    ledgers: Option<u16>,
+    /// Auditors
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    auditors: u16,
+    /// The first of the ports that nodes listen on [default: a free range]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+}
+
+impl Shape {
+    pub fn found(&self, path: &Path, max_rows: u32, random: &mut Rng) -> Result<Cluster> {
+        let ledgers = if random.bool() { 3 } else { 5 };
+        let plan = Plan {
+            ledgers: self.ledgers.unwrap_or(ledgers),
+            provers: 2,
+            relays: [0, 1, 2, 2][random.usize(..4)],
+            auditors: self.auditors,
+            base_port: self.base_port,
+            slice_bits: [0, 2, 4, 6][random.usize(..4)],
+            compute_threads: Some(2),
+            max_rows: max_rows.max(Plan::default().max_rows),
+            ..Plan::default()
+        };
+        found(path, &Exchange::new(self.entries, random.u64(..)), &plan, Loading::default())?;
+        let (cluster, is_hurried) = (Cluster::open(path)?, random.u8(..4) > 0);
+        for member in cluster.roster()?.members().iter().filter(|_| is_hurried) {
+            let settings = match member.role {
+                Role::Relay | Role::Exchange => continue,
+                Role::Ledger => [HURRIED_LEDGER, HURRIED_REPLICA].concat(),
+                _ => HURRIED_REPLICA.to_owned(),
+            };
+            let config = path.join(&member.name).join("node.toml");
+            fs::write(&config, fs::read_to_string(&config)? + &settings)?;
+        }
+        let pace = if is_hurried { "hurried" } else { "default" };
+        eprintln!("{plan:?}, {} slices, {pace} settings", 1 << plan.slice_bits);
+        Ok(cluster)
+    }
+}
