@@ -11,8 +11,9 @@ same header, and "rejected" must be safe to act on. These are the choices made o
 | Log the request, and every node computes after the commit | Plain Raft | Replication, sync and hashing run one after another, and nothing compares the results before they are signed. |
 | **Log the request, compute at once, log a seal** | Hashing overlaps replication and the sync | A second commit, and versions that may have to be thrown away. |
 
-The first two were set aside by reasoning, not built. The third costs little: on a quiet machine (20M entries,
-50,000 rows, 8 threads a node, loopback) the medians after the request's first byte were received 1.0 ms,
+The first two were set aside by reasoning, not built. The third costs little: in one run of `bench cluster` on
+a quiet machine without AVX-512 (20M entries, 50,000 rows, 8 threads a node, loopback), the medians after the
+request's first byte were received 1.0 ms,
 logged 1.7, tagged 6.3, netted 10.7, computed 51, agreed 54, sealed 56. So agreeing and sealing took 5 ms, and
 the tree, before it was tuned, took 40. When 35 nodes shared one disk and all began to fold, the seal's sync
 alone took 175 ms: the log's disk must not be a busy one.
