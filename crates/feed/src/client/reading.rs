@@ -1,5 +1,6 @@
 //! The task behind a follower: reads one source at a time, checks, and resumes on the next.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,19 +78,25 @@ impl Reading {
     }
 
     async fn read_any(&mut self) -> FeedError {
-        let mut better = None;
+        let mut better: Option<Peer> = None;
         'rounds: loop {
             let (mut round, began_at) = (Round::default(), self.last.header.batch);
-            for source in better.take().into_iter().chain(self.client.order()) {
+            let mut untried = VecDeque::from(self.client.order());
+            while let Some(source) = better.take().or_else(|| untried.pop_front()) {
+                untried.retain(|other| other.name() != source.name());
                 let ended = self.read(&source).await;
                 self.progress.lock().source = None;
                 match ended {
-                    Ok(advice) => better = Some(advice),
+                    // A source that is far ahead looks best, and may be the one that pruned the
+                    // batch. Going back to it would keep the round from ever reaching a verdict.
+                    Ok(advice) => {
+                        better = Some(advice).filter(|it| !round.gone.contains(it.name()))
+                    }
                     Err(Miss::Ledger(evidence)) => return FeedError::Contradiction(evidence),
                     Err(Miss::Source(error)) => round.note(&self.client, &source, error),
                 }
                 // What the other sources said was about an earlier batch.
-                if better.is_some() || self.last.header.batch > began_at {
+                if self.last.header.batch > began_at {
                     continue 'rounds;
                 }
             }

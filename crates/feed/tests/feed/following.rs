@@ -237,3 +237,17 @@ async fn a_proof_server_falls_back_to_the_ledger_while_all_relays_lag_and_then_r
     pass_seconds(30).await;
     assert_eq!(follower.source().unwrap(), "relay-1");
 }
+
+/// The follower idled on a source as far behind as itself, was advised to move to one that had
+/// pruned the batch, and began a new round each time. So it never heard "gone" from enough of them.
+#[tokio::test(start_paused = true)]
+async fn sources_that_lag_do_not_hide_that_a_batch_is_gone() {
+    let (cluster, chain) = (Cluster::new(4, 0), Chain::new(9));
+    let _hubs = [
+        cluster.hub("ledger-1", &chain, 0..=2).await,
+        cluster.hub("ledger-2", &chain, 7..=9).await,
+        cluster.hub("ledger-3", &chain, 0..=2).await,
+        cluster.hub("ledger-4", &chain, 7..=9).await,
+    ];
+    assert!(matches!(soon(follow(&cluster, &chain, 2).next()).await, Err(FeedError::Gone)));
+}
