@@ -1,0 +1,139 @@
+import { concat, preamble, sized, uint } from "../verifier/bytes.js";
+import { follows, type SignedHeader } from "../verifier/header.js";
+import type { Keyring } from "../verifier/keyring.js";
+import { demand, unlessRefused } from "../verifier/refusal.js";
+import type { Form } from "../verifier/trust.js";
+import { assetsAfter, type Assets } from "./assets.js";
+import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
+import { badSliceEvidence, Halt, haltFor } from "./evidence.js";
+import type { Identity } from "./identity.js";
+import { judgeEvidence } from "./judge.js";
+import type { Piece } from "./piece.js";
+import { isCoherent, rowOf, type Published } from "./published.js";
+import { applyDelta, decodeDelta } from "./replay.js";
+
+/** Replay failed but its evidence is unfounded, so the damage is in the auditor's own state. */
+export class OwnDamage extends Error {
+  override name = "OwnDamage";
+}
+
+export interface Batch {
+  published: Published;
+  /** Null for the blind form. */
+  assets: Uint8Array | null;
+  slices: readonly Uint8Array[];
+}
+
+/** Section 5 of the spec for every slice, with no input or output of its own. */
+export class Auditor {
+  /** The newest piece's batch, before which nothing can be cosigned. */
+  readonly since: bigint;
+  private last: Published;
+  private halt: Halt | null = null;
+  private readonly held = new Map<bigint, Binary>();
+
+  /**
+   * @param pieces One for each slice. Replay starts from the oldest, and takes in the others as it passes them.
+   * @param headersKept How many batches back a fork is still noticed.
+   */
+  constructor(
+    private keyring: Keyring,
+    private readonly form: Form,
+    private pieces: readonly Piece[],
+    private readonly headersKept = Infinity,
+  ) {
+    demand(pieces.length > 0, "there are no pieces");
+    const batches = [...new Set(pieces.map(({ published }) => published))];
+    for (const published of batches) {
+      demand(published.rows.length === pieces.length, "there must be one piece for each slice");
+      this.hold(published.header);
+      if (!isCoherent(published)) throw haltFor("incoherent", published.header.batch, [published.bytes]);
+    }
+    this.last = batches.reduce((a, b) => (b.header.batch < a.header.batch ? b : a));
+    this.since = batches.reduce((newest, { header }) => (header.batch > newest ? header.batch : newest), 0n);
+    this.keyring = keyring.withKey(this.header.nextKey);
+  }
+
+  /** The last accepted header. */
+  get header(): SignedHeader {
+    return this.last.header;
+  }
+
+  /** Throws the `Halt`, if there has been one. */
+  demandRunning(): void {
+    if (this.halt) throw this.halt;
+  }
+
+  /** Refuses a header that is not trusted, and halts if it is a fork. */
+  observe(header: SignedHeader): void {
+    this.demandRunning();
+    this.keyring.checkHeader(header);
+    const held = this.held.get(header.batch);
+    if (held !== undefined && !held.startsWith(toBinary(header.message))) {
+      throw this.stop(haltFor("fork", header.batch, [fromBinary(held), header.bytes]));
+    }
+  }
+
+  /** Binds the auditor to a header that replay has yet to reach, such as one accepted before a restart. */
+  hold(header: SignedHeader): void {
+    this.observe(header);
+    this.held.set(header.batch, toBinary(header.bytes));
+  }
+
+  /** Steps 1 to 7. Throws a `Refusal`, a `Halt` or `OwnDamage`, and then the state is as it was. */
+  accept({ published, assets, slices }: Batch): void {
+    const [a, b] = [this.header, published.header];
+    this.observe(b);
+    demand(b.batch === a.batch + 1n, `expected batch ${a.batch + 1n}, not ${b.batch}`);
+    if (!follows(b, a)) throw this.stop(haltFor("broken link", b.batch, [a.bytes, b.bytes]));
+    if (!isCoherent(published)) throw this.stop(haltFor("incoherent", b.batch, [published.bytes]));
+    const names = this.form === "open" ? this.checkAssets(assets, b) : null;
+    demand(slices.length === this.pieces.length, "the number of slices is wrong");
+    for (const [slice, bytes] of slices.entries()) {
+      demand(digest(bytes) === rowOf(published, slice)[this.form], `slice ${slice} does not have the table's digest`);
+    }
+
+    this.pieces = this.pieces.map((piece, slice) =>
+      piece.published.header.batch >= b.batch ? piece : this.replay(piece, published, slice, slices[slice] as Uint8Array, names),
+    );
+    this.last = published;
+    this.keyring = this.keyring.withKey(b.nextKey);
+    this.held.set(b.batch, toBinary(b.bytes));
+    if (b.batch > this.headersKept) this.held.delete(b.batch - BigInt(this.headersKept));
+  }
+
+  /** Cosigns the last accepted header, which the caller must first make durable. */
+  cosign(identity: Identity): Uint8Array {
+    this.demandRunning();
+    const { batch, hash } = this.header;
+    demand(batch >= this.since, "replay has not yet reached the newest piece");
+    const scope = Uint8Array.of(this.form === "open" ? 1 : 0, 0, this.pieces.length - 1);
+    const message = concat([preamble("C"), uint(8, batch), hash, scope, uint(8, this.since), identity.publicKey]);
+    return concat([message, identity.sign(message)]);
+  }
+
+  private checkAssets(bytes: Uint8Array | null, b: SignedHeader): Assets {
+    demand(bytes !== null, "an open auditor needs the asset list");
+    const names = assetsAfter(bytes, this.header, b);
+    if (names === null) throw this.stop(haltFor("bad assets", b.batch, [this.header.bytes, b.bytes, sized(bytes)]));
+    return names;
+  }
+
+  private replay(piece: Piece, published: Published, slice: number, bytes: Uint8Array, assets: Assets | null): Piece {
+    const delta = decodeDelta(published, slice, bytes, assets);
+    const state = typeof delta === "string" ? delta : unlessRefused(() => applyDelta(piece.state, delta));
+    if (state !== null && typeof state !== "string") return { published, state };
+
+    const halt = unlessRefused(() => {
+      const evidence = badSliceEvidence(piece, published, slice, bytes, assets);
+      const { rule = "" } = judgeEvidence(this.keyring, evidence);
+      return new Halt(`bad slice ${slice} at batch ${published.header.batch}: ${rule}`, evidence);
+    });
+    throw halt ? this.stop(halt) : new OwnDamage(`this auditor's copy of slice ${slice} is damaged`);
+  }
+
+  private stop(halt: Halt): Halt {
+    this.halt = halt;
+    return halt;
+  }
+}

@@ -1,0 +1,122 @@
+import { equal } from "../verifier/bytes.js";
+import { follows, readSignedHeader, type SignedHeader } from "../verifier/header.js";
+import { Keyring } from "../verifier/keyring.js";
+import { decode, decodeJoined } from "../verifier/reader.js";
+import { demand, Refusal } from "../verifier/refusal.js";
+import type { Form, Trust } from "../verifier/trust.js";
+import { assetsOf, type Assets } from "./assets.js";
+import { Auditor } from "./auditor.js";
+import { haltFor } from "./evidence.js";
+import { loadPiece, type Piece } from "./piece.js";
+import { readPublished, type Published } from "./published.js";
+import { FeedError, hasStatus, type Relay } from "./relay.js";
+import { batchOfSlice } from "./slice.js";
+import type { Store } from "./store.js";
+
+const HEADERS_KEPT = 100_000;
+const HEADERS_A_CALL = 4_096n;
+
+/** One attempt to build an auditor from the relays' pieces. */
+export class Join {
+  private readonly batches = new Map<bigint, { published: Published; assets: Assets | null }>();
+  private keyring: Keyring;
+  private preferred = 0;
+
+  constructor(
+    private readonly relays: readonly Relay[],
+    private readonly trust: Trust,
+    private readonly form: Form,
+    private readonly store: Store,
+    private readonly signal: AbortSignal,
+    private readonly log: (message: string) => void,
+  ) {
+    this.keyring = Keyring.of(trust);
+  }
+
+  async run(): Promise<Auditor> {
+    const saved = this.store.header;
+    const sliceCount = await this.fromAnyRelay(async (relay) => {
+      const head = decode(await relay.get("/v1/head", this.signal), readPublished);
+      const handovers = decodeJoined(await relay.get("/v1/handovers", this.signal), readSignedHeader);
+      const keyring = Keyring.of(this.trust).withHandovers(handovers);
+      this.keyring = saved ? keyring.withKey(saved.nextKey) : keyring;
+      this.keyring.checkHeader(head.header);
+      return head.rows.length;
+    });
+
+    const pieces: Piece[] = [];
+    while (pieces.length < sliceCount) pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
+    const auditor = new Auditor(this.keyring, this.form, pieces, HEADERS_KEPT);
+    if (saved) {
+      auditor.hold(saved);
+      await this.bridge(saved, auditor);
+    }
+    return auditor;
+  }
+
+  private async fetchPiece(relay: Relay, slice: number): Promise<Piece> {
+    const bytes = await relay.get(`/v1/pieces/${this.form}/${slice}`, this.signal);
+    const batch = batchOfSlice(bytes);
+    const ceiling = this.store.isRepairing ? this.store.header?.batch : undefined;
+    demand(ceiling === undefined || batch <= ceiling, "a repair needs pieces from before the suspect batch");
+
+    let known = this.batches.get(batch);
+    if (!known) {
+      const published = decode(await relay.get(`/v1/batches/${batch}`, this.signal), readPublished);
+      const { header } = published;
+      demand(header.batch === batch, "the relay sent another batch");
+      this.keyring.checkHeader(header);
+      const list = this.form === "open" ? await relay.get(`/v1/assets/${header.assetCount}`, this.signal) : null;
+      known = { published, assets: list && assetsOf(list, header) };
+      this.batches.set(batch, known);
+    }
+    return loadPiece(known.published, slice, bytes, known.assets);
+  }
+
+  /** After a long absence the pieces are newer than the saved header. They must still descend from it. */
+  private async bridge(saved: SignedHeader, auditor: Auditor): Promise<void> {
+    let last = saved;
+    try {
+      while (last.batch < auditor.header.batch) {
+        const from = last;
+        last = await this.fromAnyRelay((relay) => this.followHeaders(relay, from, auditor));
+      }
+    } catch (error) {
+      if (!hasStatus(error, 410)) throw error;
+      this.log(`no relay keeps the headers after batch ${last.batch}, so the pieces cannot be linked to it`);
+    }
+  }
+
+  private async followHeaders(relay: Relay, from: SignedHeader, auditor: Auditor): Promise<SignedHeader> {
+    const wanted = auditor.header.batch - from.batch;
+    const path = `/v1/headers?from=${from.batch + 1n}&count=${wanted < HEADERS_A_CALL ? wanted : HEADERS_A_CALL}`;
+    const headers = decodeJoined(await relay.get(path, this.signal), readSignedHeader);
+    demand(headers.length > 0 && headers.length <= wanted, "the relay sent the wrong number of headers");
+    const newest = headers.reduce((a, b) => {
+      if (follows(b, a)) return b;
+      // Hashes chain the run, so signatures need checking only at its end and at a break.
+      demand(b.batch === a.batch + 1n && equal(b.ledger, a.ledger), "the relay sent headers out of order");
+      auditor.observe(a);
+      auditor.observe(b);
+      throw haltFor("broken link", b.batch, [a.bytes, b.bytes]);
+    }, from);
+    auditor.observe(newest);
+    return newest;
+  }
+
+  /** Stays with a relay that works. The error is a 410 only if every relay's was. */
+  private async fromAnyRelay<T>(fetch: (relay: Relay) => Promise<T>): Promise<T> {
+    const errors: Error[] = [];
+    while (errors.length < this.relays.length) {
+      try {
+        return await fetch(this.relays[this.preferred] as Relay);
+      } catch (error) {
+        if (!(error instanceof FeedError || error instanceof Refusal)) throw error;
+        errors.push(error);
+        this.preferred = (this.preferred + 1) % this.relays.length;
+      }
+    }
+    const isGone = errors.every((error) => hasStatus(error, 410));
+    throw new FeedError(errors.map(({ message }) => message).join("; "), isGone ? 410 : null);
+  }
+}

@@ -1,0 +1,255 @@
+import { setMaxListeners } from "node:events";
+import { setImmediate as yieldToOthers, setTimeout as sleep } from "node:timers/promises";
+import { equal, toHex } from "../verifier/bytes.js";
+import { readSignedHeader } from "../verifier/header.js";
+import { formatJson } from "../verifier/json.js";
+import { decodeJoined } from "../verifier/reader.js";
+import { demand, Refusal } from "../verifier/refusal.js";
+import type { Form, Trust } from "../verifier/trust.js";
+import { OwnDamage, type Auditor } from "./auditor.js";
+import { Halt } from "./evidence.js";
+import type { Identity } from "./identity.js";
+import { Join } from "./join.js";
+import { Outbox } from "./outbox.js";
+import { FeedError, hasStatus, Relay } from "./relay.js";
+import { Store } from "./store.js";
+import { readStream } from "./stream.js";
+
+const REPORT_MS = 500;
+const RETRY_MS = 500;
+const IDLE_BEATS_A_CHECK = 3;
+const FORK_CHECK_MS = 2_000;
+
+export interface AuditorOptions {
+  /** Each as `HOST:PORT`. */
+  relays: readonly string[];
+  caPem: string;
+  trust: Trust;
+  identity: Identity;
+  form: Form;
+  dataFolder: string;
+  log: (message: string) => void;
+}
+
+function isPassing(error: unknown): error is Error {
+  return error instanceof FeedError || error instanceof Refusal;
+}
+
+class Service {
+  private readonly store: Store;
+  private readonly outboxes: Outbox[];
+  private readonly stopping = new AbortController();
+  private readonly halting = new AbortController();
+  private auditor: Auditor | null = null;
+  private halt: Halt | null = null;
+  private state: "joining" | "ready" | "stale" | "halted" = "joining";
+  private detail: string | null = null;
+  private failure: Error | null = null;
+
+  constructor(private readonly options: AuditorOptions) {
+    const { relays, caPem, identity, trust, dataFolder, log } = options;
+    demand(relays.length > 0, "an auditor needs at least one relay");
+    this.store = new Store(dataFolder);
+    demand(equal(this.store.header?.ledger ?? trust.ledger, trust.ledger), "the data folder is of another ledger");
+    this.outboxes = relays.map((address) => new Outbox(new Relay(address, caPem, identity), log));
+    setMaxListeners(0, this.stopping.signal, this.halting.signal);
+  }
+
+  async run(signal: AbortSignal): Promise<void> {
+    if (signal.aborted) return;
+    signal.addEventListener("abort", this.stop);
+    const earlierHalt = this.store.loadHalt();
+    if (earlierHalt) this.enterHalt(earlierHalt);
+    const tasks = this.outboxes.flatMap((outbox) => [this.report(outbox), this.watchForForks(outbox.relay)]);
+    await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
+    signal.removeEventListener("abort", this.stop);
+    for (const { relay } of this.outboxes) relay.close();
+    if (this.failure) throw this.failure;
+  }
+
+  private readonly stop = (): void => {
+    this.halting.abort();
+    this.stopping.abort();
+  };
+
+  private readonly fail = (error: unknown): void => {
+    this.failure ??= error instanceof Error ? error : new Error(String(error));
+    this.stop();
+  };
+
+  private async pause(ms: number): Promise<void> {
+    await sleep(ms, undefined, { signal: this.stopping.signal }).catch(() => undefined);
+  }
+
+  private show(state: typeof this.state, detail: string | null): void {
+    if (this.state === "halted" || this.stopping.signal.aborted) return;
+    if (state !== this.state || detail !== this.detail) this.options.log(detail ? `${state}: ${detail}` : state);
+    this.state = state;
+    this.detail = detail;
+  }
+
+  private enterHalt(halt: Halt): void {
+    if (this.halt) return;
+    this.halt = halt;
+    this.auditor = null;
+    this.halting.abort();
+    this.store.saveHalt(halt);
+    this.options.log(`the evidence is in ${this.store.evidencePath}`);
+    this.show("halted", halt.message);
+  }
+
+  private async audit(): Promise<void> {
+    const { trust, form, log } = this.options;
+    const relays = this.outboxes.map(({ relay }) => relay);
+    const { signal } = this.halting;
+    while (!signal.aborted) {
+      try {
+        this.auditor = null;
+        this.auditor = await new Join(relays, trust, form, this.store, signal, log).run();
+        this.show("joining", `replaying from batch ${this.auditor.header.batch}`);
+        this.commit(this.auditor);
+        await this.followAnyRelay(this.auditor);
+      } catch (error) {
+        if (error instanceof Halt) this.enterHalt(error);
+        else if (error instanceof OwnDamage) this.store.beginRepair();
+        else if (!isPassing(error)) throw error;
+        this.show("joining", error.message);
+        await this.pause(RETRY_MS);
+      }
+    }
+  }
+
+  /** Throws once a whole round of relays makes no progress, and one says the batch is no longer kept. */
+  private async followAnyRelay(auditor: Auditor): Promise<void> {
+    for (;;) {
+      const start = auditor.header.batch;
+      let gone: Error | null = null;
+      for (const outbox of this.outboxes) {
+        if (this.halting.signal.aborted) return;
+        try {
+          await this.follow(outbox.relay, auditor);
+        } catch (error) {
+          if (!isPassing(error)) throw error;
+          if (hasStatus(error, 410)) gone = error;
+          outbox.lostTouch();
+          this.show(this.state === "joining" ? "joining" : "stale", error.message);
+        }
+      }
+      if (auditor.header.batch > start) continue;
+      if (gone) throw gone;
+      await this.pause(RETRY_MS);
+    }
+  }
+
+  private async follow(relay: Relay, auditor: Auditor): Promise<never> {
+    const path = `/v1/stream/${this.options.form}?from=${auditor.header.batch + 1n}`;
+    let head = 0n;
+    let idleBeats = 0;
+    let isOvertaken = false as boolean;
+    for await (const item of readStream(relay.stream(path, this.halting.signal))) {
+      if (typeof item === "bigint") {
+        head = item;
+        // A relay cut off from the ledger still sends heartbeats, so silence alone would never unseat it.
+        if (isOvertaken) throw new FeedError(`${relay.address} has fallen behind`);
+        const wanted = auditor.header.batch + 1n;
+        if (++idleBeats % IDLE_BEATS_A_CHECK === 0) {
+          this.whenAnyRelayHas(wanted, () => (isOvertaken = auditor.header.batch < wanted));
+        }
+      } else {
+        idleBeats = 0;
+        isOvertaken = false;
+        auditor.accept(item);
+        this.commit(auditor);
+        // Buffered batches would otherwise keep reports and cosignatures from going out.
+        await yieldToOthers();
+      }
+      if (auditor.header.batch >= head && this.canCosign(auditor)) this.show("ready", null);
+    }
+    throw new FeedError(`${relay.address} ended the stream`);
+  }
+
+  /** Asks in the background, since waiting on a dead relay would hold up the stream. */
+  private whenAnyRelayHas(batch: bigint, notify: () => void): void {
+    const ask = async (relay: Relay) => {
+      const bytes = await relay.get(`/v1/headers?from=${batch}&count=1`, this.halting.signal);
+      demand(decodeJoined(bytes, readSignedHeader)[0]?.batch === batch, "the relay does not have the batch");
+    };
+    Promise.any(this.outboxes.map(({ relay }) => ask(relay))).then(notify, () => undefined);
+  }
+
+  /** Batches before the saved header are not yet known to lead to it, so they are replayed unsigned. */
+  private canCosign({ header, since }: Auditor): boolean {
+    return this.halt === null && header.batch >= since && header.batch >= (this.store.header?.batch ?? 0n);
+  }
+
+  private commit(auditor: Auditor): void {
+    if (!this.canCosign(auditor)) return;
+    this.store.saveHeader(auditor.header);
+    const cosignature = auditor.cosign(this.options.identity);
+    for (const outbox of this.outboxes) {
+      outbox.add(cosignature);
+      outbox.flush(this.halting.signal).catch(this.fail);
+    }
+  }
+
+  private async watchForForks(relay: Relay): Promise<void> {
+    const { signal } = this.halting;
+    while (!signal.aborted) {
+      try {
+        const ours = this.auditor?.header;
+        const bytes = ours && (await relay.get(`/v1/headers?from=${ours.batch}&count=1`, signal));
+        if (bytes && !equal(bytes, ours.bytes)) {
+          for (const header of decodeJoined(bytes, readSignedHeader)) this.auditor?.observe(header);
+        }
+      } catch (error) {
+        if (error instanceof Halt) this.enterHalt(error);
+        else if (!isPassing(error)) throw error;
+      }
+      await this.pause(FORK_CHECK_MS);
+    }
+  }
+
+  private position(): string {
+    const { header } = this.store;
+    return formatJson({
+      state: this.state,
+      batch: header?.batch ?? null,
+      root: header && toHex(header.postRoot),
+      header: header && toHex(header.bytes),
+      detail: this.detail?.slice(0, 300) ?? null,
+    });
+  }
+
+  private async report(outbox: Outbox): Promise<void> {
+    const { signal } = this.stopping;
+    let hasEvidence = false;
+    while (!signal.aborted) {
+      const interval = this.pause(REPORT_MS);
+      try {
+        await outbox.relay.post("/v1/reports", this.position(), signal);
+        if (!this.halt) await outbox.flush(this.halting.signal);
+        else if (!hasEvidence) hasEvidence = await this.postEvidence(outbox.relay, this.halt);
+      } catch (error) {
+        if (!isPassing(error)) throw error;
+        outbox.lostTouch();
+        hasEvidence = false;
+      }
+      await interval;
+    }
+  }
+
+  private async postEvidence(relay: Relay, halt: Halt): Promise<true> {
+    try {
+      await relay.post("/v1/evidence", halt.evidence, this.stopping.signal);
+    } catch (error) {
+      if (!hasStatus(error, 400, 413)) throw error;
+      this.options.log(`the evidence was refused: ${String(error)}`);
+    }
+    return true;
+  }
+}
+
+/** Audits a live cluster until `signal` aborts. After a halt it keeps running, only to report that. */
+export async function runAuditor(options: AuditorOptions, signal: AbortSignal): Promise<void> {
+  await new Service(options).run(signal);
+}

@@ -1,0 +1,85 @@
+#!/usr/bin/env node
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { parseArgs } from "node:util";
+import { Identity, runAuditor } from "../auditor/index.js";
+import { parseTrust, Refusal, verifyReceipt } from "../verifier/index.js";
+import { formatJson } from "../verifier/json.js";
+import { asForm } from "../verifier/trust.js";
+import { Conformance } from "./conform.js";
+
+const USAGE = `Usage:
+  rootbook-ts verify --trust FILE RECEIPT
+      Check a receipt (- for standard input). Exits 0 if it holds, 1 if not, 2 for any other error.
+  rootbook-ts audit --relay HOST:PORT [--relay ...] --ca FILE --trust FILE --key FILE --form open|blind --data DIR
+      Audit a live cluster until interrupted. The key is Ed25519, as PKCS#8 PEM.
+  rootbook-ts conform
+      Speak the conformance line protocol on standard input and output.`;
+
+const STRING = { type: "string" } as const;
+
+function required<T>(value: T | undefined, name: string): T {
+  if (value === undefined) throw new Error(`${name} is missing\n${USAGE}`);
+  return value;
+}
+
+function readOption(path: string | undefined, name: string): string {
+  return readFileSync(required(path, name), "utf8");
+}
+
+async function verify(args: string[]): Promise<void> {
+  const { values, positionals } = parseArgs({ args, options: { trust: STRING }, allowPositionals: true });
+  if (positionals.length > 1) throw new Error("verify takes one receipt");
+  const trust = parseTrust(readOption(values.trust, "--trust"));
+  const receipt = positionals[0] === "-" ? await text(process.stdin) : readOption(positionals[0], "RECEIPT");
+  try {
+    console.log(formatJson(verifyReceipt(trust, receipt)));
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw error;
+    console.error(`refused: ${error.message}`);
+    process.exitCode = 1;
+  }
+}
+
+async function audit(args: string[]): Promise<void> {
+  const { values } = parseArgs({
+    args,
+    options: { relay: { ...STRING, multiple: true }, ca: STRING, trust: STRING, key: STRING, form: STRING, data: STRING },
+  });
+  const options = {
+    relays: required(values.relay, "--relay"),
+    caPem: readOption(values.ca, "--ca"),
+    trust: parseTrust(readOption(values.trust, "--trust")),
+    identity: Identity.fromPem(readOption(values.key, "--key")),
+    form: asForm(required(values.form, "--form")),
+    dataFolder: required(values.data, "--data"),
+    log: (message: string) => {
+      console.error(`${new Date().toISOString()} ${message}`);
+    },
+  };
+  const interrupt = new AbortController();
+  for (const signal of ["SIGINT", "SIGTERM"]) {
+    process.once(signal, () => {
+      interrupt.abort();
+    });
+  }
+  await runAuditor(options, interrupt.signal);
+}
+
+async function conform(): Promise<void> {
+  const session = new Conformance();
+  for await (const line of createInterface({ input: process.stdin, crlfDelay: Infinity })) console.log(session.answer(line));
+}
+
+const [command, ...args] = process.argv.slice(2);
+try {
+  if (command === "--help" || args.includes("--help")) console.log(USAGE);
+  else if (command === "verify") await verify(args);
+  else if (command === "audit") await audit(args);
+  else if (command === "conform") await conform();
+  else throw new Error(`expected a command\n${USAGE}`);
+} catch (error) {
+  console.error(`error: ${error instanceof Error ? error.message : String(error)}`);
+  process.exitCode = 2;
+}

@@ -1,0 +1,72 @@
+import { fromHex } from "./bytes.js";
+import { demand, Refusal } from "./refusal.js";
+
+// JSON.parse rounds integers above 2^53, and batch numbers go up to 2^64. So long integers travel
+// through it as strings inside a wrapper object. Strings are matched only to step over them.
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const LONG_INTEGER = /^[1-9]\d{15,19}$/;
+const WRAPPER = "\0integer";
+
+/** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint. */
+export function parseJson(text: string): unknown {
+  const wrapped = text.replace(STRING_OR_NUMBER, (token) =>
+    LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token,
+  );
+  try {
+    return JSON.parse(wrapped, (key, value: unknown) => {
+      if (typeof value !== "object" || value === null || !(WRAPPER in value)) return value;
+      demand(!text.includes("\\u0000integer"), `${key} has a reserved field`);
+      return BigInt(value[WRAPPER] as string);
+    });
+  } catch (error) {
+    throw new Refusal(`text is not JSON: ${String(error)}`);
+  }
+}
+
+/** One line of JSON for a flat object, with bigints as exact numbers. */
+export function formatJson(fields: object): string {
+  const members = Object.entries(fields).map(
+    ([name, value]) => `${JSON.stringify(name)}:${typeof value === "bigint" ? value : JSON.stringify(value)}`,
+  );
+  return `{${members.join(",")}}`;
+}
+
+/** Refuses any field outside `allowed`, if that is given. */
+export function asObject(value: unknown, what: string, allowed?: string[]): Record<string, unknown> {
+  demand(typeof value === "object" && value !== null && !Array.isArray(value), `${what} must be an object`);
+  for (const field of Object.keys(value)) {
+    demand(allowed?.includes(field) ?? true, `${what} has the unknown field ${field}`);
+  }
+  return value as Record<string, unknown>;
+}
+
+export function asList(value: unknown, what: string): unknown[] {
+  demand(Array.isArray(value), `${what} must be a list`);
+  return value;
+}
+
+export function asString(value: unknown, what: string): string {
+  demand(typeof value === "string", `${what} must be a string`);
+  return value;
+}
+
+export function asBoolean(value: unknown, what: string): boolean {
+  demand(typeof value === "boolean", `${what} must be a boolean`);
+  return value;
+}
+
+export function asU64(value: unknown, what: string): bigint {
+  const exact = typeof value === "number" && Number.isSafeInteger(value) ? BigInt(value) : value;
+  demand(typeof exact === "bigint" && exact >= 0n && exact < 1n << 64n, `${what} must be a whole number`);
+  return exact;
+}
+
+export function asBytes(value: unknown, what: string, length?: number): Uint8Array {
+  const bytes = fromHex(asString(value, what));
+  demand(length === undefined || bytes.length === length, `${what} has the wrong length`);
+  return bytes;
+}
+
+export function isAbsent(value: unknown): value is null | undefined {
+  return value === undefined || value === null;
+}

@@ -1,0 +1,82 @@
+import { toHex } from "./bytes.js";
+import { asBoolean, asBytes, asList, asObject, asString, asU64, isAbsent, parseJson } from "./json.js";
+import { demand } from "./refusal.js";
+
+export type Form = "open" | "blind";
+
+export interface TrustedKey {
+  key: Uint8Array;
+  lastBatch: bigint | null;
+}
+
+export interface TrustedAuditor extends TrustedKey {
+  name: string;
+  form: Form;
+  groups: string[];
+}
+
+export interface Requirement {
+  atLeast: bigint;
+  open: boolean;
+  group: string | null;
+}
+
+export interface Trust {
+  ledger: Uint8Array;
+  ledgerKeys: TrustedKey[];
+  auditors: TrustedAuditor[];
+  require: Requirement[];
+}
+
+export function asForm(value: unknown): Form {
+  demand(value === "open" || value === "blind", "form must be open or blind");
+  return value;
+}
+
+export function coversBatch(key: TrustedKey, batch: bigint): boolean {
+  return key.lastBatch === null || key.lastBatch >= batch;
+}
+
+function parseKey(fields: Record<string, unknown>): TrustedKey {
+  return {
+    key: asBytes(fields.key, "key", 32),
+    lastBatch: isAbsent(fields.last_batch) ? null : asU64(fields.last_batch, "last_batch"),
+  };
+}
+
+function parseAuditor(value: unknown): TrustedAuditor {
+  const fields = asObject(value, "an auditor", ["name", "key", "form", "groups", "last_batch"]);
+  const groups = fields.groups === undefined ? [] : asList(fields.groups, "groups");
+  return {
+    ...parseKey(fields),
+    name: asString(fields.name, "name"),
+    form: asForm(fields.form),
+    groups: groups.map((group) => asString(group, "a group")),
+  };
+}
+
+function parseRequirement(value: unknown): Requirement {
+  const fields = asObject(value, "a requirement", ["at_least", "open", "group"]);
+  return {
+    atLeast: asU64(fields.at_least, "at_least"),
+    open: fields.open !== undefined && asBoolean(fields.open, "open"),
+    group: isAbsent(fields.group) ? null : asString(fields.group, "group"),
+  };
+}
+
+/** Reads a trust file, given as JSON text or as a parsed object. */
+export function parseTrust(file: unknown): Trust {
+  const allowed = ["version", "ledger", "ledger_keys", "auditors", "require"];
+  const fields = asObject(typeof file === "string" ? parseJson(file) : file, "the trust file", allowed);
+  demand(fields.version === 1, "the trust file's version is not 1");
+  const auditors = asList(fields.auditors, "auditors").map(parseAuditor);
+  demand(new Set(auditors.map(({ key }) => toHex(key))).size === auditors.length, "an auditor key is listed twice");
+  return {
+    ledger: asBytes(fields.ledger, "ledger", 32),
+    ledgerKeys: asList(fields.ledger_keys, "ledger_keys").map((key) =>
+      parseKey(asObject(key, "a ledger key", ["key", "last_batch"])),
+    ),
+    auditors,
+    require: asList(fields.require, "require").map(parseRequirement),
+  };
+}
