@@ -94,7 +94,9 @@ export class Auditor {
     }
 
     this.pieces = this.pieces.map((piece, slice) =>
-      piece.published.header.batch >= b.batch ? piece : this.replay(piece, published, slice, slices[slice] as Uint8Array, names),
+      piece.published.header.batch >= b.batch
+        ? piece
+        : this.replay(piece, published, slice, slices[slice] as Uint8Array, names),
     );
     this.last = published;
     this.keyring = this.keyring.withKey(b.nextKey);

@@ -31,7 +31,13 @@ export function haltFor(fault: Fault, batch: bigint, parts: Uint8Array[]): Halt 
   return new Halt(`${fault} at batch ${batch}`, encodeEvidence(fault, parts));
 }
 
-export function badSliceEvidence(a: Piece, b: Published, slice: number, bytes: Uint8Array, assets: Assets | null): Uint8Array {
+export function badSliceEvidence(
+  a: Piece,
+  b: Published,
+  slice: number,
+  bytes: Uint8Array,
+  assets: Assets | null,
+): Uint8Array {
   const { tree, blinder, totals } = a.state;
   const delta = decodeDelta(b, slice, bytes, assets);
   const isDecoded = typeof delta !== "string";
@@ -39,7 +45,13 @@ export function badSliceEvidence(a: Piece, b: Published, slice: number, bytes: U
   const parts = [a.published.bytes, b.bytes, uint(1, slice), sized(bytes), sized(witness), uint(1, assets ? 1 : 0)];
   if (assets) {
     const records = isDecoded ? replacedLeaves(tree, delta).flatMap((leaf) => leaf?.record ?? []) : [];
-    parts.push(encodeAssets(assets), blinder, encodeTotals(totals), uint(4, records.length), fromBinary(records.join("")));
+    parts.push(
+      encodeAssets(assets),
+      blinder,
+      encodeTotals(totals),
+      uint(4, records.length),
+      fromBinary(records.join("")),
+    );
   }
   return encodeEvidence("bad slice", parts);
 }

@@ -45,7 +45,8 @@ export class Join {
     });
 
     const pieces: Piece[] = [];
-    while (pieces.length < sliceCount) pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
+    while (pieces.length < sliceCount)
+      pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
     const auditor = new Auditor(this.keyring, this.form, pieces, HEADERS_KEPT);
     if (saved) {
       auditor.hold(saved);

@@ -56,7 +56,8 @@ function judgeBadSlice(keyring: Keyring, reader: Reader): Rule {
   if (open) {
     const quoted = openChanges(open.records, open.assets);
     const leaves = replaced.filter((leaf) => leaf !== null);
-    const areTheLeaves = quoted.length === leaves.length && quoted.every(({ leaf }, at) => leaf?.hash === leaves[at]?.hash);
+    const areTheLeaves =
+      quoted.length === leaves.length && quoted.every(({ leaf }, at) => leaf?.hash === leaves[at]?.hash);
     demand(areTheLeaves, "the records are not those that the slice replaces");
     demand(commitTotals(open.blinder, open.totals) === row.totals, "the totals are not of the earlier batch");
     tree = decodeWitness(witness, slice, a.header.sliceBits, new Map(quoted.map(({ path, record }) => [path, record])));

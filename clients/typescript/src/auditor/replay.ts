@@ -10,14 +10,7 @@ import { find, hashOf, update, type Change, type Leaf, type Tree } from "./tree.
 const MOST_DELTA_RECORDS = 1_000_000;
 
 export type Rule =
-  | "malformed"
-  | "unknown asset"
-  | "disordered"
-  | "no-op"
-  | "other asset"
-  | "blind digest"
-  | "subtree"
-  | "totals";
+  "malformed" | "unknown asset" | "disordered" | "no-op" | "other asset" | "blind digest" | "subtree" | "totals";
 
 export interface SliceState {
   tree: Tree;
@@ -35,7 +28,12 @@ export interface Delta {
 }
 
 /** The rules of step 7 that need no earlier state. `assets` is null for the blind form. */
-export function decodeDelta(published: Published, slice: number, bytes: Uint8Array, assets: Assets | null): Delta | Rule {
+export function decodeDelta(
+  published: Published,
+  slice: number,
+  bytes: Uint8Array,
+  assets: Assets | null,
+): Delta | Rule {
   const { batch, sliceBits } = published.header;
   const decoded = unlessRefused(() => decodeSlice(bytes, assets ? "open" : "blind", batch, slice));
   if (decoded === null || decoded.count > MOST_DELTA_RECORDS) return "malformed";

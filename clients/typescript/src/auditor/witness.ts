@@ -26,7 +26,12 @@ export function encodeWitness(tree: Tree, sliceBits: number, changes: readonly C
 }
 
 /** Gives each leaf the open record that `records` holds for its path, if any. */
-export function decodeWitness(bytes: Uint8Array, slice: number, sliceBits: number, records: ReadonlyMap<Binary, Binary>): Tree {
+export function decodeWitness(
+  bytes: Uint8Array,
+  slice: number,
+  sliceBits: number,
+  records: ReadonlyMap<Binary, Binary>,
+): Tree {
   const convert = (node: ProofNode): Tree => {
     const hash = toBinary(node.hash);
     switch (node.kind) {

@@ -2,7 +2,16 @@ import { X509Certificate } from "node:crypto";
 import { concat, fromHex, uint, utf8 } from "../verifier/bytes.js";
 import type { Identity } from "./identity.js";
 
-const TAG = { integer: 0x02, bits: 0x03, utf8: 0x0c, utcTime: 0x17, time: 0x18, sequence: 0x30, set: 0x31, version: 0xa0 };
+const TAG = {
+  integer: 0x02,
+  bits: 0x03,
+  utf8: 0x0c,
+  utcTime: 0x17,
+  time: 0x18,
+  sequence: 0x30,
+  set: 0x31,
+  version: 0xa0,
+};
 const ED25519_ALGORITHM = fromHex("300506032b6570");
 const COMMON_NAME_OID = fromHex("0603550403");
 

@@ -24,7 +24,12 @@ function asBytesList(value: unknown, what: string): Uint8Array[] {
 function entry(request: Request): object {
   const account = asString(request.account, "account");
   const proofKey = proofKeyOf(asBytes(request.secret, "secret", 32), account);
-  const { valueHash, ...rest } = deriveEntry(proofKey, account, asString(request.asset, "asset"), asString(request.amount, "amount"));
+  const { valueHash, ...rest } = deriveEntry(
+    proofKey,
+    account,
+    asString(request.asset, "asset"),
+    asString(request.amount, "amount"),
+  );
   const fields = Object.entries({ proof_key: proofKey, value_hash: valueHash, ...rest });
   return Object.fromEntries(fields.map(([name, bytes]) => [name, toHex(bytes)]));
 }
@@ -47,7 +52,11 @@ function signature(request: Request): object {
 }
 
 function proof(request: Request): object {
-  const values = verifyProof(asBytes(request.root, "root"), asBytesList(request.paths, "paths"), asBytes(request.proof, "proof"));
+  const values = verifyProof(
+    asBytes(request.root, "root"),
+    asBytesList(request.paths, "paths"),
+    asBytes(request.proof, "proof"),
+  );
   return { values: values.map((value) => value && toHex(value)) };
 }
 
@@ -98,7 +107,9 @@ export class Conformance {
     const published = decode(asBytes(request.published, "published"), readPublished);
     demand(isCoherent(published), "the table is not coherent");
     const assets = form === "open" ? assetsOf(asBytes(request.assets, "assets"), published.header) : null;
-    const pieces = asBytesList(request.pieces, "pieces").map((bytes, slice) => loadPiece(published, slice, bytes, assets));
+    const pieces = asBytesList(request.pieces, "pieces").map((bytes, slice) =>
+      loadPiece(published, slice, bytes, assets),
+    );
     this.started = { auditor: new Auditor(keyring, form, pieces), identity };
     return this.cosigned();
   }

@@ -45,7 +45,14 @@ async function verify(args: string[]): Promise<void> {
 async function audit(args: string[]): Promise<void> {
   const { values } = parseArgs({
     args,
-    options: { relay: { ...STRING, multiple: true }, ca: STRING, trust: STRING, key: STRING, form: STRING, data: STRING },
+    options: {
+      relay: { ...STRING, multiple: true },
+      ca: STRING,
+      trust: STRING,
+      key: STRING,
+      form: STRING,
+      data: STRING,
+    },
   });
   const options = {
     relays: required(values.relay, "--relay"),
@@ -69,7 +76,8 @@ async function audit(args: string[]): Promise<void> {
 
 async function conform(): Promise<void> {
   const session = new Conformance();
-  for await (const line of createInterface({ input: process.stdin, crlfDelay: Infinity })) console.log(session.answer(line));
+  for await (const line of createInterface({ input: process.stdin, crlfDelay: Infinity }))
+    console.log(session.answer(line));
 }
 
 const [command, ...args] = process.argv.slice(2);

@@ -34,7 +34,9 @@ function countsFor({ open, group }: Requirement, { auditor, cosignature }: Vote)
 
 function fewestNamesOnAnySlice(votes: Vote[], sliceBits: number): number {
   const counts = Array.from({ length: 1 << sliceBits }, (_, slice) => {
-    const covering = votes.filter(({ cosignature }) => cosignature.firstSlice <= slice && slice <= cosignature.lastSlice);
+    const covering = votes.filter(
+      ({ cosignature }) => cosignature.firstSlice <= slice && slice <= cosignature.lastSlice,
+    );
     return new Set(covering.map(({ auditor }) => auditor.name)).size;
   });
   return Math.min(...counts);

@@ -1,0 +1,15 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Refusal } from "../src/verifier/index.js";
+import { formatJson, parseJson } from "../src/verifier/json.js";
+
+test("a u64 survives JSON exactly, and digits in strings are left alone", () => {
+  const text = '{"batch":18446744073709551615,"note":"a \\" 18446744073709551615"}';
+  const parsed = parseJson(text) as object;
+  assert.deepEqual(parsed, { batch: 2n ** 64n - 1n, note: 'a " 18446744073709551615' });
+  assert.equal(formatJson(parsed), text);
+});
+
+test("an object cannot pose as an integer", () => {
+  assert.throws(() => parseJson('{"batch":{"\\u0000integer":"7"}}'), Refusal);
+});

@@ -1,0 +1,99 @@
+import { once } from "node:events";
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { createServer } from "node:https";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { Identity } from "../src/auditor/identity.js";
+import { FRAME } from "../src/auditor/stream.js";
+import { selfSignedCertificate } from "../src/auditor/x509.js";
+import { concat, sized, uint } from "../src/verifier/bytes.js";
+import { readCosignature, type Cosignature } from "../src/verifier/cosignature.js";
+import { decodeJoined } from "../src/verifier/reader.js";
+import type { Form } from "../src/verifier/trust.js";
+import { ASSET_LIST, type ModelLedger, type Slices } from "./model-ledger.js";
+
+const SERVER = Identity.fromSeed(new Uint8Array(32).fill(0x33));
+export const CA_PEM = selfSignedCertificate(SERVER, "localhost");
+
+/** Serves a model ledger's feed on loopback, and records what it is sent. */
+export class MockRelay {
+  cosignatures: Cosignature[] = [];
+  evidence: Uint8Array | null = null;
+  state: string | null = null;
+  pieces: Slices;
+  oldestDelta = 1;
+  /** Batches after this one have not reached the relay. */
+  cutOffAt = Infinity;
+  damagesSlices = false;
+  private readonly server = createServer({ key: SERVER.toPem(), cert: CA_PEM }, (request, response) => {
+    this.serve(request, response).catch(() => response.destroy());
+  });
+
+  constructor(public ledger: ModelLedger) {
+    this.pieces = ledger.pieces();
+  }
+
+  async listen(): Promise<string> {
+    await once(this.server.listen(0, "localhost"), "listening");
+    return `localhost:${(this.server.address() as AddressInfo).port}`;
+  }
+
+  dropConnections(): void {
+    this.server.closeAllConnections();
+  }
+
+  close(): void {
+    this.server.close();
+    this.dropConnections();
+  }
+
+  private get batches() {
+    return this.ledger.batches.slice(0, this.cutOffAt + 1);
+  }
+
+  private async serve(request: IncomingMessage, response: ServerResponse): Promise<void> {
+    const url = new URL(request.url ?? "", "https://localhost");
+    const [call, first, second] = url.pathname.split("/").slice(2);
+    const from = Number(url.searchParams.get("from"));
+    const body = await buffer(request);
+    if (call === "stream") {
+      if (from < this.oldestDelta) response.writeHead(410).end();
+      else this.stream(response, first as Form, from);
+      return;
+    }
+    if (call === "cosignatures") this.cosignatures.push(...decodeJoined(body, readCosignature));
+    if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
+    if (call === "evidence") this.evidence = body;
+    if (call === "head") response.write(this.batches.at(-1)?.published);
+    if (call === "batches") response.write(this.batches[Number(first)]?.published);
+    if (call === "assets") response.write(ASSET_LIST);
+    if (call === "pieces") response.write(this.pieces[first as Form][Number(second)]);
+    if (call === "headers") {
+      const batches = this.batches.slice(from, from + Number(url.searchParams.get("count")));
+      response.write(concat(batches.map(({ published }) => published.subarray(0, 361))));
+    }
+    response.end();
+  }
+
+  private stream(response: ServerResponse, form: Form, from: number): void {
+    const send = (kind: number, payload: Uint8Array) => {
+      // Split inside the length, since chunks need not line up with frames.
+      const frame = concat([uint(1, kind), sized(payload)]);
+      response.write(frame.subarray(0, 3));
+      response.write(frame.subarray(3));
+    };
+    let next = from;
+    const timer = setInterval(() => {
+      send(FRAME.head, uint(8, this.batches.length - 1));
+      for (const { published, slices } of this.batches.slice(next)) {
+        send(FRAME.published, published);
+        if (form === "open" && next === from) send(FRAME.assets, ASSET_LIST);
+        for (const slice of slices[form]) send(FRAME.slice, this.damagesSlices ? slice.subarray(1) : slice);
+        next++;
+      }
+    }, 50);
+    response.on("close", () => {
+      clearInterval(timer);
+    });
+  }
+}

@@ -1,0 +1,169 @@
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Identity, judgeEvidence, Keyring, runAuditor } from "../src/auditor/index.js";
+import { Store } from "../src/auditor/store.js";
+import { verifySignature } from "../src/verifier/index.js";
+import type { Form } from "../src/verifier/trust.js";
+import { CA_PEM, MockRelay } from "./mock-relay.js";
+import { ModelLedger, TRUST } from "./model-ledger.js";
+
+const identity = Identity.fromSeed(new Uint8Array(32).fill(1));
+
+async function until(condition: () => unknown): Promise<void> {
+  for (const deadline = Date.now() + 30_000; !condition();) {
+    assert.ok(Date.now() < deadline, `timed out waiting for ${condition.toString()}`);
+    await sleep(10);
+  }
+}
+
+function cosigned(relay: MockRelay, batch: bigint) {
+  return relay.cosignatures.find((cosignature) => cosignature.batch === batch);
+}
+
+function verdictAt(relay: MockRelay) {
+  return judgeEvidence(Keyring.of(TRUST), relay.evidence ?? new Uint8Array());
+}
+
+async function setUp(t: TestContext, form: Form = "blind") {
+  const ledger = new ModelLedger(2, 60);
+  const [first, second] = [new MockRelay(ledger), new MockRelay(ledger)];
+  const relays = [await first.listen(), await second.listen()];
+  const dataFolder = mkdtempSync(join(tmpdir(), "rootbook-"));
+  let controller = new AbortController();
+  let running = Promise.resolve();
+  const start = () => {
+    controller = new AbortController();
+    const options = { relays, caPem: CA_PEM, trust: TRUST, identity, form, dataFolder, log: () => undefined };
+    running = runAuditor(options, controller.signal);
+  };
+  const stop = () => {
+    controller.abort();
+    return running;
+  };
+  t.after(async () => {
+    first.close();
+    second.close();
+    await stop();
+    rmSync(dataFolder, { recursive: true });
+  });
+  return { ledger, first, second, dataFolder, start, stop };
+}
+
+for (const form of ["open", "blind"] as const) {
+  test(`${form}: joins from pieces at different batches, one a bad download, and fails over`, async (t) => {
+    const { ledger, first, second, dataFolder, start } = await setUp(t, form);
+    ledger.publish([
+      [1, 5],
+      [2, 0],
+      [3, 9],
+      [4, 9],
+      [100, 7],
+    ]);
+    ledger.publish([
+      [1, 6],
+      [5, 0],
+    ]);
+    first.pieces[form][1] = Uint8Array.of(1, 2, 3);
+    second.pieces[form][1] = ledger.pieces()[form][1] as Uint8Array;
+    start();
+    await until(() => cosigned(first, 2n) && first.state === "ready");
+    first.close();
+    ledger.publish([[1, 7]]);
+    await until(() => cosigned(second, 3n));
+
+    assert.deepEqual(new Set(second.cosignatures.map(({ batch }) => batch)), new Set([2n, 3n]));
+    for (const { since, open, key, message, signature } of second.cosignatures) {
+      assert.deepEqual([since, open, verifySignature(key, message, signature)], [2n, form === "open", true]);
+    }
+    assert.equal(new Store(dataFolder).header?.batch, 3n);
+  });
+
+  test(`${form}: halts with evidence, and stays halted after a restart`, async (t) => {
+    const { ledger, first, second, start, stop } = await setUp(t, form);
+    ledger.publish([
+      [1, 1],
+      [2, 0],
+    ]);
+    start();
+    await until(() => first.evidence && second.evidence);
+    assert.deepEqual(verdictAt(first), { fault: "bad slice", rule: "no-op" });
+    await stop();
+
+    const honest = new ModelLedger(2, 60);
+    honest.publish([[1, 2]]);
+    Object.assign(first, { ledger: honest, evidence: null, state: null });
+    start();
+    await until(() => first.evidence && first.state === "halted");
+    await sleep(300);
+    assert.equal(cosigned(first, 1n), undefined);
+  });
+}
+
+for (const [fault, setting] of Object.entries({
+  "damages slices": { damagesSlices: true },
+  "is cut off": { cutOffAt: 0 },
+})) {
+  test(`leaves a relay that ${fault}, without halting`, async (t) => {
+    const { ledger, first, second, start } = await setUp(t);
+    Object.assign(first, setting);
+    ledger.publish([[1, 2]]);
+    start();
+    await until(() => cosigned(second, 1n));
+    assert.equal(second.evidence, null);
+  });
+}
+
+test("posts cosignatures again to a relay that it lost touch with", async (t) => {
+  const { ledger, first, start } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  first.cosignatures = [];
+  first.dropConnections();
+  await until(() => cosigned(first, 1n));
+  assert.ok(cosigned(first, 0n));
+});
+
+test("starts again from pieces when its next batch is no longer kept", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  start();
+  await until(() => first.state === "ready");
+  for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);
+  for (const relay of [first, second])
+    Object.assign(relay, { oldestDelta: 4, pieces: ledger.pieces() }).dropConnections();
+  await until(() => cosigned(first, 3n));
+  assert.equal(cosigned(first, 3n)?.since, 3n);
+});
+
+for (const fault of ["fork", "broken link"]) {
+  test(`after a restart, another history than the saved header's is a ${fault}`, async (t) => {
+    const { ledger, first, second, start, stop } = await setUp(t);
+    ledger.publish([[1, 2]]);
+    start();
+    await until(() => cosigned(first, 1n));
+    await stop();
+
+    const other = new ModelLedger(2, 60);
+    for (const amount of [3, 4, 5]) other.publish([[1, amount]]);
+    for (const relay of [first, second])
+      Object.assign(relay, { ledger: other }, fault === "fork" ? {} : { pieces: other.pieces() });
+    start();
+    await until(() => first.evidence);
+    assert.deepEqual(verdictAt(first), { fault });
+    assert.ok(first.cosignatures.every(({ batch }) => batch <= 1n));
+  });
+}
+
+test("halts when a relay that it does not follow shows a fork", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  second.ledger = new ModelLedger(2, 60);
+  second.ledger.publish([[1, 3]]);
+  start();
+  await until(() => first.evidence);
+  assert.deepEqual(verdictAt(first), { fault: "fork" });
+});
