@@ -64,3 +64,6 @@ pub fn check(folder: &Path, inputs: &impl Inputs) -> Result<Report> {
         timing: timing::measure(&history, &proofs),
     })
 }
+
+#[cfg(test)]
+mod tests;

@@ -75,10 +75,6 @@ impl Findings {
     pub(crate) fn count(&self) -> u64 {
         self.0.iter().map(|finding| finding.times).sum()
     }
-
-    pub fn rules(&self) -> impl Iterator<Item = &'static str> {
-        self.0.iter().map(|finding| finding.rule)
-    }
 }
 
 impl fmt::Display for Report {

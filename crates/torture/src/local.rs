@@ -20,6 +20,8 @@ fold_cycle_batches = 60
 const HURRIED_LEDGER: &str = "
 [settings]
 log_kept_entries = 40
+[settings.consensus]
+file_bytes = 262144
 ";
 
 #[derive(clap::Args)]

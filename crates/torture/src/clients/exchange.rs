@@ -19,7 +19,8 @@ use super::Clients;
 const PIPELINE: usize = 4;
 /// After an outage, this many batches are sent as fast as the ledger takes them.
 const LARGEST_BACKLOG: u32 = 40;
-/// One submit in this many overdraws, one is given up within moments, and one is repeated later.
+/// One submit in this many overdraws, one is given up within moments, one is raced by a question
+/// about its outcome, and one is repeated later.
 const ODD_ONE_IN: u32 = 25;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_REJECTION: Duration = Duration::from_millis(50);
@@ -131,10 +132,18 @@ impl Exchange {
         let patience =
             if gives_up { Duration::from_micros(self.random.u64(..30_000)) } else { 2 * PATIENCE };
         self.in_flight.push_back((order, self.main.submit(order, patience)?));
+        if self.is_odd() {
+            self.ask_outcome(order.id);
+        }
         if self.is_odd() && !self.saved.is_empty() {
             self.repeat_saved()?;
         }
         Ok(())
+    }
+
+    fn ask_outcome(&mut self, id: u64) {
+        let desk = self.second.clone();
+        self.repeats.spawn(async move { desk.outcome(id).await });
     }
 
     /// Asks about a saved id, or sends it again with its own rows or with others.
@@ -142,8 +151,7 @@ impl Exchange {
         let mut order = self.saved[self.random.usize(..self.saved.len())];
         match self.random.u8(..3) {
             0 => {
-                let desk = self.second.clone();
-                self.repeats.spawn(async move { desk.outcome(order.id).await });
+                self.ask_outcome(order.id);
                 return Ok(());
             }
             1 => order.recipe = Recipe { seed: self.random.u64(..), rows: 10, overdraws: false },

@@ -135,3 +135,50 @@ impl Clock for JumpyClock {
         self.0.unix_ms().saturating_add_signed(self.1.orders().clock_offset_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rootbook_host::{Disk, OsDisk};
+
+    use super::*;
+
+    /// The contents of three files after one power cut.
+    fn aftermath(seed: u64) -> Result<[Option<Vec<u8>>; 3]> {
+        let node = tempfile::tempdir()?;
+        let (mailbox, data) = (Mailbox::of(node.path()), node.path().join("data"));
+        fs::create_dir_all(mailbox.limbo())?;
+        let saboteur =
+            Arc::new(Saboteur { orders: Mutex::default(), unsynced: Mutex::default(), mailbox });
+        let real = Arc::new(OsDisk::lock(&data)?);
+        let disk = FaultyDisk::new(real.clone(), data.clone(), saboteur.clone());
+        disk.replace("log", b"synced")?;
+        disk.replace("state", b"old")?;
+
+        disk.open("log")?.write_at(6, b" and not")?;
+        let draft = disk.create("draft")?;
+        draft.write_at(0, b"new")?;
+        draft.sync()?;
+        disk.rename("draft", "state")?;
+
+        std::mem::take(&mut *saboteur.unsynced.lock()).lose(&data, &mut Rng::with_seed(seed))?;
+        Ok([real.read("log")?, real.read("state")?, real.read("draft")?])
+    }
+
+    #[test]
+    fn a_power_cut_keeps_what_was_synced_and_may_lose_or_tear_the_rest() {
+        let (mut logs, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for seed in 0..40 {
+            let [log, state, draft] = aftermath(seed).unwrap();
+            logs.insert(log.unwrap());
+            names.insert((state.unwrap(), draft));
+        }
+        assert_eq!(Vec::from_iter(logs), [&b"synced"[..], b"synced\0\0\0\0\0\0\0\0"]);
+        let (old, new) = (b"old".to_vec(), b"new".to_vec());
+        assert_eq!(
+            Vec::from_iter(names),
+            [(new.clone(), None), (old.clone(), None), (old, Some(new))]
+        );
+    }
+}
