@@ -64,6 +64,12 @@ One gap is inherent. A submit that has never reached the ledger looks exactly li
 The leader tells each submit how long ago it fenced that id, and the submit compares that with how long it has
 been waiting. This uses stopwatches, but only to reject more.
 
+The first version of that had two holes, which were taken for harmless. Only the leader that answered `outcome`
+kept the time, and a doubt about which came first was settled in the submit's favour. Once the simulator asked
+`outcome` while submits were still running, 1 seed in 500 saved a batch that had been called rejected. Now every
+node notes when a fence takes effect, a fence from a checkpoint counts as brand new, and a doubt rejects.
+`outcome` waits one round trip before it returns, so that an immediate fresh submit is not in doubt.
+
 ## Whether the tests bite
 
 Four bugs were planted in turn. Sealing the first verdict heard failed 3 tests, ignoring fences 8, and keeping

@@ -29,11 +29,12 @@ pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal
         node.catch_up().await?;
     }
     let (reign, view) = leading(node)?;
+    let fence_age = node.fence_ages.age(query.id, &view.state.fences);
     Ok(reply::json(&Ticket {
         ticket: view.sealed.index,
         term: reign.term,
         max_rows: view.state.max_rows,
-        fenced_ms_ago: reign.fence_age(query.id).map(|age| age.as_micros().div_ceil(1000) as u64),
+        fenced_ms_ago: fence_age.map(|age| age.as_millis() as u64),
     }))
 }
 
@@ -119,10 +120,7 @@ fn check_archive(node: &Node, view: &View) -> Result<(), Refusal> {
 pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<Response, Refusal> {
     let _place = node.doorway.try_acquire().map_err(|_| busy())?;
     let (reign, _) = leading(node)?;
-    let verdict = start(node, reign.clone(), Motion::Fence { id }).await?.verdict().await;
-    if matches!(verdict, Some(Verdict::Fence { .. })) {
-        reign.note_fence(id);
-    }
+    let verdict = start(node, reign, Motion::Fence { id }).await?.verdict().await;
     Ok(reply::json(&answer(node, verdict).await))
 }
 

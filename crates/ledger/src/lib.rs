@@ -19,6 +19,7 @@ mod net;
 
 // Every node.
 mod checkpoints;
+mod fence_ages;
 mod halt;
 mod history;
 mod machine;

@@ -174,6 +174,9 @@ impl Machine {
         } else if let Verdict::Publish { batch, header, .. } = sealed {
             self.check_restored(batch, header).await?;
         }
+        if let Verdict::Fence { id, .. } = sealed {
+            self.node.fence_ages.note(id);
+        }
         self.docket.close_decided();
         self.view.state = self.view.state.after(position.index, sealed);
         self.view.sealed = position;
@@ -246,6 +249,7 @@ impl Machine {
         let state = State::decode(&state).ok_or(Halt::UnreadableEntry { position: applied })?;
         let request_bytes = node.hide_view().map_or(0, |view| view.request_bytes);
         let newest = node.history.restore(&mut *replica.lock().await, state.batch).await?;
+        node.fence_ages.forget();
         let view = View {
             sealed: applied,
             settled: applied,

@@ -10,6 +10,7 @@ use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
 use crate::history::History;
 use crate::record::Seal;
@@ -46,6 +47,7 @@ pub struct Node {
     /// One permit for each motion that is arriving or waiting for room.
     pub doorway: Semaphore,
     pub timings: Timings,
+    pub fence_ages: FenceAges,
     trust: LiveTrust,
     /// `None` while the tree is being restored.
     view: watch::Sender<Option<Arc<View>>>,
@@ -75,6 +77,7 @@ impl Node {
             throne,
             doorway,
             timings,
+            fence_ages: FenceAges::default(),
             trust,
             view,
             halted,

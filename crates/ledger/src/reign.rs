@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rootbook_consensus::{LogId, Refused};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::node::Node;
@@ -17,7 +16,6 @@ use crate::timings::Stage;
 use crate::verdict::Verdict;
 
 const SEAL_RETRY_PAUSE: Duration = Duration::from_millis(20);
-const KEPT_FENCE_TIMES: usize = 256;
 
 pub struct Reign {
     pub term: u64,
@@ -29,7 +27,6 @@ pub struct Reign {
     /// Held from a motion's proposal until it has joined `unsealed`, so the two orders are one.
     ordering: tokio::sync::Mutex<()>,
     unsealed: watch::Sender<VecDeque<LogId>>,
-    fence_times: Mutex<VecDeque<(u64, Instant)>>,
 }
 
 /// A motion that may be in the leader's log.
@@ -110,7 +107,6 @@ impl Reign {
             room: Arc::new(Semaphore::new(node.settings.max_unsealed.clamp(1, KEPT_VERDICTS / 2))),
             ordering: tokio::sync::Mutex::default(),
             unsealed: watch::Sender::default(),
-            fence_times: Mutex::default(),
             node,
         }
     }
@@ -133,18 +129,6 @@ impl Reign {
         });
         let position = announced.await.ok().transpose()?;
         Ok(Ordered { position, sealed })
-    }
-
-    pub fn note_fence(&self, id: u64) {
-        let mut times = self.fence_times.lock();
-        times.truncate(KEPT_FENCE_TIMES - 1);
-        times.push_front((id, Instant::now()));
-    }
-
-    /// How long ago `outcome` last answered "rejected" for `id` in this term.
-    pub fn fence_age(&self, id: u64) -> Option<Duration> {
-        let times = self.fence_times.lock();
-        times.iter().find(|(fenced, _)| *fenced == id).map(|(_, time)| time.elapsed())
     }
 }
 

@@ -26,7 +26,7 @@ pub struct Ticket {
     pub ticket: u64,
     pub term: u64,
     pub max_rows: u32,
-    /// How long ago this leader told somebody that the id was rejected, if it did.
+    /// If the id is fenced: at least this long has passed since `outcome` last called it rejected.
     pub fenced_ms_ago: Option<u64>,
 }
 

@@ -20,7 +20,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 pub(super) struct Leader {
     pub peer: Peer,
     pub ticket: Ticket,
-    pub asked_at: Instant,
 }
 
 pub(super) struct Finder {
@@ -104,14 +103,13 @@ impl Finder {
 
     async fn ask(&self, peer: &Peer, id: u64) -> Option<Leader> {
         let term = self.last_seen.lock().as_ref().map(|leader| leader.ticket.term);
-        let asked_at = Instant::now();
         let mut call = peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable();
         if let Some(seen) = *self.newest_header.lock() {
             call = call.header(SEEN_HEADER, seen.to_string());
         }
         let answer = call.timeout(self.settings.ticket_timeout).json::<Ticket>().await;
         let ticket = answer.inspect_err(|error| self.note_trouble(peer, error)).ok()?;
-        let leader = Leader { peer: peer.clone(), ticket, asked_at };
+        let leader = Leader { peer: peer.clone(), ticket };
         let mut last_seen = self.last_seen.lock();
         if last_seen.as_ref().is_none_or(|seen| seen.ticket.term <= ticket.term) {
             *last_seen = Some(leader.clone());

@@ -1,5 +1,6 @@
 //! Sends batches in order, and keeps at each until its outcome is certain or patience runs out.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,9 @@ use super::api::{Answer, KeyChange, OUTCOME_PATH, OutcomeQuery, SIGNING_KEY_PATH
 use super::leader::{Finder, Leader};
 use super::request::{After, Attempt, Request};
 use super::{Outcome, Reason, Rows};
+
+const FENCE_MARGIN: RangeInclusive<Duration> =
+    Duration::from_millis(5)..=Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Batch {
@@ -121,9 +125,15 @@ impl Shared {
     async fn fence(&self, id: u64) -> Outcome {
         loop {
             let leader = self.finder.find(id).await;
-            let call = leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id });
+            let (asked_at, call) =
+                (Instant::now(), leader.peer.post_json(OUTCOME_PATH, &OutcomeQuery { id }));
             let answer = call.timeout(self.settings.attempt_timeout).json();
             if let Some(outcome) = self.settle(&leader, id, answer).await {
+                if let Outcome::Rejected(_) = outcome {
+                    // So that a submit which starts as we return is plainly younger than the fence.
+                    sleep(asked_at.elapsed().clamp(*FENCE_MARGIN.start(), *FENCE_MARGIN.end()))
+                        .await;
+                }
                 return outcome;
             }
         }
@@ -201,23 +211,19 @@ impl Submit<'_> {
         }
     }
 
-    /// Whether `outcome` said "rejected" for this id after `began`.
+    /// Whether `outcome` may have said "rejected" for this id after `began`.
     ///
     /// To the ledger, a submit that had no ticket yet is one that started later. Only the two
-    /// sides' stopwatches tell them apart, and at worst they reject a batch that could be saved.
+    /// sides' stopwatches tell them apart, and a doubt rejects a batch that could be saved.
     async fn was_overtaken(&self, leader: &Leader, began: Instant) -> bool {
-        let is_younger = |leader: &Leader, than: Instant| {
+        let is_clear = |leader: &Leader| {
             leader
                 .ticket
                 .fenced_ms_ago
-                .is_some_and(|ago| u128::from(ago) < (than - began).as_millis())
+                .is_none_or(|ago| Duration::from_millis(ago) >= began.elapsed())
         };
-        if !is_younger(leader, Instant::now()) {
-            return false;
-        }
-        // The age was read at some point of a call that may have been slow. Another narrows it.
-        let again = self.shared.finder.find(self.batch.id).await;
-        is_younger(leader, leader.asked_at) || is_younger(&again, again.asked_at)
+        // The age was read at some point of a call that may have been slow. Another may clear it.
+        !is_clear(leader) && !is_clear(&self.shared.finder.find(self.batch.id).await)
     }
 
     /// Waits until the predecessor is in this leader's log, or has ended.
