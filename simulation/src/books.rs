@@ -57,6 +57,13 @@ impl Books {
             .map(Self)
     }
 
+    /// The first row that debits an entry which the batch overdraws.
+    pub fn first_overdraft(&self, batch: &Batch) -> Option<usize> {
+        let (_, net) = batch.net();
+        let is_overdrawn = |entry| self.amount(entry).0 as i128 + net[&entry] < 0;
+        batch.rows.iter().position(|&(entry, amount)| amount < 0 && is_overdrawn(entry))
+    }
+
     pub fn amount(&self, entry: usize) -> Amount {
         Amount(self.0.get(&entry).copied().unwrap_or_default())
     }
@@ -90,6 +97,13 @@ impl Batch {
             rows = rows.into_iter().collect::<BTreeMap<_, _>>().into_iter().collect();
         }
         Self { kind, rows }
+    }
+
+    /// All that makes two batches the same.
+    pub fn net(&self) -> (Kind, BTreeMap<usize, i128>) {
+        let mut net = BTreeMap::new();
+        self.rows.iter().for_each(|&(entry, amount)| *net.entry(entry).or_default() += amount);
+        (self.kind, net)
     }
 
     pub fn encode(&self) -> Rows {

@@ -7,73 +7,125 @@ use rootbook_protocol::Header;
 use crate::books::{Books, ENTRIES};
 use crate::record::{Proved, Record, Submit};
 
-pub fn check(record: &Record, genesis: &Books) -> Result<()> {
+/// The published chain, with what each batch did.
+struct History<'a> {
+    chain: Vec<Header>,
+    books: Vec<Books>,
+    /// The submit that each batch after genesis applied.
+    applied: Vec<&'a Submit>,
+}
+
+pub fn check(record: &Record, genesis: &Books, window: u64) -> Result<()> {
     ensure!(record.violations.is_empty(), "{}", record.violations.join("; "));
-    let chain: Vec<_> = record.headers.values().map(|(signed, _)| signed.header).collect();
-    let books = replay(record, &chain, genesis)?;
+    let history = History::replay(record, genesis)?;
+    let History { chain, books, .. } = &history;
     for (index, submit) in record.submits.iter().enumerate() {
-        check_outcome(submit, &record.submits[..index], &chain, &books)
+        history
+            .check_answers(submit, &record.submits[..index])
             .with_context(|| format!("{submit:?}"))?;
     }
     for (header, &batch) in &record.cosigned {
         let is_published = chain.get(batch as usize).is_some_and(|it| it.hash() == *header);
         ensure!(is_published, "an auditor cosigned another header for batch {batch}");
     }
-    record.proofs.iter().try_for_each(|proved| check_proof(proved, record, &chain, &books))
-}
-
-/// Gives the books after each batch. Each must be a whole submit that nobody was told had failed.
-fn replay(record: &Record, chain: &[Header], genesis: &Books) -> Result<Vec<Books>> {
-    ensure!(chain[0].post_root == genesis.root(), "genesis has another root");
-    let mut books = vec![genesis.clone()];
-    for pair in chain.windows(2) {
-        let [before, header] = [pair[0], pair[1]];
-        header.check_follows(&before).with_context(|| format!("batch {}", header.batch))?;
-        let may_apply = |submit: &&Submit| {
-            let is_rejected = matches!(submit.outcome, Outcome::Rejected(_));
-            submit.id == header.id && !is_rejected && submit.after.is_none_or(|id| id == before.id)
-        };
-        let applied = record.submits.iter().filter(may_apply);
-        let mut results =
-            applied.filter_map(|submit| books[before.batch as usize].after(&submit.batch));
-        let Some(result) = results.find(|result| result.root() == header.post_root) else {
-            let sent: Vec<_> = record.submits.iter().filter(|it| it.id == header.id).collect();
-            bail!("batch {} is none of its id's submits that could apply: {sent:?}", header.batch);
-        };
-        books.push(result);
+    for (batch, root) in &record.positions {
+        let is_published =
+            chain.get(*batch as usize).is_some_and(|it| it.post_root.to_hex() == *root);
+        ensure!(is_published, "a node reported another root for batch {batch}");
     }
-    Ok(books)
+    for &(batch, head) in &record.too_old {
+        ensure!(batch + window <= head, "batch {batch} was called too old at {head}");
+    }
+    record.proofs.iter().try_for_each(|proved| check_proof(proved, record, chain, books))
 }
 
-fn check_outcome(
-    submit: &Submit,
-    earlier: &[Submit],
-    chain: &[Header],
-    books: &[Books],
-) -> Result<()> {
-    match submit.outcome {
-        Outcome::Saved { batch, root } => {
-            let header = chain.get(batch as usize).context("a saved batch was lost")?;
-            ensure!(
-                (header.id, header.post_root) == (submit.id, root),
-                "another batch took its place"
-            );
-            let applied = books[batch as usize - 1].after(&submit.batch);
-            ensure!(applied.as_ref() == Some(&books[batch as usize]), "other rows were saved");
-        }
-        Outcome::Rejected(Reason::Overdraft { .. }) => {
-            let overdraws = |submit: &Submit| {
-                let is_before =
-                    |it: &&Header| submit.after.map_or(it.id < submit.id, |id| id == it.id);
-                let mut candidates = chain.iter().filter(is_before);
-                candidates.any(|it| books[it.batch as usize].after(&submit.batch).is_none())
+impl<'a> History<'a> {
+    /// Each batch must be a whole submit that had begun, and that nobody was told had failed.
+    fn replay(record: &'a Record, genesis: &Books) -> Result<Self> {
+        let first = record.headers[&0].0.header;
+        ensure!(first.post_root == genesis.root(), "genesis has another root");
+        let mut history =
+            Self { chain: vec![first], books: vec![genesis.clone()], applied: vec![] };
+        for (signed, sent_at) in record.headers.values().skip(1) {
+            let (header, last) = (signed.header, history.chain.len() - 1);
+            let before = history.chain[last];
+            header.check_follows(&before).with_context(|| format!("batch {}", header.batch))?;
+            let of_id = || record.submits.iter().filter(|submit| submit.id == header.id);
+            let may_apply = |submit: &&Submit| {
+                !submit.answers().any(|answer| matches!(answer, Outcome::Rejected(_)))
+                    && submit.after.is_none_or(|id| id == before.id)
+                    && submit.began_at <= *sent_at
             };
-            let of_id = earlier.iter().filter(|it| submit.is_about_id && it.id == submit.id);
-            ensure!(of_id.chain([submit]).any(overdraws), "it had no such overdraft");
+            let result =
+                |submit: &'a Submit| Some((submit, history.books[last].after(&submit.batch)?));
+            let mut results = of_id().filter(may_apply).filter_map(result);
+            let Some((submit, books)) = results.find(|(_, it)| it.root() == header.post_root)
+            else {
+                bail!(
+                    "batch {} is no submit that could apply: {:?}",
+                    header.batch,
+                    Vec::from_iter(of_id())
+                );
+            };
+            history.chain.push(header);
+            history.books.push(books);
+            history.applied.push(submit);
         }
-        Outcome::Rejected(_) | Outcome::Unknown { .. } => {}
+        Ok(history)
     }
-    Ok(())
+
+    fn check_answers(&self, submit: &Submit, earlier: &[Submit]) -> Result<()> {
+        let saved = self.chain.iter().find(|header| header.id == submit.id);
+        let applied = saved.map(|header| self.applied[header.batch as usize - 1]);
+        let has_saved_rows = applied.is_some_and(|it| it.batch.net() == submit.batch.net());
+        for answer in submit.answers() {
+            if let Outcome::Saved { batch, root } = *answer {
+                let published = saved.map(|header| (header.batch, header.post_root));
+                ensure!(published == Some((batch, root)), "the chain has no such batch");
+            }
+        }
+        let mut of_id = earlier.iter().filter(|it| it.id == submit.id);
+        let was_saved =
+            of_id.clone().flat_map(Submit::answers).any(|it| matches!(it, Outcome::Saved { .. }));
+        match submit.outcome {
+            Outcome::Saved { .. } => ensure!(has_saved_rows, "other rows were saved"),
+            Outcome::Rejected(Reason::SavedWithOtherRows { batch }) => {
+                let is_saved = saved.is_some_and(|header| header.batch == batch);
+                ensure!(is_saved && !has_saved_rows, "it has the saved rows, or nothing is saved");
+            }
+            Outcome::Rejected(reason) => {
+                ensure!(!was_saved && self.is_fair(reason, submit), "unfair")
+            }
+            Outcome::Unknown { .. } => {}
+        }
+        // `outcome` is asked about an id, so its reason may be that of an earlier submit.
+        if let Some(Outcome::Rejected(reason)) = submit.fenced {
+            let was_told = |it: &Submit| match it.outcome {
+                Outcome::Rejected(told) => told == reason,
+                Outcome::Unknown { .. } => self.is_fair(reason, it),
+                Outcome::Saved { .. } => false,
+            };
+            ensure!(self.is_fair(reason, submit) || of_id.any(was_told), "`outcome` was unfair");
+        }
+        Ok(())
+    }
+
+    fn is_fair(&self, reason: Reason, submit: &Submit) -> bool {
+        let with_id = |id: u64| self.chain.iter().find(|header| header.id == id);
+        match reason {
+            Reason::Overdraft { row } => submit.after.and_then(with_id).is_some_and(|before| {
+                self.books[before.batch as usize].first_overdraft(&submit.batch)
+                    == Some(row as usize)
+            }),
+            Reason::IdTooLow { last_id } => last_id > submit.id && with_id(last_id).is_some(),
+            Reason::NotAfter { after, last_id } => {
+                submit.after == Some(after) && after != last_id && with_id(last_id).is_some()
+            }
+            Reason::AfterRejected { after } => submit.after == Some(after),
+            Reason::Fenced | Reason::DiskFull => true,
+            _ => false,
+        }
+    }
 }
 
 fn check_proof(proved: &Proved, record: &Record, chain: &[Header], books: &[Books]) -> Result<()> {

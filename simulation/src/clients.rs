@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rootbook_client::prove::{FetchError, ProofServer};
@@ -71,6 +71,7 @@ impl Clients {
     async fn exchange(&self, mut random: SmallRng) -> u64 {
         let patient = self.submitter(u32::MAX.into());
         let submitters = [self.submitter(15), self.submitter(400), patient.clone()];
+        let asker = self.submitter(u32::MAX.into());
         let (mut last_saved, mut last_used) = (0, 0);
         let mut key_change_at = STORM.mul_f64(random.random_range(0.0..3.0));
         while now() < STORM {
@@ -82,48 +83,48 @@ impl Clients {
             // An id that was rejected may be used again, with other rows.
             let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
             let (submitter, mut previous) = (&submitters[random.random_range(0..3)], last_saved);
-            let burst: Vec<_> =
-                (0..random.random_range(1..6))
-                    .map(|_| {
-                        id += random.random_range(1..3);
-                        let (batch, after) = (Batch::random(&mut random), Some(previous));
-                        previous = id;
-                        let sent =
-                            submitter.submit(submit::Batch { id, after, rows: batch.encode() });
-                        async move {
-                            Submit { id, after, batch, outcome: sent.await, is_about_id: false }
-                        }
-                    })
-                    .collect();
+            let burst: Vec<_> = (0..random.random_range(1..6))
+                .map(|_| {
+                    id += random.random_range(1..3);
+                    let after = Some(std::mem::replace(&mut previous, id));
+                    let sent = send(submitter, id, after, Batch::random(&mut random));
+                    // Now and then somebody asks for the outcome, perhaps while the submit still runs.
+                    let wait = Duration::from_millis(random.random_range(1..60));
+                    let (is_asked, asker) = (random.random_bool(0.08), &asker);
+                    let ask = async move {
+                        sleep(wait).await;
+                        asker.outcome(id).await
+                    };
+                    async move {
+                        let (submit, fenced) =
+                            join(sent, OptionFuture::from(is_asked.then_some(ask))).await;
+                        Submit { fenced, ..submit }
+                    }
+                })
+                .collect();
             last_used = last_used.max(id);
             for mut submit in join_all(burst).await {
-                let is_unknown = matches!(submit.outcome, Outcome::Unknown { .. });
-                let is_saved = matches!(submit.outcome, Outcome::Saved { .. });
-                if is_unknown || random.random_bool(0.1) {
-                    let (id, after, rows) = (submit.id, submit.after, submit.batch.encode());
-                    let second = match is_saved && random.random_bool(0.5) {
-                        true => patient.submit(submit::Batch { id, after, rows }).await,
-                        false => patient.outcome(id).await,
-                    };
-                    submit.is_about_id = true;
-                    let first = std::mem::replace(&mut submit.outcome, second);
-                    let both_reject = [&first, &submit.outcome]
-                        .iter()
-                        .all(|it| matches!(it, Outcome::Rejected(_)));
-                    if !is_unknown && !both_reject && first != submit.outcome {
-                        let violation = format!("{first:?} later became {submit:?}");
-                        self.cluster.record.lock().violations.push(violation);
-                    }
+                if submit.fenced.is_none() && matches!(submit.outcome, Outcome::Unknown { .. }) {
+                    submit.fenced = Some(asker.outcome(submit.id).await);
                 }
-                if let Outcome::Saved { .. } = submit.outcome {
-                    last_saved = last_saved.max(submit.id);
+                let is_saved = submit.answers().any(|it| matches!(it, Outcome::Saved { .. }));
+                let (id, after, rows) = (submit.id, submit.after, submit.batch.clone());
+                self.note(submit);
+                last_saved = if is_saved { last_saved.max(id) } else { last_saved };
+                if is_saved && random.random_bool(0.1) {
+                    let rows =
+                        if random.random_bool(0.5) { rows } else { Batch::random(&mut random) };
+                    self.note(send(&patient, id, after, rows).await);
                 }
-                tracing::info!("{submit:?}");
-                self.cluster.record.lock().submits.push(submit);
             }
             sleep(Duration::from_millis(random.random_range(0..300))).await;
         }
         last_used
+    }
+
+    fn note(&self, submit: Submit) {
+        tracing::info!("{submit:?}");
+        self.cluster.record.lock().submits.push(submit);
     }
 
     async fn user(&self, server: &ProofServer, mut random: SmallRng) {
@@ -147,7 +148,12 @@ impl Clients {
         entries: Vec<usize>,
     ) -> Result<bool, FetchError> {
         let (asked_at, tags) = (now(), entries.iter().map(|&entry| ENTRIES[entry].tag).collect());
-        let answer = server.fetch(&ProofRequest { batch, tags }).await?;
+        let answer = server.fetch(&ProofRequest { batch, tags }).await;
+        if let (Some(batch), Err(FetchError::TooOld { .. })) = (batch, &answer) {
+            let record = &mut *self.cluster.record.lock();
+            record.too_old.push((batch, record.head()));
+        }
+        let answer = answer?;
         let stale = answer.stale;
         self.cluster.record.lock().proofs.push(Proved {
             asked_at,
@@ -169,6 +175,7 @@ impl Clients {
                     if node.state == State::Halted && record.violations.is_empty() {
                         record.violations.push(format!("{} halted: {:?}", node.name, node.detail));
                     }
+                    record.positions.extend(node.batch.zip(node.root));
                     if node.leader {
                         record.leader = Some(node.name.clone());
                     }
@@ -182,19 +189,12 @@ impl Clients {
     /// Once the faults are over, everything must work again, and nothing be missing.
     async fn recover(&self, last_id: u64) -> Result<()> {
         sleep((STORM + Duration::from_secs(4)).saturating_sub(now())).await;
-        let (id, batch) = (last_id + 1, Batch { kind: submit::Kind::Changes, rows: vec![(0, 1)] });
-        let sent = submit::Batch { id, after: None, rows: batch.encode() };
-        let outcome = self.submitter(u32::MAX.into()).submit(sent).await;
-        let Outcome::Saved { batch: head, .. } = outcome else {
-            bail!("the last batch: {outcome:?}")
+        let batch = Batch { kind: submit::Kind::Changes, rows: vec![(0, 1)] };
+        let last = send(&self.submitter(u32::MAX.into()), last_id + 1, None, batch).await;
+        let Outcome::Saved { batch: head, .. } = last.outcome else {
+            bail!("the last batch: {last:?}")
         };
-        self.cluster.record.lock().submits.push(Submit {
-            id,
-            after: None,
-            batch,
-            outcome,
-            is_about_id: false,
-        });
+        self.note(last);
         while let Err(lacking) = self.is_whole(head).await {
             tracing::warn!("not yet whole: {lacking:#}");
             ensure!(now() < STORM + RECOVERY - Duration::from_secs(5), "no recovery: {lacking:#}");
@@ -227,4 +227,16 @@ impl Clients {
         }
         Ok(())
     }
+}
+
+/// Starts a submit now.
+fn send(
+    submitter: &Submitter,
+    id: u64,
+    after: Option<u64>,
+    batch: Batch,
+) -> impl Future<Output = Submit> + use<> {
+    let (began_at, sent) =
+        (now(), submitter.submit(submit::Batch { id, after, rows: batch.encode() }));
+    async move { Submit { id, after, batch, began_at, outcome: sent.await, fenced: None } }
 }

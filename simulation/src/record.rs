@@ -1,6 +1,6 @@
 //! All that clients sent and got back, and every signed header that crossed the network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,10 @@ pub struct Record {
     pub leader: Option<String>,
     /// Nodes whose process has ended by itself, and waits to be started again.
     pub ended: Vec<usize>,
+    /// Batches that a proof server called too old, and the newest published one at the time.
+    pub too_old: Vec<(u64, u64)>,
+    /// The roots that nodes have reported, in hex.
+    pub positions: BTreeSet<(u64, String)>,
     pub violations: Vec<String>,
     /// Of every byte sent, and its time. Two runs of one seed must agree on it.
     pub fingerprint: DefaultHasher,
@@ -39,10 +43,17 @@ pub struct Submit {
     pub id: u64,
     pub after: Option<u64>,
     pub batch: Batch,
-    /// What `submit` said, or if that was unknown, what `outcome` then did.
+    pub began_at: Duration,
+    /// What `submit` said.
     pub outcome: Outcome,
-    /// `outcome` is asked about an id, so its reason may be that of an earlier submit of the id.
-    pub is_about_id: bool,
+    /// What `outcome` said of its id, if that was asked after it began.
+    pub fenced: Option<Outcome>,
+}
+
+impl Submit {
+    pub fn answers(&self) -> impl Iterator<Item = &Outcome> {
+        [&self.outcome].into_iter().chain(&self.fenced)
+    }
 }
 
 pub struct Proved {

@@ -53,7 +53,7 @@ pub fn run(seed: u64) -> Result<Tally> {
     std::mem::forget(sim);
     let record = cluster.record.lock();
     ended.map_err(|error| anyhow!("{error}; {}", record.violations.join("; ")))?;
-    check(&record, &cluster.genesis)?;
+    check(&record, &cluster.genesis, cluster.shape.window)?;
     let (batches, proofs) = (record.head(), record.proofs.len() as u64);
     Ok(Tally { faults: faults.count, batches, proofs, fingerprint: record.fingerprint() })
 }
