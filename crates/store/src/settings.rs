@@ -31,6 +31,8 @@ impl Default for Settings {
     }
 }
 
+/// Enough for what can lie too near the end of a path for one more inner node.
+const MIN_BUCKET_CAPACITY: usize = if FAN_OUT > 4 { FAN_OUT / 2 } else { 2 };
 pub const MAX_BUCKET_CAPACITY: usize = 1024;
 
 const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
@@ -45,7 +47,7 @@ impl Settings {
         // Buckets are a third full just after a wave of splits, and each has a third of a parent.
         let bytes_at_capacity_one = entries.saturating_mul(4 * NODE_BYTES);
         let needed = self.memory_bytes().map_or(0, |memory| bytes_at_capacity_one / (memory / 5));
-        self.bucket_capacity.max(needed as usize).clamp(FAN_OUT, MAX_BUCKET_CAPACITY)
+        self.bucket_capacity.max(needed as usize).clamp(MIN_BUCKET_CAPACITY, MAX_BUCKET_CAPACITY)
     }
 
     /// How many changes one cycle of folding may let pile up. Half as many wait on average.

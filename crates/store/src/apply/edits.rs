@@ -161,8 +161,8 @@ impl<'a, R: Hashable> Edits<'a, R> {
     }
 
     /// Turns each inner node that is down to half a bucket into one, children first. The slack
-    /// keeps it from splitting again at once, and since half a bucket is at least two entries, no
-    /// inner node is left with fewer.
+    /// keeps it from splitting again at once, and since half a bucket is at least one entry, no
+    /// inner node is left with a lone leaf.
     pub fn merge_shrunken(&mut self, descent: &Descent) -> Result<(), Damage> {
         for at in (1..descent.branches.len()).rev() {
             if self.has_lost[at] && self.has_shrunk(descent, at) {

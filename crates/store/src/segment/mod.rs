@@ -36,6 +36,9 @@ pub struct Segment<R> {
 impl<R: Hashable> Segment<R> {
     pub fn new(store: &Store, piece: Piece<R>, index: Index) -> Self {
         let is_cold = store.settings.is_cold(piece.file_bytes() * store.slices_held);
+        if !is_cold {
+            piece.touch_pages();
+        }
         Self { piece, index: index.finish(), is_cold }
     }
 

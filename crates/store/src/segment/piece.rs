@@ -58,6 +58,12 @@ impl<R: Record> Piece<R> {
         Ok(self.bytes.slice_ref(self.checked(self.clamp(first, limit))?))
     }
 
+    /// Takes the map's page faults now, so that no batch does.
+    pub(crate) fn touch_pages(&self) {
+        const PAGE_BYTES: usize = 4096;
+        std::hint::black_box(self.bytes.iter().step_by(PAGE_BYTES).max());
+    }
+
     /// Reads again the head and tail that were checked at opening.
     pub(crate) fn check_framing(&self) -> Result<(), Damage> {
         Layout::read(&self.bytes).map(drop).map_err(|fault| damage(self.slice(), fault))

@@ -14,7 +14,7 @@ use crate::rig::*;
 fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32]>) {
     println!("seed {seed}");
     let rng = &mut rng(seed);
-    let capacity = *[4, 4, 5, 12, 40].choose(rng).unwrap();
+    let capacity = *[2, 3, 4, 5, 12, 40].choose(rng).unwrap();
     let mut setup = Setup::new(rng.random_range(0..4), capacity, rng.random_range(1..6));
     setup.lanes = *Lanes::available().collect::<Vec<_>>().choose(rng).unwrap();
     let size = *[5, 30, 150].choose(rng).unwrap();
