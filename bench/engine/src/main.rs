@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bench_harness::measure::{Cost, megabytes, memory_mb, milliseconds, percentile};
+use bench_harness::measure::{
+    Cost, evict_segments, megabytes, memory_mb, milliseconds, percentile,
+};
 use bench_harness::rootbook::{FromUpdate, Rootbook};
 use bench_harness::traffic::{Mix, Traffic};
 use clap::Parser;
@@ -54,6 +56,10 @@ struct Args {
     /// The memory that the store is told it has.
     #[arg(long, default_value_t = 0)]
     memory_mib: u64,
+    /// Before each timed batch, drop all segments from the page cache. That is harsher than any cap
+    /// that the process fits in.
+    #[arg(long, conflicts_with = "interval_ms")]
+    evict: bool,
     /// Where the data goes. It is removed afterwards.
     #[arg(long, default_value = ".")]
     folder: PathBuf,
@@ -93,6 +99,9 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let (interval, mut close) = (Duration::from_millis(args.interval_ms), Instant::now());
     for _ in 0..args.batches {
         let batch: Arc<[_]> = traffic.batch(args.changes).into();
+        if args.evict {
+            evict_segments()?;
+        }
         let before = Cost::so_far();
         close += interval;
         std::thread::sleep(close.saturating_duration_since(Instant::now()));
@@ -114,7 +123,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let report = json!({
         "entries": args.entries, "changes": args.changes, "mix": args.mix, "blind": args.blind,
         "lanes": lanes.name(), "bucket_capacity": args.bucket_capacity, "versions": args.versions,
-        "memory_mib": args.memory_mib, "interval_ms": args.interval_ms,
+        "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "evict": args.evict,
         "root_p50_ms": root(50), "root_p99_ms": root(99), "root_max_ms": root(100),
         "durable_p50_ms": durable(50), "durable_p99_ms": durable(99), "durable_max_ms": durable(100),
         "fold_p50_ms": percentile(folds, 50), "cpu_ms": milliseconds(cost.cpu / batches as u32),

@@ -30,6 +30,25 @@ impl Cost {
     }
 }
 
+/// Drops every segment that this process has mapped from the page cache.
+pub fn evict_segments() -> anyhow::Result<()> {
+    for line in std::fs::read_to_string("/proc/self/maps")?.lines() {
+        let Some(name) = line.find('/').map(|at| &line[at..]) else { continue };
+        if !name.ends_with(".segment") {
+            continue;
+        }
+        let mut bounds = line.split(['-', ' ']).map(|hex| usize::from_str_radix(hex, 16).ok());
+        let (Some(start), Some(end)) = (bounds.next().flatten(), bounds.next().flatten()) else {
+            continue;
+        };
+        // SAFETY: the range is a read-only map of a file, which reads the same afterwards, and no
+        // fold is under way to unmap it.
+        unsafe { rustix::mm::madvise(start as _, end - start, rustix::mm::Advice::LinuxDontNeed) }?;
+        rustix::fs::fadvise(std::fs::File::open(name)?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
 /// Resident memory, without the page cache.
 pub fn memory_mb() -> f64 {
     megabytes(1024 * proc_number("status", "RssAnon:"))
