@@ -18,7 +18,7 @@ fn nanoseconds_each(mut run: impl FnMut()) -> f64 {
 }
 
 fn main() {
-    let pairs = vec![[[7; 32]; 2]; COUNT];
+    let pairs: Vec<_> = (0..COUNT).map(|i| [[(i * 89) as u8; 32]; 2]).collect();
     let mut digests = vec![[0; 32]; COUNT];
     for lanes in Lanes::available() {
         let node = nanoseconds_each(|| lanes.nodes(1, black_box(&pairs), &mut digests));

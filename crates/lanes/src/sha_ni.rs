@@ -39,13 +39,16 @@ type Schedule = [__m128i; 4];
 /// Runs the 64 rounds of every way. A macro, since a function with target features cannot be
 /// forced inline.
 macro_rules! compress {
-    ($states:ident, $schedules:ident) => {
-        compress!($states, $schedules, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+    ($states:ident, |$way:ident, $step:ident| $words:expr) => {
+        compress!($states, $way, $step, $words, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
     };
-    ($states:ident, $schedules:ident, $($step:literal)*) => {{
+    ($states:ident, $way:ident, $step:ident, $words:expr, $($value:literal)*) => {{
         let mut working = $states;
-        $(for way in 0..WAYS {
-            four_rounds::<$step>(&mut working[way], &mut $schedules[way]);
+        $(for ($way, [abef, cdgh]) in working.iter_mut().enumerate() {
+            const $step: usize = $value;
+            let words = $words;
+            *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, words);
+            *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32(words, 0x0e));
         })*
         for (state, working) in $states.as_flattened_mut().iter_mut().zip(working.as_flattened()) {
             *state = _mm_add_epi32(*state, *working);
@@ -53,25 +56,54 @@ macro_rules! compress {
     }};
 }
 
+/// A node's second block is one byte and padding, so there are only 256. These are their
+/// schedules, with the round constants added.
+static SECOND_BLOCKS: [[__m128i; 16]; 256] = {
+    let mut table = [[0u32; 64]; 256];
+    let mut byte = 0;
+    while byte < 256 {
+        table[byte] = second_block(byte as u8);
+        byte += 1;
+    }
+    // SAFETY: both types are plain words of the same size in all.
+    unsafe { std::mem::transmute(table) }
+};
+
+const fn second_block(last_byte: u8) -> [u32; 64] {
+    let mut words = [0u32; 64];
+    (words[0], words[15]) = (u32::from_be_bytes([last_byte, 0x80, 0, 0]), NODE_BITS);
+    let (mut sums, mut t) = (ROUND_CONSTANTS, 0);
+    while t < 64 {
+        if t >= 16 {
+            let (w15, w2) = (words[t - 15], words[t - 2]);
+            let s0 = w15.rotate_right(7) ^ w15.rotate_right(18) ^ w15 >> 3;
+            let s1 = w2.rotate_right(17) ^ w2.rotate_right(19) ^ w2 >> 10;
+            words[t] = words[t - 16].wrapping_add(s0).wrapping_add(words[t - 7]).wrapping_add(s1);
+        }
+        sums[t] = sums[t].wrapping_add(words[t]);
+        t += 1;
+    }
+    sums
+}
+
 #[target_feature(enable = "sha,sse4.1")]
 fn nodes(prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
-    let zero = _mm_setzero_si128();
     for (pairs, digests) in pairs.chunks(WAYS).zip(digests.chunks_mut(WAYS)) {
-        let (mut firsts, mut seconds) = ([[zero; 4]; WAYS], [[zero; 4]; WAYS]);
+        let mut firsts = [[_mm_setzero_si128(); 4]; WAYS];
+        let mut seconds = [&SECOND_BLOCKS[0]; WAYS];
         for way in 0..WAYS {
             // The prefix pushes every byte one place along, and the last into a second block.
+            let pair = pairs[way.min(pairs.len() - 1)].as_flattened();
             let mut previous = _mm_set1_epi8(prefix as i8);
-            let quarters = pairs[way.min(pairs.len() - 1)].as_flattened().as_chunks().0;
-            for (words, bytes) in firsts[way].iter_mut().zip(quarters) {
+            for (words, bytes) in firsts[way].iter_mut().zip(pair.as_chunks().0) {
                 *words = swap_bytes(_mm_alignr_epi8(load(bytes), previous, 15));
                 previous = load(bytes);
             }
-            seconds[way][0] = swap_bytes(_mm_alignr_epi8(_mm_cvtsi32_si128(0x80), previous, 15));
-            seconds[way][3] = _mm_set_epi32(NODE_BITS as i32, 0, 0, 0);
+            seconds[way] = &SECOND_BLOCKS[usize::from(pair[63])];
         }
         let mut states = [pack(&INITIAL); WAYS];
-        compress!(states, firsts);
-        compress!(states, seconds);
+        compress!(states, |way, STEP| next_words::<STEP>(&mut firsts[way]));
+        compress!(states, |way, STEP| seconds[way][STEP]);
         store(states, digests);
     }
 }
@@ -88,15 +120,16 @@ fn padded(start: &State, width: usize, blocks: &[Block], digests: &mut [Digest])
                     *words = swap_bytes(load(bytes));
                 }
             }
-            compress!(states, schedules);
+            compress!(states, |way, STEP| next_words::<STEP>(&mut schedules[way]));
         }
         store(states, digests);
     }
 }
 
+/// The words for four rounds, with their constants added.
 #[inline]
 #[target_feature(enable = "sha,sse4.1")]
-fn four_rounds<const STEP: usize>([abef, cdgh]: &mut Packed, schedule: &mut Schedule) {
+fn next_words<const STEP: usize>(schedule: &mut Schedule) -> __m128i {
     if STEP >= 4 {
         let back = |steps: usize| schedule[(STEP + 4 - steps) % 4];
         let partial = _mm_sha256msg1_epu32(back(4), back(3));
@@ -105,9 +138,7 @@ fn four_rounds<const STEP: usize>([abef, cdgh]: &mut Packed, schedule: &mut Sche
     }
     let constant = |i: usize| ROUND_CONSTANTS[4 * STEP + i] as i32;
     let constants = _mm_set_epi32(constant(3), constant(2), constant(1), constant(0));
-    let words = _mm_add_epi32(schedule[STEP % 4], constants);
-    *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, words);
-    *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32(words, 0x0e));
+    _mm_add_epi32(schedule[STEP % 4], constants)
 }
 
 #[inline]
