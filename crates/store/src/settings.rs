@@ -24,7 +24,7 @@ impl Default for Settings {
         Self {
             retained_versions: 100,
             memory_mib: 0,
-            bucket_capacity: 12,
+            bucket_capacity: 4,
             fold_cycle_batches: 600,
             fold_cycle_changes: 5_000_000,
         }
