@@ -92,7 +92,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         engine.start_folding()?;
         engine.finish_folding()?;
     }
-    eprintln!("warm");
+    eprintln!("warmed up");
 
     let (mut timings, mut folds, mut cost, mut replay) =
         (Vec::new(), Vec::new(), Cost::default(), 0);
