@@ -3,6 +3,7 @@
 //! Slices take turns, oldest segment first, at an even pace. The pace is a share of one cycle over
 //! all of them for each batch and for each change, whichever is more.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use rootbook_lanes::Hashable;
@@ -11,10 +12,14 @@ use rootbook_protocol::Path;
 use crate::fetch::Entries;
 use crate::overlay::{Link, Overlay};
 use crate::prefix::{Rising, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment};
+use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Purpose, Segment};
 use crate::shared::{Shared, Window};
 use crate::tree::dangling;
 use crate::{Damage, Error, Reader};
+
+/// A replay covers hundreds of batches in moments. Catching up on their age as fast would swamp the
+/// disk just as the node rejoins, so only their changes, which take memory, count in full.
+const MAX_BATCHES_IN_A_STEP: u64 = 8;
 
 /// What one call did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +54,8 @@ impl<R: Hashable> Folder<R> {
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
     pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         self.accrue(slices);
-        self.work(slices, limit)
+        // Nor may a spell of errors end in a burst.
+        self.work(slices, limit).inspect_err(|_| self.due = self.due.min(1.0))
     }
 
     /// Folds every slice as far as it may go, at full speed.
@@ -71,7 +77,8 @@ impl<R: Hashable> Folder<R> {
         let settings = &first.shared.store.settings;
         let cycle_changes = settings.changes_in_a_cycle(entries, Overlay::<R>::CHANGE_BYTES);
         let share = f64::max(
-            batch.saturating_sub(last_batch) as f64 / settings.fold_cycle_batches.max(1) as f64,
+            batch.saturating_sub(last_batch).min(MAX_BATCHES_IN_A_STEP) as f64
+                / settings.fold_cycle_batches.max(1) as f64,
             changes.saturating_sub(last_changes) as f64 / cycle_changes as f64,
         );
         self.due = (self.due + share * slices.len() as f64).min(slices.len() as f64);
@@ -152,6 +159,12 @@ impl<R: Hashable> Fold<R> {
             history.runs.iter().filter(|run| unfolded.contains(&run.batch)).cloned().collect();
         drop(history);
 
+        let expected_count = runs.last().expect("every published batch has a run").count;
+        // A fold that filled the disk would fail anyway, and could take the log down with it.
+        if shared.store.disk.free_bytes()? < 2 * expected_count * R::BYTES as u64 {
+            return Err(Error::Io(ErrorKind::StorageFull.into()));
+        }
+
         let mut records = Vec::with_capacity(runs.iter().map(|run| run.changes.len()).sum());
         for run in &runs {
             for &slot in &run.changes {
@@ -159,7 +172,6 @@ impl<R: Hashable> Fold<R> {
                 records.push(change.ok_or_else(|| dangling(shared.prefix))?.0);
             }
         }
-        let expected_count = runs.last().expect("every published batch has a run").count;
 
         let store = &shared.store;
         let label = Label { form: R::FORM, slicing: store.slicing, slice: shared.slice, batch };
@@ -172,7 +184,7 @@ impl<R: Hashable> Fold<R> {
                 .into_iter()
                 .peekable(),
             expected_count,
-            draft: Draft::create(&store.disk, label, "folding")?,
+            draft: Draft::create(&store.disk, label, Purpose::Folding)?,
             index: Index::new(shared.prefix.depth, expected_count, capacity),
             rising: Rising::within(shared.prefix),
         })

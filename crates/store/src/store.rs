@@ -9,7 +9,7 @@ use rootbook_protocol::{AssetList, SliceRange, Slicing};
 
 use crate::overlay::Slabs;
 use crate::prefix::Prefix;
-use crate::segment::{Draft, Label, Piece, file_name};
+use crate::segment::{Draft, Label, Piece, Purpose, file_name};
 use crate::{Error, Loader, Settings, Slice, load};
 
 /// Cheap to make and to clone. Slices opened from it and its clones share memory for changes.
@@ -61,20 +61,22 @@ impl Store {
     /// Reads a slice's whole segment and builds its tree, at the segment's batch. The caller then
     /// checks the slice's subtree against that batch's header.
     ///
-    /// `inspect` sees every record once, in order, so that totals need no second pass.
+    /// `inspect` sees every record once, in order, so that totals need no second pass. No fold or
+    /// load of this slice may be under way.
     pub fn open<R: Hashable>(
         &self,
         slice: usize,
         assets: &AssetList,
         inspect: impl FnMut(&[R]),
     ) -> Result<Slice<R>, Error> {
+        Draft::sweep(&*self.disk, slice);
         load::open(self, self.piece(slice)?, assets, inspect)
     }
 
     /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
     pub fn load<R: Hashable>(&self, slice: usize, batch: u64) -> Result<Loader<R>, Error> {
         let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
-        Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, "loading")?))
+        Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, Purpose::Loading)?))
     }
 
     /// The memory for changes that are not yet folded, at its peak. It is kept for reuse.

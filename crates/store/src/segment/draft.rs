@@ -13,6 +13,21 @@ use crate::Error;
 /// Whole, aligned huge pages let the page cache hold the file in them.
 const WRITE_BYTES: usize = 2 << 20;
 
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Loading,
+    Folding,
+}
+
+impl Purpose {
+    fn draft_name(self, slice: usize) -> String {
+        match self {
+            Self::Loading => format!("{}.loading", file_name(slice)),
+            Self::Folding => format!("{}.folding", file_name(slice)),
+        }
+    }
+}
+
 /// After an error it must be dropped, which removes the file.
 pub struct Draft {
     name: DraftName,
@@ -26,9 +41,16 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Each `purpose` has one name for each slice, so crashes cannot pile drafts up.
-    pub fn create(disk: &Arc<dyn Disk>, label: Label, purpose: &str) -> io::Result<Self> {
-        let name = format!("{}.{purpose}", file_name(label.slice));
+    /// Removes the drafts of a slice that a crash left behind.
+    pub fn sweep(disk: &dyn Disk, slice: usize) {
+        for purpose in [Purpose::Loading, Purpose::Folding] {
+            // Usually there is none, and one that stays only takes space.
+            let _ = disk.remove(&purpose.draft_name(slice));
+        }
+    }
+
+    pub fn create(disk: &Arc<dyn Disk>, label: Label, purpose: Purpose) -> io::Result<Self> {
+        let name = purpose.draft_name(label.slice);
         let name = DraftName { disk: disk.clone(), name: Some(name) };
         Ok(Self {
             file: disk.create(name.as_str())?,

@@ -10,7 +10,7 @@ use std::ops::Range;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
-pub use draft::{Draft, Finished};
+pub use draft::{Draft, Finished, Purpose};
 pub use format::{BLOCK_RECORDS, Label, file_name};
 pub use index::{Index, Span};
 pub use piece::{Piece, check};

@@ -44,6 +44,7 @@ impl Trial {
         assert_eq!(check(&self.disk).unwrap(), []);
         self.rig.store = self.setup.store(Arc::new(self.disk.clone()));
         self.rig.reopen();
+        assert_eq!(self.disk.list().unwrap().len(), 2, "a draft was left");
         for (reader, promised) in self.rig.readers().iter().zip(durable) {
             assert!(reader.segment_batch() >= promised);
         }
@@ -103,7 +104,9 @@ fn any_call_may_fail_whether_or_not_it_landed() {
 fn a_full_disk_stops_folding_but_not_batches_until_there_is_room() {
     let mut trial = Trial::new(false);
     trial.disk.set_capacity(Some(trial.disk.used_bytes() + 100));
+    let calls = trial.disk.calls();
     assert!(matches!(trial.write(), Err(Error::Io(e)) if e.kind() == ErrorKind::StorageFull));
+    assert_eq!(trial.disk.calls(), calls, "it took the last of the room");
     trial.rig.commit(updates(&mut rng(2), &trial.keys, 20, 0.3));
     trial.disk.set_capacity(None);
     trial.write().unwrap();

@@ -70,3 +70,13 @@ fn a_piece_stays_readable_once_replaced_and_deletes_give_the_disk_back() {
     let records = bytes.chunks(OpenRecord::BYTES).map(OpenRecord::read);
     assert!(records.eq(rig.models[piece.batch() as usize].values().copied()));
 }
+
+#[test]
+fn a_replay_of_a_whole_cycle_does_not_end_in_a_burst() {
+    let mut setup = Setup::new(4, 12, 1);
+    setup.settings.fold_cycle_batches = 200;
+    let mut rig = Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(5), 100), 1));
+    rig.fold_step();
+    (0..200).for_each(|_| rig.commit([]));
+    assert_eq!(rig.folder.step(&rig.readers(), u64::MAX).unwrap().segments, 1);
+}
