@@ -53,6 +53,10 @@ impl<R: Hashable> Folder<R> {
     /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
     pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+        for Reader { shared } in slices {
+            shared.nodes.slab.look_ahead();
+            shared.overlay.slab.look_ahead();
+        }
         self.accrue(slices);
         // Nor may a spell of errors end in a burst.
         self.work(slices, limit).inspect_err(|_| self.due = self.due.min(1.0))

@@ -6,6 +6,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ struct Spare {
     lists: Vec<Vec<Slot>>,
     /// The first slot that was never used.
     unused: Slot,
+    /// What `unused` was at the last look ahead.
+    unused_before: Slot,
 }
 
 impl Slab {
@@ -75,6 +78,27 @@ impl Slab {
     /// The most memory that was ever in use at once. It is kept for reuse.
     pub fn peak_bytes(&self) -> u64 {
         u64::from(self.spare.lock().unused) * 8 * self.slot_words as u64
+    }
+
+    /// If the slab is growing, brings in the memory that it will soon want. Clearing a huge page
+    /// takes up to milliseconds, which a batch would otherwise wait for.
+    pub fn look_ahead(&self) {
+        let mut spare = self.spare.lock();
+        let unused = spare.unused;
+        let before = std::mem::replace(&mut spare.unused_before, unused);
+        drop(spare);
+        let page_slots = HUGE_PAGE_BYTES / (8 * self.slot_words);
+        let growth = if before == 0 { 0 } else { (unused - before).min(4 * page_slots as Slot) };
+        let last = unused + 2 * growth;
+        for slot in (unused..last).step_by(page_slots).chain((growth > 0).then_some(last)) {
+            if slot < 1 << SLOT_BITS {
+                self.reserve((slot >> CHUNK_BITS) as usize);
+            }
+            // This changes no bit, so it is harmless even if the writer got there first.
+            if let Some([word, ..]) = self.get(slot) {
+                let _either_way = word.compare_exchange(0, 0, Relaxed, Relaxed);
+            }
+        }
     }
 
     /// Some free slots, the lowest last if they are new.
