@@ -112,6 +112,16 @@ fn batches_have_the_mix_asked_for() {
     assert!((400..600).contains(&inserts) && (400..600).contains(&deletes), "{inserts}, {deletes}");
 }
 
+/// An insert that found no empty slot fell back on its last try, and was dropped if the batch
+/// already gave that slot a balance.
+#[test]
+fn a_batch_of_balances_has_every_row_asked_for() {
+    for spread in [Spread::Uniform, Spread::Skewed] {
+        let traffic = Traffic { changes: 2000, spread, inserts: 50, deletes: 0, balances: 100 };
+        assert_eq!(traffic.next_batch(&Model::new(Exchange::new(20_000, 1))).rows.len(), 2000);
+    }
+}
+
 #[test]
 fn skewed_traffic_favours_a_few_entries_and_reaches_them_all() {
     let mut random = Random::new(1, Purpose::Batch, 1);

@@ -109,10 +109,15 @@ impl Traffic {
             let roll = random.below(100) as u8;
             let inserts = roll < self.inserts;
             let deletes = !inserts && roll - self.inserts < self.deletes;
-            let slot = self.pick(exchange.slots(), &mut random, |slot| {
-                (model.balance(slot) == 0) == inserts
-                    && !(gives_balances && first_rows.contains_key(&slot))
-            });
+            let is_free = |slot: &Slot| !(gives_balances && first_rows.contains_key(slot));
+            let mut last_free = None;
+            let suitable = (0..TRIES)
+                .map(|_| self.spread.pick(exchange.slots(), &mut random))
+                .filter(is_free)
+                .inspect(|&slot| last_free = Some(slot))
+                .find(|&slot| (model.balance(slot) == 0) == inserts);
+            // Only a batch of balances with about as many rows as there are slots falls short.
+            let Some(slot) = suitable.or(last_free) else { continue };
             match first_rows.entry(slot) {
                 Entry::Vacant(first_row) => {
                     let after = if deletes { 0 } else { exchange.amount(slot, batch) as i128 };
@@ -121,8 +126,6 @@ impl Traffic {
                     rows.push((slot, after - before));
                     outcomes.push((slot, !deletes));
                 }
-                // Only books with hardly more entries than a batch has rows get here.
-                Entry::Occupied(_) if gives_balances => {}
                 // The entry's first row makes up for this one, so its net result stands.
                 Entry::Occupied(first_row) => {
                     let change = i128::from(random.next() as i64);
@@ -133,16 +136,5 @@ impl Traffic {
         }
         model.apply(&outcomes);
         MadeUpBatch { kind: if gives_balances { Kind::Balances } else { Kind::Changes }, rows }
-    }
-
-    fn pick(&self, slots: u32, random: &mut Random, suits: impl Fn(Slot) -> bool) -> Slot {
-        let mut slot = self.spread.pick(slots, random);
-        for _ in 1..TRIES {
-            if suits(slot) {
-                break;
-            }
-            slot = self.spread.pick(slots, random);
-        }
-        slot
     }
 }

@@ -1,0 +1,81 @@
+# The load generator
+
+It has to check every answer at any of 100 roots, for books of 300 million entries, without becoming the
+thing that is measured.
+
+## The model
+
+A proof for "the newest root" names its batch only in the answer, so expected balances cannot be worked out
+when the request is planned. The model has to answer for any entry at any recent batch, at once.
+
+| Option | Why not |
+|---|---|
+| A map of amounts, with undo logs | 16 bytes an entry for the amount alone: 4.8 GB at 300M, beside the nodes under test. |
+| A byte for each entry, and a second model that trails by the window and checks answers later | The smallest, but a wrong answer would show 50 s late, and answers pile up meanwhile. |
+| **The number of the batch that last wrote the entry** | Chosen. |
+
+Only the third was built. An amount is a function of the seed, the entry and the batch that wrote it, so
+four bytes say everything, and a credit is simply the difference between two such amounts. Each batch keeps
+a map of the words that it replaced, and a lookup walks back through those. An entry's amounts differ from
+batch to batch, so a proof from the wrong version does not match by luck.
+
+Measured on a Zen 5 machine that was busy with other work:
+
+| | 20M entries | 300M entries |
+|---|---|---|
+| Make and encode 50,000 uniform rows, one core | 21 ms | 32 ms |
+| The same, skewed | 14 ms | 20 ms |
+| A balance at a random root, uniform | 0.21 µs | 0.26 µs |
+| The same, skewed, where busy entries have long chains | 3.0 µs | 1.5 µs |
+| The final root, 8 threads | 5.5 s | 79 s |
+
+So one thread makes 1.5 to 3.5 million changes a second. The final root hashes each name twice, to need one
+byte an entry instead of 64. A proof costs the generator about 45 µs in all on Zen 3, against 52 µs in the
+server, so 200,000 a second takes it nine cores.
+
+Batches depend only on the seed and the traffic flags. `load.json` records the flags of each run, and the
+next run replays them up to the ledger's head. That is also how the crash test gets a model of a cluster
+that died with batches on their way.
+
+## Time
+
+Tokio's timers tick in milliseconds, and the target for a proof is 5 ms. So one plain thread closes batches
+and another releases proofs, in bursts 250 µs apart. There is no warm-up to leave out: the timeline shows the
+first seconds for whoever wants to discount them.
+
+## Bugs in the generator
+
+- **It collapsed under overload.** A request had 5 s from its scheduled time, and was cancelled then. Once
+  the queue was 5 s long, every request was sent just before its deadline and dropped with its connection.
+  On an oversubscribed machine it reported 21,574 proofs of 300,000, and none at all after the seventh
+  second. Now the deadline only stops new tries.
+- **Batches were a row short,** twice in 30 million rows. An insert that found no empty entry fell back on
+  its last try, which a batch of balances might already name. The runs in `docs/performance.md` have this.
+
+The checks are themselves tested by giving the model other rows than the ledger got. Every proof still
+verifies, and both the balances and the final root are reported wrong.
+
+## What it found in the cluster
+
+The first run at 20M entries with 30 auditors, on one Zen 3 machine, had no wrong answer and a growing
+backlog. Each row is the main job; the first two ran for 60 s and the others for 300 s.
+
+| Commit | Followers' data | Published p50, p99 | Cosigned p99 | Late roots | Backlog |
+|---|---|---|---|---|---|
+| `45de017` | the ledger's disk | 148, 757 ms | 1,970 ms | 6 | 5, growing |
+| `cdd3255` | memory | 58, 280 ms | 1,648 ms | 0 | 4, drained |
+| `fc4f0c9` | the ledger's disk | 59, 207 ms | 527 ms | 0 | 2 |
+| `fc4f0c9` | the ledger's disk | 58, 130 ms | 440 ms | 0 | 1 |
+| `fc4f0c9` | memory | 57, 72 ms | 416 ms | 0 | 1 |
+
+The first guess was processor time, since each auditor had one hashing thread. The ledger's own stages said
+otherwise: 175 ms passed between a majority agreeing and the seal, a step that hashes nothing and syncs once.
+Folding rewrote every tree each 240 batches, and 35 trees wrote about 350 MB/s to one disk. A like disk took
+520 MB/s, and took 2.8 s to delete 2 GB, because it was mounted with `discard`. Each auditor also waited for
+its own sync before replaying the next batch, so once the two together passed 500 ms it could never catch up.
+
+Between the first row and the third, folding slowed to once in 600 batches, replay moved beside the sync,
+auditors got a lower priority, and the tree update got cheaper. They were not measured apart.
+
+What remains is the tree update, at 41 of the 57 ms, and a tail on one disk in the minute after the followers
+have written their snapshots.
