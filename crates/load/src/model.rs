@@ -1,8 +1,8 @@
 //! What every balance should be, at every recent batch, in four bytes an entry.
 //!
 //! The model stores no amounts. An amount is a function of its slot and of the batch that last
-//! wrote it, so the model keeps only that batch's number, and no slot ever has the same amount
-//! twice: an answer from the wrong version cannot pass by luck.
+//! wrote it, so the model keeps only that batch's number. Each write draws a new amount, so an
+//! answer from the wrong version does not pass by luck.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering};
