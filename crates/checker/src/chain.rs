@@ -15,6 +15,7 @@ pub struct Chain {
     pub headers: Vec<Header>,
     /// When each header was first seen.
     pub seen_at: Vec<Micros>,
+    is_cut_short: bool,
 }
 
 impl Chain {
@@ -31,7 +32,8 @@ impl Chain {
         read.sort_by_key(|(header, seen)| (header.batch, seen.at));
 
         let mut keys: BTreeSet<_> = history.trust.ledger_keys.iter().map(|it| it.key).collect();
-        let mut chain = Self { headers: Vec::new(), seen_at: Vec::new() };
+        let is_cut_short = history.runs.last().is_some_and(|run| run.recovery_ms.is_none());
+        let mut chain = Self { headers: Vec::new(), seen_at: Vec::new(), is_cut_short };
         for (header, seen) in read {
             let (batch, node) = (header.batch, &seen.node);
             let mut report = |promise, rule, detail: &str| {
@@ -66,6 +68,12 @@ impl Chain {
         self.headers.get(usize::try_from(batch).ok()?)
     }
 
+    /// Whether the chain refutes that this batch was published as `matches` says. A recorder that
+    /// was killed may have heard of its last batches and not yet fetched their headers.
+    pub fn refutes(&self, batch: u64, matches: impl FnOnce(&Header) -> bool) -> bool {
+        self.get(batch).map_or(!self.is_cut_short, |header| !matches(header))
+    }
+
     pub fn head(&self) -> u64 {
         self.headers.len().saturating_sub(1) as u64
     }
@@ -84,7 +92,7 @@ impl Chain {
                     findings
                         .add(Promise::OneRoot, status.at, "node halted", || format!("{node:?}"));
                 } else if let (Some(batch), Some(root)) = (node.batch, &node.root)
-                    && self.get(batch).is_none_or(|header| hex::encode(header.post_root) != *root)
+                    && self.refutes(batch, |header| hex::encode(header.post_root) == *root)
                 {
                     findings.add(Promise::OneRoot, status.at, "node holds another root", || {
                         format!("{node:?}")

@@ -127,7 +127,7 @@ impl Proofs {
         if fetch.batch.is_some_and(|asked| asked != batch) {
             let detail = format!("asked for {:?}, and got {batch}", fetch.batch);
             return Some((Promise::Provable, "proof for another batch", detail));
-        } else if chain.get(batch).is_none_or(|header| header.post_root != root) {
+        } else if chain.refutes(batch, |header| header.post_root == root) {
             return Some((
                 Promise::Provable,
                 "proof under an unpublished root",

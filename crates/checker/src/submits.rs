@@ -135,9 +135,8 @@ impl<'a, I: Inputs> Replay<'a, I> {
         match &call.outcome {
             Outcome::Unknown { .. } => Ok(()),
             Outcome::Saved { batch, root } => {
-                let header = self.chain.get(*batch);
-                if header.is_none_or(|it| (it.id, it.post_root) != (call.id, *root)) {
-                    let id = header.map(|header| header.id);
+                if self.chain.refutes(*batch, |it| (it.id, it.post_root) == (call.id, *root)) {
+                    let id = self.chain.get(*batch).map(|header| header.id);
                     return Err((
                         "saved batch lost",
                         format!(", but that batch has the id {id:?}"),
