@@ -1,0 +1,169 @@
+//! What the exchange sends to the ledger, and ledger nodes to each other.
+
+use bytes::Bytes;
+use rootbook_client::submit::request::{After, Attempt, Request};
+use rootbook_client::submit::{Kind, Reason, Row, Rows, RowsBuilder, Sign};
+use rootbook_consensus::{Checkpoint, Command, LogId};
+use rootbook_protocol::{HeaderHash, PublicKey, sha256};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::fences::{Fences, Rejection};
+use crate::log::messages::*;
+use crate::log::{Logged, Manifest, frame, record};
+use crate::record::{Motion, Record, Seal};
+use crate::state::State;
+use crate::verdict::Verdict;
+use crate::Target;
+
+fn request(kind: Kind, count: u32) -> Request {
+    let mut rows = RowsBuilder::new(kind);
+    for number in 0..count {
+        let sign = if kind == Kind::Changes && number % 2 == 1 { Sign::Minus } else { Sign::Plus };
+        let (asset, amount) = ("BTC".parse().unwrap(), u128::MAX >> (number * 60).min(127));
+        rows.push(Row { account: "é1", asset, sign, amount }).unwrap();
+    }
+    let (attempt, after) = (Attempt { ticket: 3, term: 1 }, Some(After { id: 6, ticket: 2 }));
+    Request { id: 7, attempt, after, rows: rows.finish() }
+}
+
+/// Where a request's preamble keeps the rows' digest and its own checksum, and where rows start.
+const DIGEST_AT: usize = 46;
+const CHECKSUM_AT: usize = 78;
+const ROWS_AT: usize = 82;
+
+/// Makes every digest and checksum fit, and the last chunk end with the request.
+fn reseal(request: &mut [u8]) -> Option<()> {
+    let (preamble, rows) = request.split_at_mut_checked(ROWS_AT)?;
+    let count = u32::from_be_bytes(*rows.get(1..)?.first_chunk()?);
+    let (head, chunks) = rows.split_at_mut_checked(5 + 36 * count.div_ceil(512) as usize)?;
+    let (mut chunks, mut entries) = (&*chunks, head[5..].chunks_exact_mut(36));
+    while let Some(entry) = entries.next() {
+        if entries.len() == 0 {
+            entry[..4].copy_from_slice(&(chunks.len() as u32).to_be_bytes());
+        }
+        let chunk = chunks.split_off(..u32::from_be_bytes(*entry.first_chunk()?) as usize)?;
+        entry[4..].copy_from_slice(&sha256(&[chunk]));
+    }
+    preamble[DIGEST_AT..CHECKSUM_AT].copy_from_slice(&sha256(&[head]));
+    let checksum = crc32fast::hash(&preamble[..CHECKSUM_AT]);
+    preamble[CHECKSUM_AT..].copy_from_slice(&checksum.to_be_bytes());
+    Some(())
+}
+
+fn read_rows(rows: &Rows) -> Option<Vec<Row<'_>>> {
+    Some(rows.chunks().map(|chunk| chunk.read().ok()).collect::<Option<Vec<_>>>()?.concat())
+}
+
+/// The rows that a node reads are ones that a client could have built.
+pub const SUBMIT: Target = Target {
+    name: "submit",
+    seeds: || {
+        let shapes = [(Kind::Changes, 0), (Kind::Changes, 3), (Kind::Balances, 2), (Kind::Changes, 513)];
+        shapes.map(|(kind, count)| request(kind, count).encode().concat()).into()
+    },
+    check: |input| {
+        let _as_sent = Request::decode(&Bytes::copy_from_slice(input));
+        let mut sealed = input.to_vec();
+        reseal(&mut sealed);
+        let Ok(request) = Request::decode(&sealed.clone().into()) else { return false };
+        assert_eq!(request.encode().concat(), sealed);
+        let Some(rows) = read_rows(&request.rows) else { return false };
+        assert_eq!(rows.len(), request.rows.count() as usize);
+        let mut again = RowsBuilder::new(request.rows.kind());
+        rows.iter().for_each(|row| again.push(*row).unwrap());
+        assert_eq!(read_rows(&again.finish()).unwrap(), rows);
+        true
+    },
+};
+
+const POSITION: LogId = LogId { term: 2, index: 9 };
+
+fn state() -> State {
+    let mut fences = Fences::default();
+    fences.raise(8, 4, Some(Rejection::of(&request(Kind::Changes, 1), Reason::Overdraft { row: 0 })));
+    State { batch: 3, last_id: 6, next_key: PublicKey([1; 32]), max_rows: 1000, fences }
+}
+
+/// The heads of log entries, and the state in a checkpoint.
+pub const LEDGER_RECORDS: Target = Target {
+    name: "ledger-records",
+    seeds: || {
+        let (reason, key) = (Reason::Duplicate { row: 2, first_row: 1 }, PublicKey([2; 32]));
+        let verdicts = [
+            Verdict::Publish { id: 7, batch: 4, header: HeaderHash([3; 32]) },
+            Verdict::Reject { id: 7, rejection: Rejection::of(&request(Kind::Changes, 1), reason) },
+            Verdict::Fence { id: 7, reason },
+            Verdict::ChangeKey { key },
+            Verdict::Void,
+        ];
+        let submit = Motion::Submit { time_ms: 5, request: Bytes::new() };
+        let motions = [submit, Motion::Fence { id: 7 }, Motion::ChangeKey { key }].map(Motion::encode);
+        let seals = verdicts.map(|verdict| Seal { position: POSITION, verdict }.encode());
+        let heads = motions.into_iter().chain(seals).map(|command| command.head);
+        heads.chain([state().encode()]).map(Vec::from).collect()
+    },
+    check: |input| {
+        let survives = |state: &State| assert_eq!(State::decode(&state.encode()).as_ref(), Some(state));
+        let _ = (State::batch_of(input), Seal::published_batch(input));
+        let command = Command { head: Bytes::copy_from_slice(input), ..Command::default() };
+        match Record::decode(Some(command)) {
+            Some(Record::Seal(seal)) => survives(&state().after(seal.position.index, seal.verdict)),
+            Some(Record::Motion(motion)) => assert!(Record::decode(Some(motion.encode())).is_some()),
+            _ => return State::decode(input).inspect(survives).is_some(),
+        }
+        true
+    },
+};
+
+pub fn manifest() -> Manifest {
+    let checkpoint = Checkpoint { applied: LogId::GENESIS, state: state().encode() };
+    Manifest { voters: vec!["ledger-1".into(), "ledger-2".into()], checkpoint }
+}
+
+fn message<T: Serialize + DeserializeOwned>(encoded: &Bytes) -> bool {
+    let Ok((fields, entries)) = frame::decode::<T>(encoded.clone()) else { return false };
+    Logged::follow(Some(POSITION), &entries);
+    let again = frame::encode(&fields, &entries).concat();
+    assert_eq!(frame::decode::<T>(again.into()).unwrap().1, entries);
+    true
+}
+
+/// The input is a frame without its length, taken for each kind of message in turn.
+pub const RAFT_FRAMES: Target = Target {
+    name: "raft-frames",
+    seeds: || {
+        let (vote, last) = (Vote { term: 2, voter: 1, won: true }, Some(POSITION));
+        let (head, body) = (Bytes::from("head"), Bytes::from("body"));
+        let entry = Logged { id: POSITION, kind: record::Kind::Command, head, body };
+        let voters = manifest().voters;
+        let frames = [
+            frame::encode(&Append { leader: vote, previous: last, committed: last }, &[entry]),
+            frame::encode(&Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) }, &[]),
+            frame::encode(&Canvass { trial: true, candidate: vote, last, handed_over_by: None }, &[]),
+            frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
+            frame::encode(&Presence { boot: 1, term: 2, voters, last, lost_up_to: last }, &[]),
+            frame::encode(&Piece::Checkpoint(manifest()), &[]),
+        ];
+        frames.map(|parts| parts.concat()[4..].to_vec()).into()
+    },
+    check: |input| {
+        let _with_any_length = frame::decode::<Append>(Bytes::copy_from_slice(input));
+        let encoded = [&(input.len() as u32).to_be_bytes(), input].concat().into();
+        let kinds = [
+            message::<Append>,
+            message::<Appended>,
+            message::<Canvass>,
+            message::<Ballot>,
+            message::<Snapshot>,
+            message::<Vote>,
+            message::<HandOver>,
+            message::<LogId>,
+            message::<Presence>,
+            message::<Fetch>,
+            message::<Piece>,
+            message::<RollCall>,
+        ];
+        kinds.iter().filter(|decodes| decodes(&encoded)).count() > 0
+    },
+};
