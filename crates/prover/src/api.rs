@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::body::Body as _;
 use rootbook_protocol::{Attested, Encoded, ProofRequest};
 use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
-use rootbook_wire::{parse, query, read_body, reply};
+use rootbook_wire::{declared_bytes, parse, query, read_body, reply};
 use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -46,7 +45,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
 async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
-    let is_small = request.body().size_hint().upper().is_some_and(|size| size <= SMALL_BODY_BYTES);
+    let is_small = declared_bytes(&request).is_some_and(|size| size <= SMALL_BODY_BYTES);
     let large = if is_small { None } else { Some(prover.large_requests.enter()?) };
     let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let format = Format::named_by(&request, header::CONTENT_TYPE);

@@ -1,11 +1,10 @@
 //! What a running proof server holds, and whether it is fit to answer.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust};
-use rootbook_host::{Host, Lane, Workers};
+use rootbook_host::{Host, Lane, Turns};
 use rootbook_protocol::{ProofAnswer, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_wire::{NodeStatus, Refusal, Role, State};
@@ -22,6 +21,8 @@ use crate::proving::prove;
 const JUST_AHEAD: u64 = 10;
 /// A few proofs take less time than handing them to another thread would.
 const INLINE_TAGS: usize = 16;
+/// Fewer than the lane has threads, so that the sync of the next batch always finds one free.
+const LONG_PROOFS_AT_ONCE: usize = 6;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Prover {
@@ -34,7 +35,7 @@ pub struct Prover {
     pub large_requests: Gate,
     pub root_waits: Gate,
     pub batch_wait: Duration,
-    workers: Arc<dyn Workers>,
+    long_proofs: Turns,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
 }
@@ -53,7 +54,7 @@ impl Prover {
             handovers: Handovers::default(),
             freshness: Freshness::default(),
             trust,
-            workers: host.workers.clone(),
+            long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
             requests: Gate::new(settings.requests_at_once, "requests"),
             large_requests: Gate::new(settings.large_requests_at_once, "large requests"),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
@@ -144,7 +145,7 @@ impl Prover {
         } else {
             // Not the compute lane: a flood of these must not delay the next batch.
             let reader = self.reader.clone();
-            self.workers.run(Lane::Disk, move || prove(&reader, &pinned, &tags)).await
+            self.long_proofs.run(move || prove(&reader, &pinned, &tags)).await
         };
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),

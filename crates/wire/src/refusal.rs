@@ -17,12 +17,13 @@ struct ErrorBody {
     error: String,
 }
 
-/// A refusal ends up in logs and terminals, so a server cannot make it long.
+/// A refusal ends up in logs and terminals, so neither side can make it long: a parser's
+/// complaint may quote a whole body.
 const MESSAGE_CHARS: usize = 1000;
 
 impl Refusal {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, message: message.to_string() }
+        Self { status, message: message.to_string().chars().take(MESSAGE_CHARS).collect() }
     }
 
     /// 400: the same request will never work.

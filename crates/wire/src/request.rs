@@ -14,6 +14,11 @@ use crate::{Refusal, Request};
 /// A body gets this long, and a microsecond more for each byte: 1 MB/s at the least.
 const BODY_GRACE: Duration = Duration::from_secs(10);
 
+/// The body's length, unless it comes in chunks.
+pub fn declared_bytes(request: &Request) -> Option<u64> {
+    request.body().size_hint().exact()
+}
+
 /// The whole body, or 413 if it is over `limit` bytes, or 408 if it trickles.
 pub async fn read_body(request: Request, limit: usize) -> Result<Bytes, Refusal> {
     let mut body = request.into_body();

@@ -77,7 +77,7 @@ impl Chain {
     }
 
     pub fn slot(&self, index: u64) -> Option<&Slot> {
-        self.slots(index..index + 1).next()
+        self.slots(index..index.saturating_add(1)).next()
     }
 
     /// Those of `indexes` that are here.

@@ -71,6 +71,10 @@ impl LogFile {
             return Ok(None);
         }
         let Some(header) = Header::decode(self.stamp, offset, &bytes)? else { return Ok(None) };
+        let length = header.payload_bytes() as u64;
+        if length > CHUNK_BYTES && offset + length > self.handle.size()? {
+            return Ok(None);
+        }
         let mut payload = vec![0; header.payload_bytes()];
         let sound = self.fill(offset + HEADER_BYTES as u64, &mut payload)?
             && checksum(&[&payload]) == header.payload_checksum;

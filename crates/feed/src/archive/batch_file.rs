@@ -33,8 +33,9 @@ pub(super) fn draft_name(batch: u64) -> String {
     format!("{batch:012}.draft")
 }
 
+/// A number so large that counting on from it could overflow is no batch's.
 pub(super) fn number(name: &str) -> Option<u64> {
-    name.strip_suffix(".batch")?.parse().ok()
+    name.strip_suffix(".batch")?.parse().ok().filter(|&batch| batch < 1 << 63)
 }
 
 /// Writes the draft, without syncing it, and gives its size.
@@ -78,8 +79,12 @@ pub(super) fn read(disk: &dyn Disk, batch: u64, wanted: Wanted) -> Result<Batch,
         Wanted::Range(range) => read.range = range,
         Wanted::Whole => {}
     }
+    let size = file.size().map_err(|error| damage(0, &error))?;
     for (slice, place) in places.iter().enumerate().filter(|(slice, _)| read.range.contains(*slice))
     {
+        if place.end > size {
+            return Err(damage(place.start, &format!("the file ends before slice {slice} does")));
+        }
         let mut bytes = vec![0; (place.end - place.start) as usize];
         file.read_at(place.start, &mut bytes).map_err(|error| damage(place.start, &error))?;
         if Digest::of(&bytes) != read.published.table[slice].open {

@@ -50,6 +50,18 @@ pub(super) fn bytes(slots: usize) -> u64 {
     (slots * SLOT_BYTES) as u64
 }
 
+/// The batches whose slots lie within some file.
+pub(super) fn extents(disk: &dyn Disk) -> io::Result<Vec<Range<u64>>> {
+    let mut extents = Vec::new();
+    for name in disk.list()? {
+        if let Some(Ok(first)) = name.strip_suffix(".headers").map(str::parse::<u64>) {
+            let slots = disk.open(&name)?.size()?.div_ceil(SLOT_BYTES as u64);
+            extents.push(first..first.saturating_add(slots));
+        }
+    }
+    Ok(extents)
+}
+
 /// One slot for each of `batches`.
 pub(super) fn read(disk: &dyn Disk, batches: Range<u64>) -> Vec<Slot> {
     let mut slots = Vec::new();

@@ -16,9 +16,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Workers};
+use rootbook_host::{Disk, Host, Lane, Turns, Workers};
 use rootbook_protocol::{AssetList, Published, SignedHeader};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 pub(crate) use batch_file::Wanted;
 pub(crate) use held::Held;
@@ -71,7 +71,7 @@ struct Shared {
     to_mend: Notify,
     head: watch::Sender<Option<Arc<Published>>>,
     durable: watch::Sender<Option<u64>>,
-    cold_reads: Arc<Semaphore>,
+    cold_reads: Turns,
 }
 
 impl Archive {
@@ -103,7 +103,7 @@ impl Archive {
             to_mend: Notify::new(),
             durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
             head: watch::Sender::new(head),
-            cold_reads: Arc::new(Semaphore::new(COLD_READS)),
+            cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
         })))
     }
 

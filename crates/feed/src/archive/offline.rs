@@ -17,17 +17,32 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole));
     let mut found: Vec<_> = read.filter_map(Result::err).collect();
     if let Some(newest) = batches.last() {
-        check_headers(disk, newest + 1, &mut found);
+        check_headers(slots(disk, newest + 1)?, &mut found);
     }
     Ok(found)
 }
 
-fn check_headers(disk: &dyn Disk, end: u64, found: &mut Vec<Damage>) {
-    let slots = (0..end)
-        .step_by(MAX_HEADERS)
-        .flat_map(|first| header_file::read(disk, first..end.min(first + MAX_HEADERS as u64)));
+/// The slots before `end`, with long runs that no file holds cut short. So one stray file with a
+/// huge number costs no more time than any other.
+fn slots(disk: &dyn Disk, end: u64) -> io::Result<impl Iterator<Item = (u64, Slot)>> {
+    let (extents, mut first) = (header_file::extents(disk)?, 0);
+    let runs = std::iter::from_fn(move || {
+        let batches =
+            Some(first..end.min(first + MAX_HEADERS as u64)).filter(|it| !it.is_empty())?;
+        let run = header_file::read(disk, batches.clone());
+        first = batches.end;
+        if let Some(Slot::Empty) = run.last() {
+            let later = extents.iter().filter(|extent| extent.end > first);
+            first = later.map(|extent| extent.start).min().unwrap_or(end).clamp(first, end);
+        }
+        Some(batches.zip(run))
+    });
+    Ok(runs.flatten())
+}
+
+fn check_headers(slots: impl Iterator<Item = (u64, Slot)>, found: &mut Vec<Damage>) {
     let mut before: Option<Slot> = None;
-    for (batch, slot) in (0..).zip(slots) {
+    for (batch, slot) in slots {
         match (&before, &slot) {
             (Some(Slot::Filled(before)), Slot::Filled(signed)) => {
                 if let Err(broken) = signed.header.check_follows(&before.header) {

@@ -54,9 +54,7 @@ impl Archive {
                 return Err(ReadError::NotYet(batch));
             }
         }
-        let turn = self.0.cold_reads.clone().acquire_owned().await;
         let read = self.read_file(Lane::Disk, batch, wanted).await?;
-        drop(turn);
         Ok(Held::new(&read, self.0.workers.clone()))
     }
 
@@ -71,7 +69,7 @@ impl Archive {
         if !is_stored() {
             return Err(ReadError::Gone(batch));
         }
-        match self.on_disk(lane, move |disk| batch_file::read(disk, batch, wanted)).await {
+        match self.read_in(lane, move |disk| batch_file::read(disk, batch, wanted)).await {
             Ok(read) => Ok(read),
             Err(_) if !is_stored() => Err(ReadError::Gone(batch)),
             Err(damage) => {
@@ -166,6 +164,18 @@ impl Archive {
         Ok(handovers)
     }
 
+    async fn read_in<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        read: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> T {
+        if lane != Lane::Disk {
+            return self.on_disk(lane, read).await;
+        }
+        let disk = self.0.disk.clone();
+        self.0.cold_reads.run(move || read(&*disk)).await
+    }
+
     pub(super) async fn slots(&self, lane: Lane, batches: Range<u64>) -> Vec<Slot> {
         // Taken first: a header leaves this queue only once the file has it.
         let unwritten: Vec<_> = {
@@ -174,9 +184,7 @@ impl Archive {
         };
         let first = batches.start;
         let read = move |disk: &dyn Disk| header_file::read(disk, batches);
-        let turn = self.0.cold_reads.clone().acquire_owned();
-        let _turn = if lane == Lane::Disk { Some(turn.await) } else { None };
-        let mut slots = self.on_disk(lane, read).await;
+        let mut slots = self.read_in(lane, read).await;
         for signed in unwritten {
             slots[(signed.header.batch - first) as usize] = Slot::Filled(signed);
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Workers};
+use rootbook_host::{Disk, Host, Lane, Turns, Workers};
 use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header};
 use rootbook_wire::{CallError, Peer, Transport};
 use tokio::sync::watch;
@@ -24,6 +24,9 @@ use window::Window;
 use crate::frames::{Frames, malformed};
 use crate::hub::MAX_COSIGNATURES;
 use crate::{BoardSettings, ClientSettings, LiveTrust};
+
+/// Jobs that check signatures, so that however many are posted, a root waits behind this many.
+const CHECKS_AT_ONCE: usize = 2;
 
 /// The others in the same call were kept all the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +44,7 @@ pub struct Board(Arc<Shared>);
 struct Shared {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
+    checks: Turns,
     trust: LiveTrust,
     settings: BoardSettings,
     window: Mutex<Window>,
@@ -61,7 +65,8 @@ impl Board {
         records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
         let workers = host.workers.clone();
-        Ok(Self(Arc::new(Shared { disk, workers, trust, settings, window, added })))
+        let checks = Turns::new(workers.clone(), Lane::Compute, CHECKS_AT_ONCE);
+        Ok(Self(Arc::new(Shared { disk, workers, checks, trust, settings, window, added })))
     }
 
     /// Keeps those that an enrolled auditor signed. One that is here already costs no check.
@@ -78,7 +83,7 @@ impl Board {
         // In short jobs, so that a long list never holds a thread that a root is waiting for.
         for some in cosignatures.chunks(16).map(<[_]>::to_vec) {
             let check = move || some.into_iter().partition(Cosignature::is_signed);
-            let (signed, forged): (Vec<_>, Vec<_>) = self.0.workers.run(Lane::Compute, check).await;
+            let (signed, forged): (Vec<_>, Vec<_>) = self.0.checks.run(check).await;
             if !forged.is_empty() {
                 verdict = Err(Unaccepted::Forged);
             }

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rootbook_host::{Disk, Host, Lane, Workers};
 use rootbook_protocol::{Digest, Encoded, Evidence};
-use rootbook_wire::{Refusal, StatusCode};
+use rootbook_wire::{Refusal, Request, StatusCode, declared_bytes, read_body};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::hub::{Report, Reported};
@@ -18,7 +19,10 @@ const SUFFIX: &str = ".evidence";
 /// An auditor halts at its first finding, so it has no honest use for many.
 const EVIDENCE_PER_MEMBER: usize = 4;
 /// For all of one member's together.
-pub(super) const EVIDENCE_BYTES: usize = 256 << 20;
+const EVIDENCE_BYTES: usize = 256 << 20;
+/// Evidence is held in memory whole, so anything larger is taken from only two members at once.
+const SMALL_EVIDENCE_BYTES: u64 = 8 << 20;
+const LARGE_EVIDENCE_AT_ONCE: usize = 2;
 const DETAIL_CHARS: usize = 1000;
 
 pub(super) struct Desk {
@@ -27,12 +31,14 @@ pub(super) struct Desk {
     reports: Mutex<BTreeMap<String, (Instant, Report)>>,
     /// Held while evidence is written, so that the limit on it holds.
     filing: Arc<tokio::sync::Mutex<()>>,
+    large_evidence: Semaphore,
 }
 
 impl Desk {
     pub(super) fn new(host: &Host) -> Self {
         let (data, workers) = (host.disk.clone(), host.workers.clone());
-        Self { data, workers, reports: Mutex::default(), filing: Arc::default() }
+        let large_evidence = Semaphore::new(LARGE_EVIDENCE_AT_ONCE);
+        Self { data, workers, reports: Mutex::default(), filing: Arc::default(), large_evidence }
     }
 
     pub(super) fn file_report(&self, name: &str, mut report: Report) {
@@ -49,6 +55,21 @@ impl Desk {
             report: report.clone(),
         };
         self.reports.lock().iter().map(row).collect()
+    }
+
+    pub(super) async fn receive_evidence(
+        &self,
+        member: &str,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        let is_large = declared_bytes(&request).is_none_or(|bytes| bytes > SMALL_EVIDENCE_BYTES);
+        let _place =
+            is_large.then(|| self.large_evidence.try_acquire()).transpose().map_err(|_| {
+                Refusal::unavailable(format!(
+                    "the limit on large evidence at once is {LARGE_EVIDENCE_AT_ONCE}"
+                ))
+            })?;
+        self.file_evidence(member, read_body(request, EVIDENCE_BYTES).await?).await
     }
 
     /// Keeps unfounded evidence too, since it shows the operator what is wrong with its auditor.

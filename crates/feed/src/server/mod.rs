@@ -172,8 +172,7 @@ impl FeedServer {
             (Method::POST, ["v1", "evidence"]) => {
                 caller.require(&[Role::OpenAuditor, Role::BlindAuditor, Role::Prover])?;
                 let _seat = self.seat(&caller, "evidence", 1)?;
-                let encoded = read_body(request, desk::EVIDENCE_BYTES).await?;
-                desk.file_evidence(&caller.name, encoded).await.map(|()| reply::empty())
+                desk.receive_evidence(&caller.name, request).await.map(|()| reply::empty())
             }
             // Evidence may hold open records, so it is not for other auditors.
             (Method::GET, ["v1", "evidence"]) => {

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, DiskFault, MemoryDisk};
+use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::Form;
 use tokio::time::timeout;
 
@@ -177,4 +177,19 @@ async fn a_damaged_newest_batch_is_replaced_when_it_is_appended_again() {
     assert_eq!(*kept.archive.durable().borrow(), Some(2));
     kept.add(&chain, 3..=3).await;
     assert_eq!((check(&disk).unwrap(), *kept.archive.durable().borrow()), (vec![], Some(3)));
+}
+
+/// The check once walked every slot up to the highest number in any file's name.
+#[tokio::test(start_paused = true)]
+async fn a_stray_file_with_a_huge_number_is_named_and_hides_no_other_damage() {
+    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, 0..=2).await;
+    pass_seconds(1).await;
+    let folder = disk.folder("archive").unwrap();
+    for name in ["999999999999.batch", "18446744073709551615.batch", "000000655360.headers"] {
+        folder.replace(name, b"stray").unwrap();
+    }
+    let named: Vec<_> = check(&disk).unwrap().into_iter().map(|damage| damage.file).collect();
+    let files = ["999999999999.batch", "000000000000.headers", "000000655360.headers"];
+    assert_eq!(named[..3], files.map(|file| format!("archive/{file}")));
 }

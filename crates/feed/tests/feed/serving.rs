@@ -3,7 +3,7 @@
 use rootbook_feed::hub::{Report, Reported, post_evidence, post_report};
 use rootbook_feed::*;
 use rootbook_protocol::{Encoded, Evidence, Form};
-use rootbook_wire::{Call, State};
+use rootbook_wire::{Body, Call, State};
 
 use crate::support::*;
 
@@ -140,4 +140,21 @@ async fn reports_and_evidence_reach_the_operator() {
     let kept = operator.get(&format!("/v1/evidence/{}", names[0])).bytes(4096).await.unwrap();
     assert!((1..=4).any(|shift| kept == fork(shift).encode()));
     assert_eq!(status(operator.get("/v1/evidence/..")).await, 404);
+}
+
+/// Every auditor could once have a hub hold 256 MiB for it, all at the same time.
+#[tokio::test(start_paused = true)]
+async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
+    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let endless = |name| {
+        let start = futures::stream::iter([Ok("RBE".into())]);
+        let body = Body::stream(futures::StreamExt::chain(start, futures::stream::pending()));
+        cluster.peer(name, "ledger-1").post("/v1/evidence", body)
+    };
+    let _held = ["auditor-1", "auditor-2"].map(|name| tokio::spawn(endless(name).send()));
+    pass_seconds(1).await;
+    assert_eq!(status(endless("auditor-3")).await, 503);
+    let small = Evidence::Fork(Box::new([chain.signed(1), chain.signed(1)]));
+    post_evidence(&cluster.peer("auditor-3", "ledger-1"), &small).await.unwrap();
 }
