@@ -66,7 +66,8 @@ fn connected(name: &str) -> (Transport, DuplexStream) {
 }
 
 fn stream(form: Form) -> Vec<u8> {
-    let frame = |kind: FrameKind, payload: Vec<u8>| [&kind.prefix(payload.len()), &payload[..]].concat();
+    let frame =
+        |kind: FrameKind, payload: Vec<u8>| [&kind.prefix(payload.len()), &payload[..]].concat();
     let mut frames = vec![frame(FrameKind::Head, 2u64.to_be_bytes().into())];
     for stage in &CHAIN[1..] {
         frames.push(frame(FrameKind::Published, stage.published.encode()));
@@ -94,7 +95,8 @@ pub const FRAMES: Target = Target {
                 pending::<()>().await
             });
             let host = Host::inline(MemoryDisk::new());
-            let client = FeedClient::new(&host, transport, live_trust(), Sources::Hubs, Default::default());
+            let client =
+                FeedClient::new(&host, transport, live_trust(), Sources::Hubs, Default::default());
             let mut follower = client.follow(CHAIN[0].published.signed, form, None);
             for stage in &CHAIN[1..] {
                 let batch = match timeout(Duration::from_secs(4), follower.next()).await {
@@ -127,7 +129,8 @@ pub const REQUESTS: Target = Target {
         let paths = "head batches/1 batches/1/blind/1 headers?from=1&count=2 handovers reports \
                      stream/blind?from=1&slices=0-1 cosignatures?from=1";
         let gets = paths.split(' ').map(|path| format!("GET /v1/{path}\n").into_bytes());
-        let post = |path: &str, body: &[u8]| [format!("POST /v1/{path}\n").as_bytes(), body].concat();
+        let post =
+            |path: &str, body: &[u8]| [format!("POST /v1/{path}\n").as_bytes(), body].concat();
         let (header, detail) = (Some(CHAIN[1].published.signed), Some("fine".into()));
         let report = Report { state: State::Ready, batch: Some(1), root: None, header, detail };
         let posts = [
@@ -146,7 +149,8 @@ pub const REQUESTS: Target = Target {
             let host = Host::inline(archived().await);
             let archive = Archive::open(&host, Default::default()).await.unwrap();
             let board = Board::open(&host, live_trust(), Default::default()).await.unwrap();
-            let feed = FeedServer::new(&host, archive, board, Arc::new(NoPieces), Default::default());
+            let feed =
+                FeedServer::new(&host, archive, board, Arc::new(NoPieces), Default::default());
             let (transport, mut auditor) = connected("hub");
             let handle = move |caller, request| {
                 let feed = feed.clone();

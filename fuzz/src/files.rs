@@ -90,7 +90,9 @@ pub const RAFT_LOG: Target = Target {
             manifest().write(&*folder).unwrap();
             seal_log(&mut bytes);
         }
-        folder.replace(&format!("log-{:016x}-{:016x}", STAMP.sequence, STAMP.salt), &bytes).unwrap();
+        folder
+            .replace(&format!("log-{:016x}-{:016x}", STAMP.sequence, STAMP.salt), &bytes)
+            .unwrap();
         rootbook_consensus::check(&data).is_ok_and(|damage| damage.is_empty())
     },
 };
@@ -199,7 +201,9 @@ pub const ARCHIVE: Target = Target {
             let _ = (archive.header_by_id(1003).await, archive.handovers().await);
             if let Ok(batch) = archive.batch(head, Form::Open, None).await {
                 let digests = batch.published.table.iter().map(|summary| summary.open);
-                assert!(batch.slices.iter().zip(digests).all(|(bytes, it)| Digest::of(bytes) == it));
+                assert!(
+                    batch.slices.iter().zip(digests).all(|(bytes, it)| Digest::of(bytes) == it)
+                );
             }
             let _ = archive.batch(head, Form::Blind, None).await;
             is_whole

@@ -8,13 +8,13 @@ use rootbook_protocol::{HeaderHash, PublicKey, sha256};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Target;
 use crate::fences::{Fences, Rejection};
 use crate::log::messages::*;
 use crate::log::{Logged, Manifest, frame, record};
 use crate::record::{Motion, Record, Seal};
 use crate::state::State;
 use crate::verdict::Verdict;
-use crate::Target;
 
 fn request(kind: Kind, count: u32) -> Request {
     let mut rows = RowsBuilder::new(kind);
@@ -59,7 +59,8 @@ fn read_rows(rows: &Rows) -> Option<Vec<Row<'_>>> {
 pub const SUBMIT: Target = Target {
     name: "submit",
     seeds: || {
-        let shapes = [(Kind::Changes, 0), (Kind::Changes, 3), (Kind::Balances, 2), (Kind::Changes, 513)];
+        let shapes =
+            [(Kind::Changes, 0), (Kind::Changes, 3), (Kind::Balances, 2), (Kind::Changes, 513)];
         shapes.map(|(kind, count)| request(kind, count).encode().concat()).into()
     },
     check: |input| {
@@ -81,7 +82,11 @@ const POSITION: LogId = LogId { term: 2, index: 9 };
 
 fn state() -> State {
     let mut fences = Fences::default();
-    fences.raise(8, 4, Some(Rejection::of(&request(Kind::Changes, 1), Reason::Overdraft { row: 0 })));
+    fences.raise(
+        8,
+        4,
+        Some(Rejection::of(&request(Kind::Changes, 1), Reason::Overdraft { row: 0 })),
+    );
     State { batch: 3, last_id: 6, next_key: PublicKey([1; 32]), max_rows: 1000, fences }
 }
 
@@ -98,18 +103,22 @@ pub const LEDGER_RECORDS: Target = Target {
             Verdict::Void,
         ];
         let submit = Motion::Submit { time_ms: 5, request: Bytes::new() };
-        let motions = [submit, Motion::Fence { id: 7 }, Motion::ChangeKey { key }].map(Motion::encode);
+        let motions =
+            [submit, Motion::Fence { id: 7 }, Motion::ChangeKey { key }].map(Motion::encode);
         let seals = verdicts.map(|verdict| Seal { position: POSITION, verdict }.encode());
         let heads = motions.into_iter().chain(seals).map(|command| command.head);
         heads.chain([state().encode()]).map(Vec::from).collect()
     },
     check: |input| {
-        let survives = |state: &State| assert_eq!(State::decode(&state.encode()).as_ref(), Some(state));
+        let survives =
+            |state: &State| assert_eq!(State::decode(&state.encode()).as_ref(), Some(state));
         let _ = (State::batch_of(input), Seal::published_batch(input));
         let command = Command { head: Bytes::copy_from_slice(input), ..Command::default() };
         match Record::decode(Some(command)) {
             Some(Record::Seal(seal)) => survives(&state().after(seal.position.index, seal.verdict)),
-            Some(Record::Motion(motion)) => assert!(Record::decode(Some(motion.encode())).is_some()),
+            Some(Record::Motion(motion)) => {
+                assert!(Record::decode(Some(motion.encode())).is_some())
+            }
             _ => return State::decode(input).inspect(survives).is_some(),
         }
         true
@@ -139,8 +148,14 @@ pub const RAFT_FRAMES: Target = Target {
         let voters = manifest().voters;
         let frames = [
             frame::encode(&Append { leader: vote, previous: last, committed: last }, &[entry]),
-            frame::encode(&Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) }, &[]),
-            frame::encode(&Canvass { trial: true, candidate: vote, last, handed_over_by: None }, &[]),
+            frame::encode(
+                &Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) },
+                &[],
+            ),
+            frame::encode(
+                &Canvass { trial: true, candidate: vote, last, handed_over_by: None },
+                &[],
+            ),
             frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
             frame::encode(&Presence { boot: 1, term: 2, voters, last, lost_up_to: last }, &[]),
             frame::encode(&Piece::Checkpoint(manifest()), &[]),

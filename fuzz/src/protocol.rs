@@ -112,14 +112,22 @@ pub const RECEIPTS: Target = Target {
         let Ok(statement) = receipt.verify(&TRUST) else { return false };
         let stage = &CHAIN[statement.header.batch as usize];
         let balance = stage.balance(&SECRET.tag(&statement.account, &statement.asset));
-        assert_eq!((&statement.header, statement.holding), (stage.published.header(), balance.into()));
+        assert_eq!(
+            (&statement.header, statement.holding),
+            (stage.published.header(), balance.into())
+        );
         assert_eq!(statement.cosigners, 2);
         true
     },
 };
 
 fn disputes() -> [SliceDispute; 4] {
-    [dispute(1, Form::Open), dispute(1, Form::Blind), dispute(2, Form::Open), dispute(2, Form::Blind)]
+    [
+        dispute(1, Form::Open),
+        dispute(1, Form::Blind),
+        dispute(2, Form::Open),
+        dispute(2, Form::Blind),
+    ]
 }
 
 /// Every kind of evidence, made of things that an honest ledger signed.
@@ -144,7 +152,8 @@ pub const EVIDENCE: Target = Target {
     seeds: accusations,
     check: |input| {
         let Ok(evidence) = Evidence::decode(input) else { return false };
-        let unfounded = evidence.check(&TRUST.keyring()).expect_err("an honest ledger is convicted");
+        let unfounded =
+            evidence.check(&TRUST.keyring()).expect_err("an honest ledger is convicted");
         unfounded == Unfounded::NoFault
     },
 };
@@ -160,8 +169,12 @@ pub const DISPUTES: Target = Target {
         let signed = if form == Form::Open { &mut summary.open } else { &mut summary.blind };
         let is_true_delta = std::mem::replace(signed, digest) == digest;
         let passes = dispute.replay() == Err(Unfounded::NoFault);
-        let is_honest = |published| UNSLICED.iter().any(|stage| stage.published.signed == published);
-        assert!(is_true_delta || !passes || !is_honest(dispute.after.signed), "a second delta passes");
+        let is_honest =
+            |published| UNSLICED.iter().any(|stage| stage.published.signed == published);
+        assert!(
+            is_true_delta || !passes || !is_honest(dispute.after.signed),
+            "a second delta passes"
+        );
         passes
     },
 };

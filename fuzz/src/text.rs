@@ -25,7 +25,10 @@ fn parses<T: FromStr + Display + PartialEq + Debug>(text: &str) -> bool {
 fn is_json<T: Serialize + DeserializeOwned>(text: &str) -> bool {
     let Ok(value) = serde_json::from_str::<T>(text) else { return false };
     let written = serde_json::to_string(&value).unwrap();
-    assert_eq!(serde_json::to_string(&serde_json::from_str::<T>(&written).unwrap()).unwrap(), written);
+    assert_eq!(
+        serde_json::to_string(&serde_json::from_str::<T>(&written).unwrap()).unwrap(),
+        written
+    );
     true
 }
 

@@ -1,6 +1,8 @@
-//! Every target accepts its seeds, and survives the same mutations of them at every run.
+//! Every target accepts its seeds, and survives the same mutations of them at every run, and
+//! every input that once broke it.
 
-use std::panic;
+use std::path::Path;
+use std::{fs, panic};
 
 use rootbook_fuzz::TARGETS;
 
@@ -36,7 +38,6 @@ impl Random {
     }
 }
 
-
 fn main() {
     // A runtime would swallow the panic of a task, where a release build aborts.
     let report = panic::take_hook();
@@ -49,6 +50,11 @@ fn main() {
         let (seeds, mut random) = ((target.seeds)(), Random(1));
         for (number, seed) in seeds.iter().enumerate() {
             assert!(target.run(seed), "{} refuses its seed {number}", target.name);
+        }
+        let regressions =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions").join(target.name);
+        for file in fs::read_dir(regressions).into_iter().flatten() {
+            target.run(&fs::read(file.unwrap().path()).unwrap());
         }
         let accepted = (0..MUTATIONS).filter(|_| target.run(&random.mutate(&seeds))).count();
         assert!(accepted < MUTATIONS, "{} refuses nothing", target.name);

@@ -85,21 +85,24 @@ async fn guessing_finds_nothing_and_no_log_holds_a_secret() {
     }
 
     // Account 0 is the curious one. It collects proofs of absence, which end on others' leaves.
-    let (secret, prover) = (cluster.secret().unwrap(), cluster.proof_servers().unwrap().remove(0).1);
+    let (secret, prover) =
+        (cluster.secret().unwrap(), cluster.proof_servers().unwrap().remove(0).1);
     let tags: Vec<_> = (0..ACCOUNTS).map(|number| secret.tag(&account(number), &asset())).collect();
     prover.root(Some(1), 2, PATIENCE).await.unwrap();
     prover.fetch(&ProofRequest { batch: Some(1), tags: tags.clone() }).await.unwrap();
     let too_many = ProofRequest { batch: None, tags: tags.repeat(26) };
     prover.fetch(&too_many).await.unwrap_err();
     let made_up = (0..1000u32).map(|number| Tag(sha256(&[&number.to_be_bytes()]))).collect();
-    let proofs = prover.fetch(&ProofRequest { batch: Some(1), tags: made_up }).await.unwrap().encode();
+    let proofs =
+        prover.fetch(&ProofRequest { batch: Some(1), tags: made_up }).await.unwrap().encode();
     let relay = cluster.transport().unwrap().peer("relay-1");
     let delta = relay.get("/v1/batches/1/blind/0").bytes(1 << 20).await.unwrap().to_vec();
     let piece = relay.get("/v1/pieces/blind/0").bytes(1 << 20).await.unwrap().to_vec();
 
     let own_key = secret.proof_key(&account(0));
     let outsiders = guesses(|account| {
-        let stand_ins = [Secret::ZERO, Secret(own_key.0), Secret(cluster.trust().unwrap().ledger.0)];
+        let stand_ins =
+            [Secret::ZERO, Secret(own_key.0), Secret(cluster.trust().unwrap().ledger.0)];
         let derived = stand_ins.map(|stand_in| stand_in.proof_key(account));
         [&derived[..], &[own_key, ProofKey::ZERO, ProofKey(sha256(&[account.as_bytes()]))]].concat()
     });
@@ -123,7 +126,8 @@ async fn guessing_finds_nothing_and_no_log_holds_a_secret() {
         let key = secret.proof_key(&account);
         private.extend([key.0, key.nonce(&asset()).0, tag.0]);
     }
-    let needles = private.iter().map(|bytes| &bytes[..]).chain([&b"customer"[..]]).flat_map(spellings);
+    let needles =
+        private.iter().map(|bytes| &bytes[..]).chain([&b"customer"[..]]).flat_map(spellings);
     let needles = aho_corasick::AhoCorasick::new(needles).unwrap();
     assert!(needles.is_match(&fs::read(path.join("exchange/secret")).unwrap()));
     for name in &names {

@@ -16,7 +16,8 @@ use rootbook_cluster::{Cluster, Plan, Supervisor};
 use rootbook_host::Tcp;
 use rootbook_load::{Exchange, found};
 use rootbook_protocol::{Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256};
-use rootbook_wire::{Credentials, NodeKey, Role, StatusCode, Transport};
+use rootbook_wire::{Credentials, NodeKey, Peer, Role, StatusCode, Transport};
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -71,8 +72,13 @@ impl Rig {
         rootbook_cluster::raise_file_limit();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("cluster");
-        let plan =
-            Plan { provers: 1, relays: 1, auditors: 2, compute_threads: Some(2), ..Plan::default() };
+        let plan = Plan {
+            provers: 1,
+            relays: 1,
+            auditors: 2,
+            compute_threads: Some(2),
+            ..Plan::default()
+        };
         found(&path, &Exchange::new(100_000, 1), &plan, Loading::default()).unwrap();
         let cluster = Cluster::open(&path).unwrap();
         let program = Path::new(env!("CARGO_BIN_EXE_rootbook"));
@@ -110,11 +116,16 @@ impl Rig {
             rows.push(Row { account, asset, sign: Sign::Plus, amount: 1 }).unwrap();
         }
         self.batch += 1;
-        let (began, batch) = (Instant::now(), Batch { id: self.batch, after: None, rows: rows.finish() });
+        let (began, batch) =
+            (Instant::now(), Batch { id: self.batch, after: None, rows: rows.finish() });
         let outcome = self.submitter.submit(batch).await;
-        assert!(matches!(outcome, Outcome::Saved { batch, .. } if batch == self.batch), "{outcome:?}");
+        assert!(
+            matches!(outcome, Outcome::Saved { batch, .. } if batch == self.batch),
+            "{outcome:?}"
+        );
         let saved = began.elapsed();
-        let held = async { while self.prover.root(Some(self.batch), 0, PATIENCE).await.is_err() {} };
+        let held =
+            async { while self.prover.root(Some(self.batch), 0, PATIENCE).await.is_err() {} };
         timeout(PATIENCE, held).await.expect("the proof server gets the batch");
         (saved, began.elapsed())
     }
@@ -143,7 +154,8 @@ impl Rig {
     /// The most that a node of this role has held so far. Only Linux tells, so elsewhere it is 0.
     fn peak_mib(&self, role: &str) -> u64 {
         let peak = |name: String| {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.nodes.pid(&name)?)).ok()?;
+            let status =
+                fs::read_to_string(format!("/proc/{}/status", self.nodes.pid(&name)?)).ok()?;
             status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
         };
         let nodes = self.nodes.running().into_iter().filter(|name| name.starts_with(role));
@@ -224,12 +236,18 @@ async fn oversized_requests(rig: &mut Rig) {
     let headers = format!("GET /healthz HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(100_000));
     assert_eq!(status_of(&address, headers.as_bytes()).await, "431");
 
+    // The parser's complaint quotes the field, and once came back whole.
+    let public = Peer::public(Arc::new(Tcp), rig.prover.url(), None).unwrap();
+    let refusal = public.post_json("/v1/proofs", &json!({"x".repeat(1900): 1}));
+    refusal.send_unchecked().await.unwrap().bytes(1100).await.unwrap();
+
     let (auditor, exchange) = (rig.as_auditor().0, rig.cluster.transport().unwrap());
     let nodes = status(&exchange).await.nodes;
     let leader = exchange.peer(&nodes.iter().find(|node| node.leader).unwrap().name);
     let relay = auditor.peer("relay-1");
     for (peer, path) in [(&relay, "cosignatures"), (&relay, "reports"), (&leader, "submit")] {
-        let sent = peer.post(&format!("/v1/{path}"), vec![0; 20 << 20]).timeout(PATIENCE).send().await;
+        let sent =
+            peer.post(&format!("/v1/{path}"), vec![0; 20 << 20]).timeout(PATIENCE).send().await;
         assert_eq!(sent.err().unwrap().status(), Some(StatusCode::PAYLOAD_TOO_LARGE), "{path}");
     }
 
@@ -260,7 +278,9 @@ async fn auditors(rig: &mut Rig) {
         let post = targets[caller % targets.len()].post("/v1/cosignatures", forged.to_vec());
         async move {
             let status = post.send().await.err().expect("forgeries are refused").status();
-            (status == Some(StatusCode::BAD_REQUEST)).then_some(()).ok_or(io::ErrorKind::Other.into())
+            (status == Some(StatusCode::BAD_REQUEST))
+                .then_some(())
+                .ok_or(io::ErrorKind::Other.into())
         }
     });
     rig.withstands("an auditor that forges cosignatures", Some(forgers)).await;
@@ -277,7 +297,8 @@ async fn auditors(rig: &mut Rig) {
     rig.withstands("an auditor that opens streams and reads none", Some(deaf)).await;
 
     rig.nodes.resume(AUDITOR).unwrap();
-    let cosigned = async || rig.prover.root(Some(rig.batch), 2, PATIENCE).await.unwrap().cosignatures;
+    let cosigned =
+        async || rig.prover.root(Some(rig.batch), 2, PATIENCE).await.unwrap().cosignatures;
     let caught_up = async { while cosigned().await.len() < 2 {} };
     timeout(PATIENCE, caught_up).await.expect("the paused auditor catches up");
 }
