@@ -92,7 +92,7 @@ pub const BOOKS: Target = Target {
             "\u{feff}Asset;Account;Change;note\rBTC;é;-1.234,5;x\rETH;2;+1E-8;\r",
             "sep=|\naccount|asset|change\n1|BTC|-2\n",
             "account\tasset\tbalance\n1\tBTC\t1 000\n",
-            "{\"account\":\"1\",\"asset\":\"BTC\",\"change\":-1.5e3}\n\n\
+            "{\"account\":\"1\",\"asset\":\"BTC\",\"change\":\"-1.5e3\"}\n\n\
              {\"asset\":\"ETH\",\"account\":\"\\u00e9\",\"change\":\"2\"}\n",
         ];
         files.map(|file| tagged(0, file)).into()

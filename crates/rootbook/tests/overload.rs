@@ -321,5 +321,9 @@ async fn silent_connections(rig: &mut Rig) {
             Ok(())
         }
     });
+    let before = rig.peak_mib("relay");
     rig.withstands("half-open connections", Some(silent)).await;
+    // Each once had a buffer of 128 KiB before its caller was known.
+    let (grown, allowed) = (rig.peak_mib("relay") - before, 32 + rig.callers as u64 * 48 / 1024);
+    assert!(grown <= allowed, "they took {grown} MiB");
 }

@@ -161,11 +161,16 @@ impl Transport {
             let member = self.roster().named(&String::from_utf8_lossy(&name)).cloned();
             return Ok((Box::new(stream), member));
         };
-        let mut stream =
-            acceptor.accept(BufReader::with_capacity(READ_AHEAD_BYTES, stream)).await?;
+        let mut stream = acceptor.accept(Box::new(stream) as Box<dyn Stream>).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         let key = tls::peer_key(stream.get_ref().1);
         let member = key.and_then(|key| self.roster().with_key(&key).cloned());
+        // Only now, or strangers who never finish a handshake could each have a buffer.
+        if member.is_some() {
+            let socket = stream.get_mut().0;
+            let unbuffered = std::mem::replace(socket, Box::new(tokio::io::empty()));
+            *socket = Box::new(BufReader::with_capacity(READ_AHEAD_BYTES, unbuffered));
+        }
         Ok((Box::new(stream), member))
     }
 }
