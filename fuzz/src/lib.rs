@@ -38,7 +38,7 @@ mod log {
     pub mod record;
 
     pub use manifest::Manifest;
-    pub use record::Logged;
+    pub use record::{Kind, Logged};
 }
 use rootbook_consensus::{Checkpoint, Command, LogId};
 

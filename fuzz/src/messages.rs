@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::Target;
 use crate::fences::{Fences, Rejection};
 use crate::log::messages::*;
-use crate::log::{Logged, Manifest, frame, record};
+use crate::log::{self, Logged, Manifest, frame};
 use crate::record::{Motion, Record, Seal};
 use crate::state::State;
 use crate::verdict::Verdict;
@@ -144,7 +144,7 @@ pub const RAFT_FRAMES: Target = Target {
     seeds: || {
         let (vote, last) = (Vote { term: 2, voter: 1, won: true }, Some(POSITION));
         let (head, body) = (Bytes::from("head"), Bytes::from("body"));
-        let entry = Logged { id: POSITION, kind: record::Kind::Command, head, body };
+        let entry = Logged { id: POSITION, kind: log::Kind::Command, head, body };
         let voters = manifest().voters;
         let frames = [
             frame::encode(&Append { leader: vote, previous: last, committed: last }, &[entry]),
