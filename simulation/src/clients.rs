@@ -1,5 +1,6 @@
 //! The exchange, its users and its operator, who write the record.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -220,7 +221,8 @@ impl Clients {
                 let stale = self.prove(server, Some(batch), (0..ENTRIES.len()).collect()).await;
                 ensure!(!stale.with_context(|| format!("{} at {batch}", server.url()))?, "stale");
             }
-            let everyone = self.cluster.trust.auditors.len();
+            let names = self.cluster.trust.auditors.iter().map(|auditor| &auditor.name);
+            let everyone = BTreeSet::from_iter(names).len();
             let trusted =
                 self.cluster.trust.check(&server.root(Some(head), 0, Duration::ZERO).await?)?;
             ensure!(trusted.cosigners == everyone, "{} lacks cosignatures", server.url());

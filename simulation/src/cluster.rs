@@ -12,7 +12,7 @@ use rootbook_client::prove::ProofServer;
 use rootbook_host::{DiskImage, Host, MemoryDisk};
 use rootbook_protocol::*;
 use rootbook_replica::GenesisSlice;
-use rootbook_wire::{Exposure, Member, Role, Roster, Transport};
+use rootbook_wire::{Exposure, Member, Part, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use turmoil::Sim;
@@ -39,6 +39,9 @@ pub struct Shape {
     pub ledgers: usize,
     relays: usize,
     provers: usize,
+    /// How many key ranges the proof servers are dealt to, and each auditor is split into.
+    prover_ranges: usize,
+    auditor_ranges: usize,
     slice_bits: u8,
     pub window: u64,
     fold_cycle_batches: u64,
@@ -55,6 +58,7 @@ pub struct Node {
     /// Cancelling it stops the running process cleanly, after which it is started again.
     pub stop: Mutex<CancellationToken>,
     key: SigningKey,
+    part: Option<Part>,
 }
 
 pub struct Cluster {
@@ -73,6 +77,8 @@ impl Shape {
             ledgers: pick(&[3, 3, 5]) as usize,
             relays: pick(&[0, 1, 2]) as usize,
             provers: pick(&[1, 1, 2]) as usize,
+            prover_ranges: 1,
+            auditor_ranges: 1,
             slice_bits: pick(&[0, 1, 2]) as u8,
             window: pick(&[2, 4, 10]),
             fold_cycle_batches: pick(&[2, 8, 600]),
@@ -80,6 +86,36 @@ impl Shape {
             archive_bytes: pick(&[10_000, 40_000, 1 << 30]),
             cache_bytes: pick(&[0, 4000, 1 << 20]),
         }
+    }
+
+    /// Some ranges get one proof server and some two, and auditors may be cut elsewhere.
+    fn split_by_range(self, random: &mut SmallRng) -> Self {
+        let (slice_bits, prover_ranges) = (random.random_range(2..=5), random.random_range(2..=3));
+        let provers = prover_ranges + random.random_range(0..=2);
+        Self {
+            slice_bits,
+            provers,
+            prover_ranges,
+            auditor_ranges: random.random_range(1..=3),
+            ..self
+        }
+    }
+
+    /// The name and range of each node that makes up the `index`th member with this role.
+    fn parts(&self, name: String, role: Role, index: usize) -> Result<Vec<(String, Option<Part>)>> {
+        let slicing = Slicing::new(self.slice_bits)?;
+        let ranges = |count| slicing.ranges(count).expect("there are enough slices");
+        Ok(if role == Role::Prover && self.prover_ranges > 1 {
+            let slices = ranges(self.prover_ranges)[index % self.prover_ranges];
+            vec![(name, Some(Part { slices, of: None }))]
+        } else if role.is_auditor() && self.auditor_ranges > 1 {
+            let part = |slices| {
+                (format!("{name}-{slices}"), Some(Part { slices, of: Some(name.clone()) }))
+            };
+            ranges(self.auditor_ranges).into_iter().map(part).collect()
+        } else {
+            vec![(name, None)]
+        })
     }
 
     fn replica(&self) -> rootbook_replica::Settings {
@@ -117,8 +153,9 @@ impl Shape {
 }
 
 impl Cluster {
-    pub fn found(random: &mut SmallRng) -> Result<Self> {
+    pub fn found(random: &mut SmallRng, ranges: bool) -> Result<Self> {
         let shape = Shape::random(random);
+        let shape = if ranges { shape.split_by_range(random) } else { shape };
         let ledger_keys = [LEDGER_KEY, NEXT_LEDGER_KEY].map(|seed| key(seed).public()).into();
         let record = SharedRecord::new(Mutex::new(Record { ledger_keys, ..Record::default() }));
         let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
@@ -135,13 +172,15 @@ impl Cluster {
         ];
         let mut nodes = Vec::new();
         for (kind, role, count) in roles {
-            for number in 1..=count {
+            let members =
+                (0..count).map(|index| shape.parts(format!("{kind}-{}", index + 1), role, index));
+            for (name, part) in members.collect::<Result<Vec<_>>>()?.concat() {
                 let first_disk =
                     if role == Role::Ledger { ledger_disk.clone() } else { DiskImage::default() };
                 let machine = Machine::new(random.random(), record.clone());
                 machine.swap_disk(|disk| disk.restore(first_disk.clone()));
-                let (name, key) = (format!("{kind}-{number}"), key(nodes.len() as u8 + 1));
-                nodes.push(Node { name, role, machine, first_disk, stop: Mutex::default(), key });
+                let (stop, key) = (Mutex::default(), key(nodes.len() as u8 + 1));
+                nodes.push(Node { name, role, machine, first_disk, stop, key, part });
             }
         }
         let auditors = nodes.iter().filter(|node| node.role.is_auditor()).map(Node::as_auditor);
@@ -152,6 +191,7 @@ impl Cluster {
             key: [0; 32],
             address: None,
             public_url: None,
+            part: None,
         };
         let roster = Roster::new(nodes.iter().map(Node::as_member).chain([exchange]).collect())?;
         Ok(Self { shape, nodes, trust, genesis, record, roster })
@@ -178,7 +218,8 @@ impl Cluster {
     async fn run(&self, node: &Node, host: Host, stop: CancellationToken) -> Result<()> {
         let transport = Transport::plain(host.network.clone(), &node.name, self.roster.clone());
         let (_never_changed, trust) = watch::channel(self.trust.clone());
-        let (replica, feed) = (self.shape.replica(), self.shape.feed());
+        let (mut replica, feed) = (self.shape.replica(), self.shape.feed());
+        replica.slices = node.as_member().slices();
         match node.role {
             Role::Ledger => {
                 let signing = vec![key(LEDGER_KEY), key(NEXT_LEDGER_KEY)];
@@ -201,6 +242,7 @@ impl Cluster {
                 let mut settings =
                     rootbook_auditor::Settings { feed: feed.client, ..Default::default() };
                 settings.replica.store.fold_cycle_batches = replica.store.fold_cycle_batches;
+                settings.replica.slices = replica.slices;
                 settings.replica.scrub_records_per_s = replica.scrub_records_per_s;
                 rootbook_auditor::run(host, transport, trust, identity, settings, stop).await?;
             }
@@ -225,7 +267,7 @@ impl Node {
     fn as_auditor(&self) -> Auditor {
         let form = if self.role == Role::OpenAuditor { Form::Open } else { Form::Blind };
         Auditor {
-            name: self.name.clone(),
+            name: self.as_member().auditor_name().into(),
             key: self.key.public(),
             form,
             groups: vec![],
@@ -240,6 +282,7 @@ impl Node {
             key: self.key.public().0,
             address: (!self.role.is_auditor()).then(|| format!("{}:7000", self.name)),
             public_url: (self.role == Role::Prover).then(|| format!("http://{}:7100", self.name)),
+            part: self.part.clone(),
         }
     }
 }

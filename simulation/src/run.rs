@@ -21,9 +21,9 @@ pub struct Tally {
     pub fingerprint: u64,
 }
 
-pub fn run(seed: u64) -> Result<Tally> {
+pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let cluster = Arc::new(Cluster::found(&mut random)?);
+    let cluster = Arc::new(Cluster::found(&mut random, ranges)?);
     tracing::warn!("{:?}", cluster.shape);
     let mut sim = turmoil::Builder::new()
         .rng_seed(random.random())

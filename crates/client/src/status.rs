@@ -1,5 +1,6 @@
 //! Every node's position, in bounded time whatever is down.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -21,6 +22,16 @@ pub struct ClusterStatus {
     /// In the roster's order.
     #[serde(serialize_with = "serialize_nodes")]
     pub nodes: Vec<NodeStatus>,
+}
+
+/// Each auditor, by its name in the trust file, and whether all of its nodes are running.
+pub fn auditors(nodes: &[NodeStatus]) -> BTreeMap<&str, bool> {
+    let mut auditors = BTreeMap::new();
+    for node in nodes.iter().filter(|node| node.role.is_auditor()) {
+        *auditors.entry(node.auditor_name()).or_insert(true) &=
+            matches!(node.state, State::Ready | State::Stale);
+    }
+    auditors
 }
 
 /// One entry of a hub's `GET /v1/reports`.
@@ -48,7 +59,10 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
     let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
     let nodes: Vec<_> = members()
         .zip(answers)
-        .map(|(member, answer)| answer.unwrap_or_else(|| reported(member, &reports)))
+        .map(|(member, answer)| NodeStatus {
+            part: member.part.clone(),
+            ..answer.unwrap_or_else(|| reported(member, &reports))
+        })
         .collect();
 
     let sound = nodes.iter().filter(|node| node.state != State::Halted && !node.role.is_auditor());

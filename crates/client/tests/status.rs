@@ -26,6 +26,7 @@ async fn every_node_is_listed_whatever_became_of_it() {
         key: [key; 32],
         address: None,
         public_url: None,
+        part: None,
     };
     let mut members: Vec<_> = roles.into_iter().zip(0..).map(member).collect();
     let transport = |name, members: &[Member]| {

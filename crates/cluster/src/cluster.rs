@@ -8,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_host::Tcp;
-use rootbook_protocol::{Account, Credential, Secret, SigningKey, Trust};
+use rootbook_protocol::{Account, Credential, Secret, SigningKey, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 
 pub(crate) const EXCHANGE: &str = "exchange";
@@ -24,8 +24,14 @@ pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
 #[serde(deny_unknown_fields)]
 pub(crate) struct Terms {
     pub max_rows: u32,
+    #[serde(default = "default_slice_bits")]
+    pub slice_bits: u8,
     /// Who vouches for proof servers' public ports, if not an authority that the system trusts.
     pub public_authority: Option<PathBuf>,
+}
+
+fn default_slice_bits() -> u8 {
+    Slicing::DEFAULT.into()
 }
 
 /// Each call reads the files afresh, and only those that it needs.
@@ -77,6 +83,21 @@ impl Cluster {
         Ok(self.terms()?.max_rows)
     }
 
+    pub fn slicing(&self) -> Result<Slicing> {
+        Ok(Slicing::new(self.terms()?.slice_bits)?)
+    }
+
+    /// The first proof server with HTTPS has it from the cluster's own authority. If `roster` has
+    /// some already, who vouches for them is the operator's choice.
+    pub(crate) fn vouch_for_public_ports(&self, roster: &Roster) -> Result<()> {
+        let mut urls = roster.members().iter().flat_map(|member| &member.public_url);
+        if urls.any(|url| url.starts_with("https:")) {
+            return Ok(());
+        }
+        let terms = Terms { public_authority: Some(folder::AUTHORITY.into()), ..self.terms()? };
+        self.folder(EXCHANGE).write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
+    }
+
     /// A way in with the exchange's rights.
     pub fn transport(&self) -> Result<Transport> {
         self.folder(EXCHANGE).transport(EXCHANGE)
@@ -123,18 +144,21 @@ impl Cluster {
         Ok(names.filter(|name| self.folder(name).file(folder::CONFIG).exists()).collect())
     }
 
-    /// The members that have a folder here and are meant for this machine.
-    pub fn local_nodes(&self) -> Result<Vec<String>> {
+    pub(crate) fn host_of(&self, name: &str) -> Result<String> {
         #[derive(Deserialize)]
         struct Placement {
             host: String,
         }
+        let path = self.folder(name).file(folder::CONFIG);
+        Ok(files::parse(&path, |text| toml::from_str::<Placement>(text))?.host)
+    }
+
+    /// The members that have a folder here and are meant for this machine.
+    pub fn local_nodes(&self) -> Result<Vec<String>> {
         // Only a machine's own addresses can be bound. A node whose file is at fault is started
         // all the same, to say what is wrong.
         let is_here = |name: &String| {
-            let path = self.folder(name).file(folder::CONFIG);
-            let placement = files::parse(&path, |text| toml::from_str::<Placement>(text));
-            placement.map_or(true, |placement| UdpSocket::bind((placement.host, 0)).is_ok())
+            self.host_of(name).map_or(true, |host| UdpSocket::bind((host, 0)).is_ok())
         };
         Ok(self.nodes()?.into_iter().filter(is_here).collect())
     }

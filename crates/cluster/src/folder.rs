@@ -63,18 +63,37 @@ impl Folder {
         files::parse(&self.file(name), NodeKey::from_pem)
     }
 
-    /// `signing-key-1.pem`, `signing-key-2.pem` and so on, oldest first. There is at least one.
+    /// Oldest first. There is at least one, but old ones may have been destroyed.
     pub fn signing_keys(&self) -> Result<Vec<SigningKey>> {
-        let names = (1..).map(signing_key_name).enumerate();
-        names
-            .take_while(|(index, name)| *index == 0 || self.file(name).exists())
-            .map(|(_, name)| Ok(SigningKey::from_seed(self.key(&name)?.seed())))
-            .collect()
+        self.signing_key_numbers()?.into_iter().map(|number| self.signing_key(number)).collect()
     }
 
-    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<()> {
-        let pem = NodeKey::from_seed(key.seed()).to_pem();
-        self.write(&signing_key_name(number), pem, Readers::Owner)
+    pub fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
+        let number = self.signing_key_numbers()?.pop().expect("there is at least one");
+        Ok((number, self.signing_key(number)?))
+    }
+
+    /// A folder with none gives 1, so that reading that key says what is missing.
+    fn signing_key_numbers(&self) -> Result<Vec<usize>> {
+        let entries = std::fs::read_dir(&self.0)
+            .with_context(|| format!("cannot list {}", self.0.display()))?;
+        let number = |entry: std::fs::DirEntry| {
+            let name = entry.file_name();
+            name.to_str()?.strip_prefix(SIGNING_KEY_PREFIX)?.strip_suffix(".pem")?.parse().ok()
+        };
+        let mut numbers: Vec<usize> = entries.flatten().filter_map(number).collect();
+        numbers.sort_unstable();
+        Ok(if numbers.is_empty() { vec![1] } else { numbers })
+    }
+
+    fn signing_key(&self, number: usize) -> Result<SigningKey> {
+        Ok(SigningKey::from_seed(self.key(&signing_key_name(number))?.seed()))
+    }
+
+    /// Returns the file's name.
+    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<String> {
+        let (name, pem) = (signing_key_name(number), NodeKey::from_seed(key.seed()).to_pem());
+        self.write(&name, pem, Readers::Owner).map(|()| name)
     }
 
     pub fn credentials(&self) -> Result<Credentials> {

@@ -11,11 +11,14 @@ use rootbook_protocol::{Slicing, Trust};
 use rootbook_wire::{Authority, Member, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
-use crate::config::{Config, Public};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Charter};
-use crate::plan::{Plan, Seat, address, is_loopback};
+use crate::plan::{Plan, address, is_loopback};
+use crate::seat::Seat;
+
+/// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
+const FOLDERS_AT_ONCE: usize = 64;
 
 /// Genesis, as [`init`] made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,9 +39,9 @@ pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Resu
     let draft = Draft::of(path)?;
     let founding = Founding::new(plan, &seats, draft.path())?;
     founding.write_exchange()?;
-    for (seat, key) in seats.iter().zip(&founding.keys) {
-        founding.write_node(seat, key)?;
-    }
+    let write_node = |(seat, key)| founding.write_node(seat, key);
+    let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
+    writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
     draft.finish()?;
@@ -63,17 +66,8 @@ impl<'a> Founding<'a> {
     fn new(plan: &'a Plan, seats: &[Seat], path: &'a Path) -> Result<Self> {
         let keys: Vec<_> = seats.iter().map(|_| NodeKey::generate()).collect();
         let exchange_key = NodeKey::generate();
-        let member = |(seat, key): (&Seat, &NodeKey)| Member {
-            name: seat.name.clone(),
-            role: seat.role,
-            key: key.public(),
-            address: seat.port.map(|port| address(&seat.host, port)),
-            public_url: seat.public_port.map(|port| {
-                let scheme = if needs_public_tls(plan, seat) { "https" } else { "http" };
-                format!("{scheme}://{}", address(&seat.host, port))
-            }),
-        };
-        let mut members: Vec<_> = seats.iter().zip(&keys).map(member).collect();
+        let mut members: Vec<_> =
+            seats.iter().zip(&keys).map(|(seat, key)| seat.member(key)).collect();
         members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
         let signing_key = SigningKey::from_seed(random());
         let auditors = members.iter().filter_map(trusted_auditor).collect();
@@ -90,53 +84,40 @@ impl<'a> Founding<'a> {
         })
     }
 
-    fn write_member(&self, name: &str, hosts: &[String], key: &NodeKey) -> Result<Folder> {
+    fn write_member(&self, name: &str) -> Result<Folder> {
         let folder = Folder(self.path.join(name));
         files::make_private_folder(&folder.0)?;
-        folder.write_credentials(&self.authority.issue(name, hosts, key)?)?;
         folder.write_roster(&self.roster)?;
         Ok(folder)
     }
 
     fn write_ledger_keys(&self, folder: &Folder) -> Result<()> {
         folder.write_secret(&self.secret)?;
-        folder.write_signing_key(1, &self.signing_key)
+        folder.write_signing_key(1, &self.signing_key).map(drop)
     }
 
     fn write_exchange(&self) -> Result<()> {
         Folder(self.path.to_owned()).write_trust(&self.trust)?;
-        let folder = self.write_member(EXCHANGE, &[], &self.exchange_key)?;
+        let folder = self.write_member(EXCHANGE)?;
+        folder.write_credentials(&self.authority.issue(EXCHANGE, &[], &self.exchange_key)?)?;
         self.write_ledger_keys(&folder)?;
         folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
         let mut urls = self.roster.members().iter().flat_map(|member| &member.public_url);
         let public_authority =
             urls.any(|url| url.starts_with("https:")).then(|| folder::AUTHORITY.into());
-        let terms = Terms { max_rows: self.plan.max_rows, public_authority };
+        let terms = Terms {
+            max_rows: self.plan.max_rows,
+            slice_bits: self.plan.slice_bits,
+            public_authority,
+        };
         folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
     }
 
     fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {
-        let hosts = std::slice::from_ref(&seat.host);
-        let folder = self.write_member(&seat.name, hosts, key)?;
+        let folder = self.write_member(&seat.name)?;
         folder.write_trust(&self.trust)?;
-        let mut config = Config::new(&seat.name, seat.role, &seat.host);
-        (config.machine.share, config.machine.memory_share) = (seat.share, seat.memory_share);
-        config.machine.compute_threads = self.plan.compute_threads;
-        config.listen = seat.port.map(|port| listen_address(&seat.host, port));
-        if let Some(port) = seat.public_port {
-            let mut public = Public::new(listen_address(&seat.host, port), self.plan.behind_proxy);
-            if needs_public_tls(self.plan, seat) {
-                // A key of its own, which the operator swaps for one that browsers trust.
-                let issued = self.authority.issue(&seat.name, hosts, &NodeKey::generate())?;
-                public.write_certificate(&folder, &issued)?;
-            }
-            config.public = Some(public);
-        }
-        config.write(&folder)?;
-        match seat.role {
-            Role::Ledger => self.write_ledger_keys(&folder),
-            _ => files::make_private_folder(&folder.file(folder::DATA)),
-        }
+        seat.furnish(&folder, key, &self.authority, self.plan.compute_threads)?;
+        if seat.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
     }
 
     fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
@@ -165,10 +146,6 @@ impl<'a> Founding<'a> {
     }
 }
 
-fn needs_public_tls(plan: &Plan, seat: &Seat) -> bool {
-    !plan.behind_proxy && !is_loopback(&seat.host)
-}
-
 /// A machine's own name often leads it to loopback, so a named host listens on every address.
 pub(crate) fn listen_address(host: &str, port: u16) -> String {
     let is_exact = is_loopback(host) || host.parse::<std::net::IpAddr>().is_ok();
@@ -176,7 +153,7 @@ pub(crate) fn listen_address(host: &str, port: u16) -> String {
 }
 
 pub(crate) fn dialling_member(name: &str, role: Role, key: [u8; 32]) -> Member {
-    Member { name: name.to_owned(), role, key, address: None, public_url: None }
+    Member { name: name.to_owned(), role, key, address: None, public_url: None, part: None }
 }
 
 pub(crate) fn form_of(role: Role) -> Option<Form> {
@@ -188,11 +165,11 @@ pub(crate) fn form_of(role: Role) -> Option<Form> {
 }
 
 pub(crate) fn trusted_auditor(member: &Member) -> Option<Auditor> {
-    let (name, key) = (member.name.clone(), PublicKey(member.key));
+    let (name, key) = (member.auditor_name().to_owned(), PublicKey(member.key));
     Some(Auditor { name, key, form: form_of(member.role)?, groups: Vec::new(), last_batch: None })
 }
 
-fn random() -> [u8; 32] {
+pub(crate) fn random() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the operating system has a random source");
     bytes

@@ -20,8 +20,11 @@ mod members;
 mod node;
 mod plan;
 mod process;
+mod provers;
 mod readiness;
 mod roles;
+mod seat;
+mod signing;
 mod supervisor;
 
 pub use check::{Checked, Damage, check};

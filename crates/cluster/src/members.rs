@@ -1,11 +1,12 @@
 //! Changes to who is in a cluster, and where. Running nodes pick them up from their files.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_protocol::{Auditor, Form, PublicKey, Trust};
-use rootbook_wire::{Authority, NodeKey, Role, Roster};
+use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
+use rootbook_wire::{Authority, Member, NodeKey, Part, Role, Roster};
 
 use crate::Cluster;
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
@@ -13,7 +14,7 @@ use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::init::{dialling_member, listen_address};
-use crate::plan::{address, check_host};
+use crate::plan::{address, parse_address};
 
 fn role_of(form: Form) -> Role {
     match form {
@@ -36,25 +37,40 @@ pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
 }
 
 impl Cluster {
-    /// Admits an auditor, and returns the folder with the three public files that it needs.
+    /// Admits an auditor's node, and returns the folder with the three public files that it needs.
+    /// `auditor.name` names the node, whose cosignatures count under `part.of` if that is given.
     ///
     /// The trust file goes on asking for as many cosigners as before, unless `require` says
     /// otherwise: asking for more would fail the receipts that users already hold.
-    pub fn enrol(&self, auditor: Auditor, require: Option<usize>) -> Result<PathBuf> {
+    pub fn enrol(
+        &self,
+        mut auditor: Auditor,
+        part: Option<Part>,
+        require: Option<usize>,
+    ) -> Result<PathBuf> {
         let _alone = self.lock()?;
         let Auditor { name, key, form, .. } = &auditor;
         ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
         let mut trust = self.trust()?;
-        let member = dialling_member(name, role_of(*form), key.0);
+        let member = Member { part, ..dialling_member(name, role_of(*form), key.0) };
+        self.check_range(member.slices())?;
+        let pack = self.folder(name);
+        auditor.name = member.auditor_name().to_owned();
         let mut members = self.roster()?.members().to_vec();
         // Running the same command again finishes one that was cut short.
         members.retain(|known| *known != member);
         trust.auditors.retain(|known| *known != auditor);
+        ensure!(
+            members
+                .iter()
+                .all(|known| known.name == member.name || known.auditor_name() != member.name),
+            "{} is an auditor's name already",
+            member.name
+        );
         members.push(member);
         let roster = Roster::new(members)?;
-        let pack = self.folder(name);
         trust.auditors.push(auditor);
-        set_requirement(&mut trust, require)?;
+        set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
         if !pack.0.exists() {
             files::make_private_folder(&pack.0)?;
@@ -65,29 +81,33 @@ impl Cluster {
         Ok(pack.0)
     }
 
-    /// Shuts an auditor out. Its cosignatures up to `last_batch` still count.
+    /// Shuts out an auditor with all its parts, or one part. Its cosignatures up to `last_batch` still count.
     pub fn revoke(&self, name: &str, last_batch: u64, require: Option<usize>) -> Result<()> {
         let _alone = self.lock()?;
         let mut trust = self.trust()?;
-        let mut keys = trust.auditors.iter_mut().filter(|auditor| auditor.name == name).peekable();
+        let mut members = self.roster()?.members().to_vec();
+        let is_meant = |one: &mut Member| {
+            one.role.is_auditor() && (one.name == name || one.auditor_name() == name)
+        };
+        let gone: Vec<_> =
+            members.extract_if(.., is_meant).map(|member| PublicKey(member.key)).collect();
+        let is_revoked =
+            |auditor: &&mut Auditor| auditor.name == name || gone.contains(&auditor.key);
+        let mut keys = trust.auditors.iter_mut().filter(is_revoked).peekable();
         ensure!(keys.peek().is_some(), "there is no auditor named {name}");
         for key in keys {
             key.last_batch = Some(key.last_batch.map_or(last_batch, |set| set.min(last_batch)));
         }
-        set_requirement(&mut trust, require)?;
-        let mut members = self.roster()?.members().to_vec();
-        members.retain(|member| member.name != name || !member.role.is_auditor());
-        self.publish(&Roster::new(members)?, &trust)
+        let roster = Roster::new(members)?;
+        set_requirement(&mut trust, require, &roster, self.slicing()?)?;
+        self.publish(&roster, &trust)
     }
 
     /// Gives a ledger node or relay a new address and a new key. The old machine is then shut out,
     /// so that one voter can never be in two places.
     pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
         let _alone = self.lock()?;
-        let parts = to.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-        let Some((host, port @ 1..)) = parts else { bail!("{to:?} is not HOST:PORT") };
-        let host = host.trim_matches(['[', ']']);
-        check_host(host)?;
+        let (host, port) = parse_address(to)?;
         let mut members = self.roster()?.members().to_vec();
         let address = Some(address(host, port));
         if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
@@ -109,7 +129,7 @@ impl Cluster {
     }
 
     /// The exchange's own copies go last, so an unfinished change shows as not made.
-    fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+    pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
         let others = roster.members().iter().filter(|member| member.role != Role::Exchange);
         for folder in others.map(|member| self.folder(&member.name)) {
             if folder.0.is_dir() {
@@ -122,7 +142,7 @@ impl Cluster {
     }
 
     /// Keeps two changes from each overwriting the other.
-    fn lock(&self) -> Result<File> {
+    pub(crate) fn lock(&self) -> Result<File> {
         let path = self.folder(EXCHANGE).0;
         let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
         locked.with_context(|| format!("cannot lock {}", path.display()))
@@ -130,7 +150,12 @@ impl Cluster {
 }
 
 /// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
-fn set_requirement(trust: &mut Trust, at_least: Option<usize>) -> Result<()> {
+fn set_requirement(
+    trust: &mut Trust,
+    at_least: Option<usize>,
+    roster: &Roster,
+    slicing: Slicing,
+) -> Result<()> {
     if let Some(at_least) = at_least {
         let general = trust.require.iter_mut().find(|one| !one.open && one.group.is_none());
         general.context("the trust file has no general requirement to change")?.at_least = at_least;
@@ -142,7 +167,16 @@ fn set_requirement(trust: &mut Trust, at_least: Option<usize>) -> Result<()> {
                 && (auditor.form == Form::Open || !requirement.open)
                 && requirement.group.iter().all(|group| auditor.groups.contains(group))
         });
-        let (able, needed) = (able.count(), requirement.at_least);
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        for auditor in able {
+            let range = roster.with_key(&auditor.key.0).and_then(Member::slices);
+            ranges.entry(&auditor.name).or_default().push(range.unwrap_or(slicing.all()));
+        }
+        let covering = |slice| {
+            ranges.values().filter(|own| own.iter().any(|range| range.contains(slice))).count()
+        };
+        let (able, needed) =
+            ((0..slicing.count()).map(covering).min().unwrap_or(0), requirement.at_least);
         let (kind, way_out) = match (requirement.open, &requirement.group) {
             (false, None) => ("", ", or give --require"),
             (true, _) => ("open ", ""),

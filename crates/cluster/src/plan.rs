@@ -6,13 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use rootbook_host::{Entropy, SystemEntropy};
 use rootbook_ledger::MAX_ROWS;
-use rootbook_protocol::Secret;
-use rootbook_wire::Role;
+use rootbook_protocol::{Secret, SliceRange, Slicing};
+use rootbook_wire::{Part, Role};
+
+use crate::seat::Seat;
 
 const LOOPBACK: &str = "127.0.0.1";
 /// Below the ports that any common system hands to outgoing connections.
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
 const OPEN_AUDITOR_EVERY: u16 = 5;
+pub(crate) const MOST_PROVERS: u16 = 200;
 const KINDS: [&str; 4] = ["ledger", "prover", "relay", "auditor"];
 
 /// The shape of a new cluster. Its fields are the flags of `rootbook init`.
@@ -30,6 +33,12 @@ pub struct Plan {
     /// Auditors with trial keys. Every fifth, from auditor-1, is open
     #[arg(long, value_name = "N", default_value_t = Self::default().auditors)]
     pub auditors: u16,
+    /// Deal the proof servers in turn to this many key ranges. Each holds only its own
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub prover_ranges: u16,
+    /// Split each auditor into this many nodes, one for each key range
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub auditor_ranges: u16,
     /// The first of the consecutive ports that nodes listen on [default: a free range]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
@@ -66,6 +75,8 @@ impl Default for Plan {
             provers: 2,
             relays: 4,
             auditors: 30,
+            prover_ranges: 1,
+            auditor_ranges: 1,
             base_port: None,
             hosts: Vec::new(),
             behind_proxy: false,
@@ -90,18 +101,6 @@ impl std::fmt::Debug for Plan {
     }
 }
 
-/// One node's place in a plan.
-pub(crate) struct Seat {
-    pub name: String,
-    pub role: Role,
-    pub host: String,
-    pub port: Option<u16>,
-    pub public_port: Option<u16>,
-    /// The node's parts of its machine's cores and memory, from 0 to 1.
-    pub share: f64,
-    pub memory_share: f64,
-}
-
 impl Plan {
     pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
         self.check()?;
@@ -109,6 +108,8 @@ impl Plan {
         let mut shared_hosts = self.hosts_for(None).into_iter().cycle();
         let mut seats = Vec::new();
         let counts = [self.ledgers, self.provers, self.relays, self.auditors];
+        let prover_ranges = self.ranges(self.prover_ranges, "--prover-ranges")?;
+        let auditor_ranges = self.ranges(self.auditor_ranges, "--auditor-ranges")?;
         for (kind, count) in KINDS.into_iter().zip(counts) {
             let mut own_hosts = self.hosts_for(Some(kind)).into_iter().cycle();
             for index in 0..count {
@@ -119,20 +120,31 @@ impl Plan {
                     _ if index % OPEN_AUDITOR_EVERY == 0 => Role::OpenAuditor,
                     _ => Role::BlindAuditor,
                 };
-                let host = own_hosts.next().or_else(|| shared_hosts.next());
-                let Some(host) = host.or(self.hosts.is_empty().then_some(LOOPBACK)) else {
-                    bail!("--hosts names no machine for the {kind} nodes");
+                let ranges = match role {
+                    Role::Prover => &prover_ranges[usize::from(index) % prover_ranges.len()..][..1],
+                    _ if role.is_auditor() => &auditor_ranges,
+                    _ => &[None][..],
                 };
-                let mut port_if = |wanted: bool| if wanted { ports.next() } else { None };
-                seats.push(Seat {
-                    name: format!("{kind}-{}", index + 1),
-                    role,
-                    host: host.to_owned(),
-                    port: port_if(!role.is_auditor()),
-                    public_port: port_if(role == Role::Prover),
-                    share: 1.0,
-                    memory_share: 1.0,
-                });
+                let name = format!("{kind}-{}", index + 1);
+                for (number, range) in (1..).zip(ranges) {
+                    let host = own_hosts.next().or_else(|| shared_hosts.next());
+                    let Some(host) = host.or(self.hosts.is_empty().then_some(LOOPBACK)) else {
+                        bail!("--hosts names no machine for the {kind} nodes");
+                    };
+                    let mut port_if = |wanted: bool| if wanted { ports.next() } else { None };
+                    let of = (ranges.len() > 1).then(|| name.clone());
+                    seats.push(Seat {
+                        name: of.as_ref().map_or(name.clone(), |of| format!("{of}-part-{number}")),
+                        role,
+                        host: host.to_owned(),
+                        port: port_if(!role.is_auditor()),
+                        public_port: port_if(role == Role::Prover),
+                        behind_proxy: self.behind_proxy,
+                        part: range.map(|slices| Part { slices, of }),
+                        share: 1.0,
+                        memory_share: 1.0,
+                    });
+                }
             }
         }
         for index in 0..seats.len() {
@@ -147,15 +159,33 @@ impl Plan {
         Ok(seats)
     }
 
+    /// `None` stands for every slice.
+    fn ranges(&self, count: u16, flag: &str) -> Result<Vec<Option<SliceRange>>> {
+        let slicing = Slicing::new(self.slice_bits)?;
+        let ranges = slicing.ranges(count.into());
+        let ranges = ranges.with_context(|| {
+            format!("{flag} must be 1 to {}, the number of slices", slicing.count())
+        })?;
+        Ok(ranges.into_iter().map(|range| (count > 1).then_some(range)).collect())
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(
             matches!(self.ledgers, 1 | 3 | 5 | 7),
             "--ledgers must be 1, 3, 5 or 7: an even number survives no more failures than one fewer"
         );
-        ensure!(self.provers <= 200, "--provers must be at most 200");
+        ensure!(self.provers <= MOST_PROVERS, "--provers must be at most {MOST_PROVERS}");
         ensure!(self.relays <= 64, "--relays must be at most 64");
         ensure!(self.auditors <= 500, "--auditors must be at most 500");
         ensure!((1..=MAX_ROWS).contains(&self.max_rows), "--max-rows must be 1 to {MAX_ROWS}");
+        ensure!(
+            self.prover_ranges <= self.provers.max(1),
+            "--prover-ranges must be at most --provers, or some range would have no proof server"
+        );
+        ensure!(
+            u32::from(self.auditors) * u32::from(self.auditor_ranges) <= 2000,
+            "--auditors times --auditor-ranges must be at most 2000"
+        );
         ensure!(self.slice_bits <= 8, "--slice-bits must be 0 to 8");
         for entry in &self.hosts {
             let (kind, host) = entry.split_once('=').unwrap_or((KINDS[0], entry));
@@ -210,7 +240,14 @@ fn memory_weight(role: Role) -> f64 {
     }
 }
 
-pub(crate) fn check_host(host: &str) -> Result<()> {
+pub(crate) fn parse_address(text: &str) -> Result<(&str, u16)> {
+    let parts = text.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let Some((host, port @ 1..)) = parts else { bail!("{text:?} is not HOST:PORT") };
+    let host = host.trim_matches(['[', ']']);
+    check_host(host).map(|()| (host, port))
+}
+
+fn check_host(host: &str) -> Result<()> {
     let is_label = |label: &str| {
         !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
     };
@@ -252,6 +289,27 @@ mod tests {
         let hosts: String = seats.iter().map(|seat| seat.host.as_str()).collect();
         assert_eq!(hosts, "abcxyxyxyxyx");
         assert_eq!(seats[0].share, 1.0);
+    }
+
+    #[test]
+    fn ranges_are_dealt_to_proof_servers_and_split_each_auditor() {
+        let plan = Plan {
+            provers: 4,
+            prover_ranges: 3,
+            auditors: 1,
+            auditor_ranges: 2,
+            ..Plan::default()
+        };
+        let describe = |seat: Seat| Some(format!("{} {}", seat.name, seat.part?.slices));
+        let parts: Vec<_> = plan.seats().unwrap().into_iter().filter_map(describe).collect();
+        assert_eq!(
+            parts.join(", "),
+            "prover-1 0-20, prover-2 21-41, prover-3 42-63, prover-4 0-20, \
+             auditor-1-part-1 0-31, auditor-1-part-2 32-63"
+        );
+        for (prover_ranges, auditor_ranges) in [(0, 1), (5, 1), (1, 0), (1, 65)] {
+            assert!(Plan { prover_ranges, auditor_ranges, ..plan.clone() }.seats().is_err());
+        }
     }
 
     #[test]

@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures::future::join_all;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
-use rootbook_protocol::Trust;
-use rootbook_wire::{State, Transport};
+use rootbook_protocol::{Slicing, Trust};
+use rootbook_wire::{Member, Role, State, Transport};
 
 use crate::Cluster;
 
@@ -27,12 +27,13 @@ pub struct Probe {
     transport: Transport,
     servers: Vec<(String, ProofServer)>,
     trust: Trust,
+    slicing: Slicing,
 }
 
 impl Probe {
     pub fn new(cluster: &Cluster) -> Result<Self> {
         let (transport, servers) = (cluster.transport()?, cluster.proof_servers()?);
-        Ok(Self { transport, servers, trust: cluster.trust()? })
+        Ok(Self { transport, servers, trust: cluster.trust()?, slicing: cluster.slicing()? })
     }
 
     /// `awaited` are the nodes that ought to be running.
@@ -46,7 +47,13 @@ impl Probe {
             self.proves(server, batch).await.err().map(|fault| (name, fault))
         });
         let faults: Vec<_> = join_all(faults).await.into_iter().flatten().collect();
-        if let Some((name, fault)) = faults.first().filter(|_| faults.len() == self.servers.len()) {
+        let roster = self.transport.roster();
+        let sound = roster
+            .with_role(Role::Prover)
+            .filter(|one| faults.iter().all(|(name, _)| **name != one.name));
+        if let Some((name, fault)) = faults.first()
+            && self.slicing.gap(sound.map(Member::slices)).is_some()
+        {
             return Readiness::Waiting(format!("{name} cannot prove batch {batch}: {fault}"));
         }
         let mut nodes = status.nodes.iter().filter(|node| awaited.contains(&node.name));

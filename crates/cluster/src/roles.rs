@@ -27,7 +27,9 @@ pub enum Part {
 
 impl Part {
     pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
+        let slices = folder.roster().ok().and_then(|roster| roster.named(&config.name)?.slices());
         let size = |replica: &mut rootbook_replica::Settings| {
+            replica.slices = slices.or(replica.slices);
             if replica.store.memory_mib == 0 {
                 replica.store.memory_mib = config.machine.memory_mib();
             }
@@ -48,6 +50,10 @@ impl Part {
                 let mut settings: rootbook_prover::Settings = settings(folder, config)?;
                 settings.public_address = public.listen.clone();
                 size(&mut settings.replica);
+                ensure!(
+                    settings.replica.slices == slices,
+                    "`settings.replica.slices`: a proof server's range goes in the roster, which others route by"
+                );
                 Self::Prover(public.exposure(folder)?, settings)
             }
             (Role::Relay, ..) => Self::Relay(settings(folder, config)?),

@@ -112,7 +112,14 @@ fn make_nodes(
     for (place, role) in roles.concat().into_iter().enumerate() {
         let (name, key) = (format!("{}-{place}", role.kind()), NodeKey::generate());
         let address = Some(format!("127.0.0.1:{}", base_port + place));
-        members.push(Member { name, role, key: key.public(), address, public_url: None });
+        members.push(Member {
+            name,
+            role,
+            key: key.public(),
+            address,
+            public_url: None,
+            part: None,
+        });
         keys.push(key);
     }
     let (roster, authority) = (Roster::new(members)?, Authority::new(NodeKey::generate()));

@@ -13,6 +13,7 @@ mod entry;
 mod tree;
 
 // Who signs, and what.
+mod joint_receipt;
 mod keys;
 
 mod slicing;
@@ -55,6 +56,7 @@ pub use entry::{Account, Asset, NameError, Nonce, ProofKey, Secret, Tag, value_h
 pub use evidence::{Evidence, Fault, Finding, Unfounded};
 pub use frame::FrameKind;
 pub use header::{Header, HeaderHash, LedgerId, LinkError, SignedHeader};
+pub use joint_receipt::{Claim, JointReceipt};
 pub use keys::{KeyId, PublicKey, Signature, SigningKey};
 pub use proof::{PathProof, Proof, ProofError};
 pub use published::{Crown, Published, SliceSummary};

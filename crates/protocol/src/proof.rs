@@ -141,11 +141,28 @@ impl Proof {
         root: &Root,
         paths: &[Path],
     ) -> Result<Vec<Option<ValueHash>>, ProofError> {
+        self.read(root, paths, None)
+    }
+
+    /// Undoes [`Self::join`]: the walk of each of `paths`, if the proof holds for them.
+    pub fn split(&self, root: &Root, paths: &[Path]) -> Result<Vec<(Path, PathProof)>, ProofError> {
+        let mut walks = vec![PathProof::default(); paths.len()];
+        self.read(root, paths, Some(&mut walks))?;
+        walks.iter_mut().for_each(|walk| walk.siblings.reverse());
+        Ok(paths.iter().copied().zip(walks).collect())
+    }
+
+    fn read(
+        &self,
+        root: &Root,
+        paths: &[Path],
+        walks: Option<&mut [PathProof]>,
+    ) -> Result<Vec<Option<ValueHash>>, ProofError> {
         require(!paths.is_empty(), "a proof is for at least one path")?;
         let mut asked: Vec<_> = paths.iter().zip(0..).collect();
         asked.sort_unstable();
         let mut verifier =
-            Verifier { reader: Reader::new(&self.0), found: vec![None; paths.len()] };
+            Verifier { reader: Reader::new(&self.0), found: vec![None; paths.len()], walks };
         verifier.reader.preamble(KIND)?;
         let (_, hash) = verifier.subtree(&asked, &Path::ZERO, 0)?;
         verifier.reader.finish()?;
@@ -156,6 +173,8 @@ impl Proof {
 struct Verifier<'a> {
     reader: Reader<'a>,
     found: Vec<Option<ValueHash>>,
+    /// If wanted, each path's walk, with its siblings from the bottom up.
+    walks: Option<&'a mut [PathProof]>,
 }
 
 impl Verifier<'_> {
@@ -175,17 +194,26 @@ impl Verifier<'_> {
                 for (_, place) in asked.iter().filter(|(path, _)| **path == leaf.path) {
                     self.found[*place] = Some(leaf.value_hash);
                 }
+                self.note(asked, |walk| walk.end = Some(leaf));
                 leaf.hash()
             }
             (Node::Inner, false) => {
-                let (left, right) = split(asked, depth, |asked| asked.0);
-                let (left, left_hash) = self.subtree(left, below, depth + 1)?;
-                let (right, right_hash) = self.subtree(right, below, depth + 1)?;
+                let (going_left, going_right) = split(asked, depth, |asked| asked.0);
+                let (left, left_hash) = self.subtree(going_left, below, depth + 1)?;
+                let (right, right_hash) = self.subtree(going_right, below, depth + 1)?;
                 require(!Node::are_lifted(left, right), "an inner node has under two entries")?;
+                self.note(going_left, |walk| walk.siblings.push(right_hash));
+                self.note(going_right, |walk| walk.siblings.push(left_hash));
                 Hash::inner(&left_hash, &right_hash)
             }
             _ => return Err(DecodeError::Invalid("the proof is for other paths")),
         };
         Ok((node, hash))
+    }
+
+    fn note(&mut self, asked: &[(&Path, usize)], note: impl Fn(&mut PathProof)) {
+        if let Some(walks) = &mut self.walks {
+            asked.iter().for_each(|&(_, place)| note(&mut walks[place]));
+        }
     }
 }

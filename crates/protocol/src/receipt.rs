@@ -2,10 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::answer::verify_balances;
 use crate::{Account, Amount, AnswerError, Asset, Attested, Certificate, Cosignature, Credential};
 use crate::{Header, Holding, Nonce, Proof, ProofAnswer, ProofKey, Root, SignedHeader};
-use crate::{Trust, TrustError};
+use crate::{JointReceipt, Trust, TrustError};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,56 +63,11 @@ impl Receipt {
 
     /// Puts together the answer for one asset and what vouches for its root. It checks nothing.
     pub fn new(credential: &Credential, asset: Asset, answer: ProofAnswer, root: Attested) -> Self {
-        let balance = answer.balances.first().copied().filter(|amount| !amount.is_zero());
-        let absent = balance.is_none();
-        Self {
-            version: Self::VERSION,
-            account: credential.account().clone(),
-            asset,
-            balance,
-            batch: answer.batch,
-            root: answer.root,
-            stale: answer.stale,
-            nonce: credential.proof_key.nonce(&asset),
-            reveals_proof_key: absent,
-            proof_key: absent.then_some(credential.proof_key),
-            certificate: absent.then(|| credential.certificate.clone()),
-            proof: answer.proof,
-            header: root.header,
-            handovers: root.handovers,
-            cosignatures: root.cosignatures,
-        }
+        let joint = JointReceipt::new(credential, &[asset], answer, root);
+        joint.single(joint.entries[0], joint.proof.clone())
     }
 
     pub fn verify(&self, trust: &Trust) -> Result<Statement, ReceiptError> {
-        if self.version != Self::VERSION {
-            return Err(ReceiptError::Version(self.version));
-        }
-        let trusted = trust.check(&Attested {
-            header: self.header,
-            handovers: self.handovers.clone(),
-            cosignatures: self.cosignatures.clone(),
-        })?;
-        let header = trusted.header;
-        if (self.batch, self.root) != (header.batch, header.post_root) {
-            return Err(ReceiptError::OtherHeader);
-        }
-        match (self.balance, self.reveals_proof_key, &self.proof_key, &self.certificate) {
-            (Some(amount), false, None, None) if !amount.is_zero() => {}
-            (None, true, Some(proof_key), Some(certificate)) => {
-                let is_certified = certificate.is_signed(&trusted.keyring)
-                    && certificate.names(&self.account, proof_key)
-                    && proof_key.nonce(&self.asset) == self.nonce;
-                if !is_certified {
-                    return Err(ReceiptError::Uncertified);
-                }
-            }
-            _ => return Err(ReceiptError::Shape),
-        }
-        let entry = (self.nonce.tag(&self.account, &self.asset), self.asset);
-        let claimed = self.balance.unwrap_or_default();
-        let holding = verify_balances(&self.proof, &header.post_root, &[entry], &[claimed])?[0];
-        let (account, asset) = (self.account.clone(), self.asset);
-        Ok(Statement { account, asset, holding, header, cosigners: trusted.cosigners })
+        Ok(JointReceipt::from(self.clone()).verify(trust)?.remove(0))
     }
 }

@@ -47,6 +47,23 @@ impl Slicing {
     pub fn all(self) -> SliceRange {
         SliceRange { first: 0, last: (self.count() - 1) as u8 }
     }
+
+    /// All the slices in `count` ranges, as even as can be. `None` unless each gets a slice.
+    pub fn ranges(self, count: usize) -> Option<Vec<SliceRange>> {
+        let start = |index| index * self.count() / count;
+        let range =
+            |index| SliceRange { first: start(index) as u8, last: (start(index + 1) - 1) as u8 };
+        (1..=self.count()).contains(&count).then(|| (0..count).map(range).collect())
+    }
+
+    /// The first run of slices that nobody holds. A holder with no range holds them all.
+    pub fn gap(self, held: impl IntoIterator<Item = Option<SliceRange>>) -> Option<SliceRange> {
+        let held: Vec<_> = held.into_iter().map(|range| range.unwrap_or(self.all())).collect();
+        let is_unheld = |slice: &usize| held.iter().all(|range| !range.contains(*slice));
+        let first = (0..self.count()).find(is_unheld)?;
+        let last = (first..self.count()).take_while(is_unheld).last()?;
+        Some(SliceRange { first: first as u8, last: last as u8 })
+    }
 }
 
 impl TryFrom<u8> for Slicing {

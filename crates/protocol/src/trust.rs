@@ -172,27 +172,37 @@ impl Trust {
         header: &Header,
         cosignatures: &[Cosignature],
     ) -> Result<usize, TrustError> {
-        let known: Vec<_> =
-            cosignatures.iter().filter_map(|one| Some((self.auditor_of(one)?, one))).collect();
-        // Coverage can only drop at the first slice, or just past the end of somebody's range.
-        let mut edges = BTreeSet::from([0]);
-        edges.extend(known.iter().map(|(_, one)| one.slices.last() + 1));
-        let fewest = |requirement: &Requirement| {
-            let covering = |&slice: &usize| {
-                let counted = known.iter().filter(|(auditor, one)| {
-                    one.slices.contains(slice) && requirement.counts(auditor, one)
-                });
-                counted.map(|(auditor, _)| &auditor.name).collect::<BTreeSet<_>>().len()
-            };
-            edges.range(..header.slicing.count()).map(covering).min().unwrap_or(0)
-        };
         for requirement in &self.require {
-            let found = fewest(requirement);
+            let found = self.fewest(requirement, header, cosignatures);
             if found < requirement.at_least {
                 return Err(TrustError::TooFewCosigners { needed: requirement.clone(), found });
             }
         }
-        Ok(fewest(&Requirement { at_least: 0, open: false, group: None }))
+        Ok(self.cosigners(header, cosignatures))
+    }
+
+    /// How many auditors cover the least covered slice, whether or not that is enough.
+    pub fn cosigners(&self, header: &Header, cosignatures: &[Cosignature]) -> usize {
+        self.fewest(&Requirement { at_least: 0, open: false, group: None }, header, cosignatures)
+    }
+
+    fn fewest(
+        &self,
+        requirement: &Requirement,
+        header: &Header,
+        cosignatures: &[Cosignature],
+    ) -> usize {
+        let known = cosignatures.iter().filter_map(|one| Some((self.auditor_of(one)?, one)));
+        let counted: Vec<_> =
+            known.filter(|(auditor, one)| requirement.counts(auditor, one)).collect();
+        // Coverage can only drop at the first slice, or just past the end of somebody's range.
+        let mut edges = BTreeSet::from([0]);
+        edges.extend(counted.iter().map(|(_, one)| one.slices.last() + 1));
+        let covering = |&slice: &usize| {
+            let holders = counted.iter().filter(|(_, one)| one.slices.contains(slice));
+            holders.map(|(auditor, _)| &auditor.name).collect::<BTreeSet<_>>().len()
+        };
+        edges.range(..header.slicing.count()).map(covering).min().unwrap_or(0)
     }
 }
 

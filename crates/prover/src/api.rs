@@ -12,8 +12,9 @@ use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::freshness::Verdict;
+use crate::freshness::{ALLOWED_LAG, Verdict};
 use crate::prover::{Prover, catching_up};
+use crate::routing::{self, Leeway};
 
 /// Room for the most tags as indented JSON.
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
@@ -55,15 +56,21 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     let (mut answer, verdict) = if let Some(batch) = batch {
         // Proved before the round, during which the oldest root could leave the window.
         let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
-        (prover.prove(pinned, tags).await?, prover.verdict(catch_up).await)
+        (routing::prove(prover, pinned, tags, Leeway::None).await?, prover.verdict(catch_up).await)
     } else {
         let verdict = prover.verdict(catch_up).await;
         if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
             // That seal may never commit, and the answer is fresh without it.
             let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
         }
-        let answer = prover.prove(prover.newest()?, tags).await?;
-        // A repair may have set the server back since the round.
+        let pinned = prover.newest()?;
+        let leeway = Leeway::BackTo(match verdict {
+            Verdict::Fresh { ledger_at_most } if catch_up => ledger_at_most,
+            Verdict::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
+            Verdict::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
+        });
+        let answer = routing::prove(prover, pinned, tags, leeway).await?;
+        // A repair, or another range's holder, may have set the answer back since the round.
         let verdict = verdict.holding(answer.batch);
         (answer, verdict)
     };
@@ -84,7 +91,9 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let header = &signed.header;
     let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
     let handovers = handovers.map_err(|_| catching_up())?;
-    let enough = prover.board.wait_for(header, |held| held.len() >= cosigners);
+    let enough = prover.board.wait_for(header, |held| {
+        held.len() >= cosigners && prover.trust.borrow().cosigners(header, held) >= cosigners
+    });
     let cosignatures =
         timeout_at(deadline, enough).await.unwrap_or_else(|_| prover.board.cosignatures(header));
     let attested = Attested { header: signed, handovers, cosignatures };

@@ -9,6 +9,7 @@ mod gate;
 mod handovers;
 mod prover;
 mod proving;
+mod routing;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -20,12 +21,13 @@ use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_replica::Follower;
-use rootbook_wire::{Exposure, Method, PublicServer, Refusal, Request, Transport, reply};
+use rootbook_wire::{Caller, Exposure, Method, PublicServer, Refusal, Request};
+use rootbook_wire::{Role, Transport, reply};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use prover::Prover;
-pub use settings::{RoundSettings, Settings};
+pub use settings::{RoundSettings, RoutingSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 pub async fn run(
@@ -44,7 +46,8 @@ pub async fn run(
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
-    let prover = Arc::new(Prover::new(&host, trust, &follower, board.clone(), &settings));
+    let prover =
+        Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), &settings));
 
     // Every request waits on the rounds, so they have a task to themselves.
     let _rounds = AbortOnDropHandle::new(tokio::spawn({
@@ -71,12 +74,16 @@ pub async fn run(
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
-        move |_, request: Request| {
+        move |caller: Caller, request: Request| {
             let (prover, transport) = (prover.clone(), transport.clone());
             async move {
                 match (request.method(), request.uri().path()) {
                     (&Method::GET, "/v1/status") => {
                         Ok(reply::json(&prover.status(transport.name()).await))
+                    }
+                    (&Method::POST, routing::SHARES_PATH) => {
+                        caller.require(&[Role::Prover])?;
+                        routing::serve_share(&prover, request).await
                     }
                     _ => Err(Refusal::no_route()),
                 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust};
 use rootbook_host::{Host, Lane, Turns};
-use rootbook_protocol::{ProofAnswer, Tag};
+use rootbook_protocol::{SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
-use rootbook_wire::{NodeStatus, Refusal, Role, State};
+use rootbook_wire::{NodeStatus, Refusal, Role, State, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -15,7 +15,8 @@ use crate::Settings;
 use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::gate::Gate;
 use crate::handovers::Handovers;
-use crate::proving::prove;
+use crate::proving::{Proved, prove};
+use crate::routing::Holders;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -30,11 +31,13 @@ pub struct Prover {
     pub board: Board,
     pub handovers: Handovers,
     pub freshness: Freshness,
+    pub holders: Holders,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Gate,
     pub root_waits: Gate,
     pub batch_wait: Duration,
+    slices: Option<SliceRange>,
     long_proofs: Turns,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
@@ -43,6 +46,7 @@ pub struct Prover {
 impl Prover {
     pub fn new(
         host: &Host,
+        transport: &Transport,
         trust: LiveTrust,
         follower: &Follower,
         board: Board,
@@ -53,7 +57,9 @@ impl Prover {
             board,
             handovers: Handovers::default(),
             freshness: Freshness::default(),
+            holders: Holders::new(transport.clone(), settings.routing),
             trust,
+            slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
             requests: Gate::new(settings.requests_at_once, "requests"),
             large_requests: Gate::new(settings.large_requests_at_once, "large requests"),
@@ -117,12 +123,24 @@ impl Prover {
 
     /// Pins `batch`, waiting until `deadline` if it is just ahead.
     pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
-        let mut pinned = self.reader.pin(batch);
-        if matches!(pinned, Err(PinError::NotYet { newest }) if batch - newest <= JUST_AHEAD) {
+        self.wait_if_just_ahead(batch, deadline).await;
+        self.pin(batch)
+    }
+
+    pub fn pin(&self, batch: u64) -> Result<Pinned, Refusal> {
+        self.reader.pin(batch).map_err(|error| self.refuse(batch, error))
+    }
+
+    pub async fn wait_if_just_ahead(&self, batch: u64, deadline: Instant) {
+        let ahead = self.reader.window().map_or(0, |held| batch.saturating_sub(*held.end()));
+        if (1..=JUST_AHEAD).contains(&ahead) && !self.is_halted() {
             let _ = timeout_at(deadline, self.until_held(batch)).await;
-            pinned = self.reader.pin(batch);
         }
-        pinned.map_err(|error| self.refuse(batch, error))
+    }
+
+    /// Whether this server's own slices are enough to prove `tag`.
+    pub fn holds(&self, pinned: &Pinned, tag: &Tag) -> bool {
+        self.slices.is_none_or(|range| range.contains(pinned.slice_to_prove(&tag.path())))
     }
 
     fn refuse(&self, batch: u64, error: PinError) -> Refusal {
@@ -138,15 +156,20 @@ impl Prover {
         }
     }
 
-    pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<ProofAnswer, Refusal> {
-        let batch = pinned.published().batch();
-        let proved = if tags.len() <= INLINE_TAGS {
-            prove(&self.reader, &pinned, &tags)
-        } else {
-            // Not the compute lane: a flood of these must not delay the next batch.
-            let reader = self.reader.clone();
-            self.long_proofs.run(move || prove(&reader, &pinned, &tags)).await
-        };
+    /// Runs a `job` whose cost grows with its number of `tags`.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        tags: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        // Not the compute lane: a flood of these must not delay the next batch.
+        if tags <= INLINE_TAGS { job() } else { self.long_proofs.run(job).await }
+    }
+
+    /// From this server's own slices.
+    pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<Proved, Refusal> {
+        let (batch, reader) = (pinned.published().batch(), self.reader.clone());
+        let proved = self.work(tags.len(), move || prove(&reader, &pinned, &tags)).await;
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
             _ => Refusal::unavailable(format!("{error}: ask another proof server")),

@@ -3,23 +3,27 @@
 use rootbook_protocol::{Amount, Asset, Proof, ProofAnswer, Tag};
 use rootbook_replica::{Pinned, ProveError, Reader};
 
+/// An answer, and the entries that it is checked against.
+pub struct Proved {
+    pub answer: ProofAnswer,
+    pub entries: Vec<(Tag, Asset)>,
+}
+
 /// The proof for `tags`, which are not empty. Memory and disks rot, so nothing leaves unchecked,
 /// and a slice that gives a bad proof is reported to `reader` for repair. The answer is stale
 /// until its caller knows better.
-pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<ProofAnswer, ProveError> {
+pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<Proved, ProveError> {
     if let Some(answer) = checked(pinned, tags)? {
         return Ok(answer);
     }
     let culprit = tags.iter().find(|&&tag| matches!(checked(pinned, &[tag]), Ok(None)));
-    let published = pinned.published();
-    let path = published.crown().path_to_prove(&culprit.unwrap_or(&tags[0]).path());
-    let slice = published.header().slicing.slice_of(&path);
+    let slice = pinned.slice_to_prove(&culprit.unwrap_or(&tags[0]).path());
     reader.report_damage(slice);
     Err(ProveError::Damaged { slice })
 }
 
 /// `None` if what the tree gave does not verify.
-fn checked(pinned: &Pinned, tags: &[Tag]) -> Result<Option<ProofAnswer>, ProveError> {
+fn checked(pinned: &Pinned, tags: &[Tag]) -> Result<Option<Proved>, ProveError> {
     let unnamed = Asset::new(b"-").expect("that is a valid name");
     let mut walks = Vec::with_capacity(tags.len());
     let mut entries = Vec::with_capacity(tags.len());
@@ -36,5 +40,5 @@ fn checked(pinned: &Pinned, tags: &[Tag]) -> Result<Option<ProofAnswer>, ProveEr
     let header = pinned.published().header();
     let (batch, root) = (header.batch, header.post_root);
     let answer = ProofAnswer { batch, root, stale: true, balances, proof: Proof::join(&walks) };
-    Ok(answer.verify(&root, &entries).is_ok().then_some(answer))
+    Ok(answer.verify(&root, &entries).is_ok().then_some(Proved { answer, entries }))
 }

@@ -21,6 +21,7 @@ pub struct Settings {
     /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
     pub rounds: RoundSettings,
+    pub routing: RoutingSettings,
     pub limits: Limits,
     pub feed: ClientSettings,
     pub board: BoardSettings,
@@ -36,6 +37,7 @@ impl Default for Settings {
             large_requests_at_once: 128,
             root_waits_at_once: 4_096,
             rounds: RoundSettings::default(),
+            routing: RoutingSettings::default(),
             limits: Limits::default(),
             feed: ClientSettings::default(),
             board: BoardSettings::default(),
@@ -69,5 +71,26 @@ impl RoundSettings {
     pub(crate) fn period(&self, servers: usize) -> Duration {
         let own = Duration::from_secs(1) / self.per_s.get();
         own.max(Duration::from_secs(servers as u64) / self.cluster_per_s.get())
+    }
+}
+
+/// How a server that holds a key range asks the holders of other ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoutingSettings {
+    /// How long one holder may take before the next is asked as well.
+    pub hedge_ms: u64,
+    /// How long a holder that failed or was slow is asked last.
+    pub shun_ms: u64,
+    /// All the asking for one request. Then it gets 503.
+    pub timeout_ms: u64,
+    /// Calls under way to each holder, each on a connection of its own. More wait their turn.
+    pub calls_at_once: NonZero<u8>,
+}
+
+impl Default for RoutingSettings {
+    fn default() -> Self {
+        let calls_at_once = const { NonZero::new(64).unwrap() };
+        Self { hedge_ms: 50, shun_ms: 1_000, timeout_ms: 2_000, calls_at_once }
     }
 }

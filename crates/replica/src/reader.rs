@@ -168,6 +168,13 @@ impl<R: Kept> Pinned<R> {
         &self.edition().assets
     }
 
+    /// The slice that [`Self::prove`] reads: the path's own, unless its walk ends on a leaf that was
+    /// lifted out of another.
+    pub fn slice_to_prove(&self, path: &Path) -> usize {
+        let edition = self.edition();
+        edition.header().slicing.slice_of(&edition.crown.path_to_prove(path))
+    }
+
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
     pub fn prove(&self, path: &Path) -> Result<(PathProof, Option<R>), ProveError> {
         let edition = self.edition();

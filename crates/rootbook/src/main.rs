@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
-use commands::{auditor, books, check, explain, prove, run, status, submit};
+use commands::{auditor, books, check, explain, prove, prover, run, signing_key, status, submit};
 use output::Output;
 
 #[global_allocator]
@@ -57,6 +57,12 @@ enum Command {
     /// Make an outside auditor's key, or enrol or revoke an auditor
     #[command(subcommand)]
     Auditor(auditor::Auditor),
+    /// Add or remove a proof server, for all keys or for a range of them
+    #[command(subcommand)]
+    Prover(prover::Prover),
+    /// Change the key that signs the ledger's headers
+    #[command(subcommand)]
+    SigningKey(signing_key::SigningKey),
     /// Give a ledger node or relay a new address
     Move(run::Move),
     /// Make a ledger node's data on its own machine, after `init --no-data`
@@ -92,6 +98,8 @@ impl Command {
             Self::Verify(verify) => verify.run(output),
             Self::Root(root) => root.run(output),
             Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
+            Self::Prover(prover) => prover.run(output),
+            Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Move(moving) => moving.run(output),
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Check(check) => check.run(output),

@@ -24,6 +24,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         key: key.public(),
         address: Some(format!("127.0.0.1:{}", server.port()?)),
         public_url: None,
+        part: None,
     }])?);
     let swallow =
         |_, request| async { read_body(request, BATCH_BYTES).await.map(|_| reply::empty()) };

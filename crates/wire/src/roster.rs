@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
@@ -63,9 +64,31 @@ pub struct Member {
     /// Where users reach a proof server, such as `http://127.0.0.1:7100`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_url: Option<String>,
+    /// Set for a proof server or an auditor that holds only a key range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    pub slices: SliceRange,
+    /// The auditor that it is a part of, by its name in the trust file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub of: Option<String>,
 }
 
 impl Member {
+    /// `None` means all of them.
+    pub fn slices(&self) -> Option<SliceRange> {
+        self.part.as_ref().map(|part| part.slices)
+    }
+
+    /// The name that its cosignatures count under.
+    pub fn auditor_name(&self) -> &str {
+        self.part.as_ref().and_then(|part| part.of.as_deref()).unwrap_or(&self.name)
+    }
+
     /// Refuses with 403 unless the member has one of `roles`.
     pub fn require(&self, roles: &[Role]) -> Result<(), Refusal> {
         if roles.contains(&self.role) {
@@ -101,9 +124,11 @@ pub enum RosterError {
 impl Roster {
     pub fn new(members: Vec<Member>) -> Result<Self, RosterError> {
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for Member { name, key, .. } in &members {
-            if !is_dns_label(name) {
-                return Err(RosterError::BadName(name.clone()));
+        for member @ Member { name, key, .. } in &members {
+            if let Some(bad) =
+                [name, member.auditor_name()].into_iter().find(|it| !is_dns_label(it))
+            {
+                return Err(RosterError::BadName(bad.into()));
             }
             if !names.insert(name) {
                 return Err(RosterError::RepeatedName(name.clone()));

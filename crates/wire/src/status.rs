@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
+use crate::{Part, Role};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -46,12 +46,30 @@ pub struct NodeStatus {
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
+    /// From the roster of whoever asks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Part>,
 }
 
 impl NodeStatus {
+    /// The name that its cosignatures count under.
+    pub fn auditor_name(&self) -> &str {
+        self.part.as_ref().and_then(|part| part.of.as_deref()).unwrap_or(&self.name)
+    }
+
     /// A node that holds no batch.
     pub fn new(name: impl Into<String>, role: Role, state: State) -> Self {
         let name = name.into();
-        Self { name, role, state, batch: None, root: None, id: None, leader: false, detail: None }
+        Self {
+            name,
+            role,
+            state,
+            batch: None,
+            root: None,
+            id: None,
+            leader: false,
+            detail: None,
+            part: None,
+        }
     }
 }

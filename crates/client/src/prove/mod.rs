@@ -5,8 +5,8 @@ mod server;
 use std::time::Duration;
 
 use rootbook_protocol::{
-    Asset, Credential, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement, Trust,
-    TrustError,
+    Asset, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement,
+    Trust, TrustError,
 };
 use tokio::time::{Instant, sleep};
 
@@ -24,8 +24,17 @@ pub struct Proven {
     pub statement: Statement,
 }
 
+/// A joint receipt that has verified, and what it proves of each asset, in the order asked.
+#[derive(Clone, Debug)]
+pub struct ProvenJointly {
+    pub receipt: JointReceipt,
+    pub statements: Vec<Statement>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ProveError {
+    #[error("one proof covers 1 to {} assets, not {asked}", ProofRequest::MAX_TAGS)]
+    AssetCount { asked: usize },
     #[error("there is no proof server to ask")]
     NoServers,
     #[error("{url}: {error}")]
@@ -42,7 +51,7 @@ impl ProveError {
     /// Of several servers' failures, the user is shown the one that says most.
     fn weight(&self) -> u8 {
         match self {
-            Self::NoServers => 0,
+            Self::AssetCount { .. } | Self::NoServers => 0,
             Self::Fetch { error: FetchError::Failed(_), .. } => 1,
             Self::Fetch { error: FetchError::Unavailable(_), .. } => 2,
             Self::Fetch { .. } => 3,
@@ -67,10 +76,10 @@ pub struct ProofClient {
     patience: Duration,
 }
 
-/// What one call of [`ProofClient::prove`] is after.
+/// What one call of [`ProofClient::prove_all`] is after.
 struct Question<'a> {
     credential: &'a Credential,
-    asset: Asset,
+    assets: &'a [Asset],
     request: ProofRequest,
     deadline: Instant,
 }
@@ -93,14 +102,28 @@ impl ProofClient {
         asset: Asset,
         batch: Option<u64>,
     ) -> Result<Proven, ProveError> {
-        let tag = credential.proof_key.nonce(&asset).tag(credential.account(), &asset);
-        let request = ProofRequest { batch, tags: vec![tag] };
+        let ProvenJointly { receipt, mut statements } =
+            self.prove_all(credential, &[asset], batch).await?;
+        let receipt = receipt.separate().expect("its proof has verified").remove(0);
+        Ok(Proven { receipt, statement: statements.remove(0) })
+    }
+
+    /// Like [`Self::prove`] for up to 1,000 assets, with one root and one proof for them all.
+    pub async fn prove_all(
+        &self,
+        credential: &Credential,
+        assets: &[Asset],
+        batch: Option<u64>,
+    ) -> Result<ProvenJointly, ProveError> {
+        let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
+        let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };
+        request.validate().map_err(|_| ProveError::AssetCount { asked: assets.len() })?;
         let deadline = Instant::now() + self.patience;
-        let question = Question { credential, asset, request, deadline };
+        let question = Question { credential, assets, request, deadline };
         // An answer is kept while it lacks only cosignatures. Asking afresh each turn would chase
         // a root that is always newer than slow auditors.
         let mut answers = vec![None; self.servers.len()];
-        let mut stale: Option<Proven> = None;
+        let mut stale: Option<ProvenJointly> = None;
         loop {
             let mut failures = Vec::new();
             for (server, answer) in self.servers.iter().zip(&mut answers) {
@@ -130,8 +153,8 @@ impl ProofClient {
         server: &ProofServer,
         question: &Question<'_>,
         kept: &mut Option<ProofAnswer>,
-    ) -> Result<Proven, ProveError> {
-        let Question { credential, asset, request, deadline } = question;
+    ) -> Result<ProvenJointly, ProveError> {
+        let Question { credential, assets, request, deadline } = question;
         let failed = |error| ProveError::Fetch { url: server.url().into(), error };
         let invalid = |error| ProveError::Invalid { url: server.url().into(), error };
         let answer = match kept.take() {
@@ -147,10 +170,10 @@ impl ProofClient {
         loop {
             let wait = turn_end.saturating_duration_since(Instant::now());
             let root = server.root(Some(batch), wanted, wait).await.map_err(failed)?;
-            let held = root.cosignatures.len();
-            let receipt = Receipt::new(credential, *asset, answer.clone(), root);
+            let held = self.trust.cosigners(&root.header.header, &root.cosignatures);
+            let receipt = JointReceipt::new(credential, assets, answer.clone(), root);
             match receipt.verify(&self.trust) {
-                Ok(statement) => return Ok(Proven { receipt, statement }),
+                Ok(statements) => return Ok(ProvenJointly { receipt, statements }),
                 Err(ReceiptError::Trust(shortfall @ TrustError::TooFewCosigners { .. })) => {
                     if held < wanted || wait.is_zero() {
                         *kept = Some(answer);

@@ -83,7 +83,7 @@ impl ProofServer {
     }
 
     /// A batch's header, or the newest, with its cosignatures. The server waits up to `wait` for
-    /// the batch and for `cosigners` cosignatures, and then answers with those that it has.
+    /// the batch and until `cosigners` auditors cover every slice, and then answers with what it has.
     pub async fn root(
         &self,
         batch: Option<u64>,

@@ -112,6 +112,7 @@ impl Cluster {
             key: [at as u8; 32],
             address: Some(node.address.clone()),
             public_url: None,
+            part: None,
         };
         let exchange = Member {
             name: "exchange".into(),
@@ -119,6 +120,7 @@ impl Cluster {
             key: [99; 32],
             address: None,
             public_url: None,
+            part: None,
         };
         Roster::new(self.nodes.iter().enumerate().map(member).chain([exchange]).collect()).unwrap()
     }

@@ -61,6 +61,7 @@ mod tests {
             key: [index; 32],
             address: None,
             public_url: None,
+            part: None,
         });
         Roster::new(members.collect()).unwrap()
     }

@@ -92,6 +92,7 @@ impl Cluster {
             key: [number; 32],
             address: (role == Role::Ledger).then(|| name.into()),
             public_url: None,
+            part: None,
         };
         let roster = Roster::new(ledgers.chain(others).zip(0..).map(member).collect()).unwrap();
         let machine = |name: &String| Machine {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Attested, TrustError};
+use rootbook_protocol::{Attested, Cosignature, TrustError};
 
 use super::Shared;
 use crate::judge::Failure;
@@ -32,7 +32,7 @@ struct Watch<'a> {
     shared: &'a Shared,
     batch: u64,
     cosigned: bool,
-    /// How many cosignatures to wait for next.
+    /// How many cosigners to wait for next.
     wanted: usize,
 }
 
@@ -56,10 +56,11 @@ impl Watch<'_> {
                 shared.waiting.lock().audited.remove(&batch);
                 return Ok(true);
             }
-            let held = attested.cosignatures.len();
+            let held =
+                shared.judge.trust.cosigners(&attested.header.header, &attested.cosignatures);
             let timed_out = held < self.wanted;
             self.wanted = match (self.cosigned, timed_out) {
-                (true, _) => held + missing,
+                (true, _) => shared.live_auditors().len().max(held + 1),
                 (false, true) => self.wanted,
                 // Enough in number, but not of the kinds that the trust file demands.
                 (false, false) => held + 1,
@@ -82,8 +83,13 @@ impl Watch<'_> {
 
     fn missing_auditors(&self, attested: &Attested) -> usize {
         let trust = &self.shared.judge.trust;
-        let cosigners = || attested.cosignatures.iter().filter_map(|one| trust.auditor_of(one));
-        let live = self.shared.live_auditors();
-        live.iter().filter(|&name| cosigners().all(|auditor| auditor.name != *name)).count()
+        let is_missing = |name: &&String| {
+            let is_own = |one: &&Cosignature| {
+                trust.auditor_of(one).is_some_and(|auditor| auditor.name == **name)
+            };
+            let ranges = attested.cosignatures.iter().filter(is_own).map(|one| Some(one.slices));
+            attested.header.header.slicing.gap(ranges).is_some()
+        };
+        self.shared.live_auditors().iter().filter(is_missing).count()
     }
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rootbook_client::prove::ProofServer;
-use rootbook_client::status::status;
+use rootbook_client::status::{auditors, status};
 use rootbook_client::submit::{Outcome, Submitter};
 use rootbook_cluster::Cluster;
 use rootbook_protocol::Root;
@@ -237,9 +237,8 @@ impl Shared {
 
     fn live_auditors(&self) -> Vec<String> {
         let nodes = self.nodes.lock();
-        let is_live = |node: &&NodeStatus| matches!(node.state, State::Ready | State::Stale);
-        let auditors = nodes.iter().filter(|node| node.role.is_auditor());
-        auditors.filter(is_live).map(|node| node.name.clone()).collect()
+        let live = auditors(&nodes).into_iter().filter(|&(_, is_live)| is_live);
+        live.map(|(name, _)| name.to_owned()).collect()
     }
 
     /// Slots whose balances tell `batch` from the batches on either side of it.

@@ -36,6 +36,8 @@ fn every_set_of_paths_is_proved_in_every_small_tree() {
                     |path| leaves.iter().find(|leaf| leaf.path == path).map(|leaf| leaf.value_hash);
                 let expected: Vec<_> = asked.iter().copied().map(value).collect();
                 assert_eq!(prove(&leaves, &asked).verify(&root, &asked), Ok(expected));
+                let walks = asked.iter().map(|path| (*path, walk(&leaves, path, 0))).collect();
+                assert_eq!(prove(&leaves, &asked).split(&root, &asked), Ok(walks));
             }
         }
     }

@@ -43,6 +43,7 @@ impl Fixture {
             key,
             address,
             public_url: None,
+            part: None,
         };
         let mut members = vec![member("prover".into(), Role::Prover, [255; 32], None)];
         let mut started = Vec::new();

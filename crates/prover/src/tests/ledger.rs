@@ -155,6 +155,16 @@ impl Ledger {
         }
     }
 
+    /// Signs a batch whose deltas do not give the totals that it commits to.
+    pub async fn publish_false_totals(&mut self) {
+        let sound = batch(self.headers.last(), self.signing_key, self.signing_key);
+        let (mut header, mut table) = (*sound.header(), sound.published.table.clone());
+        table[0].totals = Digest::ZERO;
+        header.table = SliceSummary::table_digest(&table);
+        let published = Arc::new(Published { signed: header.sign(&key(self.signing_key)), table });
+        self.archive.append(Batch { published, ..sound }).await.unwrap();
+    }
+
     pub async fn cosign(&self, batch: usize) {
         let header = &self.headers[batch];
         let cosignature = Cosignature::new(header, Form::Open, header.slicing.all(), 0, &key(100));
@@ -169,12 +179,16 @@ pub fn transport(network: &Arc<FreePorts>, name: &str) -> Transport {
         key: [key; 32],
         address: Some(format!("{name}:1")),
         public_url: None,
+        part: None,
     };
-    let members = vec![member("ledger-1", Role::Ledger, 1), member("prover-1", Role::Prover, 2)];
+    let mut members = vec![member("ledger-1", Role::Ledger, 1)];
+    members.extend(
+        (1..=3).map(|number| member(&format!("prover-{number}"), Role::Prover, 1 + number)),
+    );
     Transport::plain(network.clone(), name, Roster::new(members).unwrap())
 }
 
-fn slicing() -> Slicing {
+pub fn slicing() -> Slicing {
     Slicing::new(1).unwrap()
 }
 

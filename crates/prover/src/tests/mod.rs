@@ -1,7 +1,9 @@
 //! A whole proof server, following a mock ledger, asked over its public port.
 
+mod halting;
 mod ledger;
 mod overload;
+mod ranges;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -19,7 +21,6 @@ use super::*;
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
-const URL: &str = "http://localhost:80";
 
 /// No wait runs out, however busy the machine.
 fn patient() -> Settings {
@@ -39,28 +40,39 @@ fn giving_up_after(timeout_ms: u64) -> RoundSettings {
 struct Running {
     server: ProofServer,
     raw: Peer,
+    transport: Transport,
     shutdown: CancellationToken,
     task: JoinHandle<io::Result<()>>,
 }
 
 impl Running {
     fn spawn(ledger: &Ledger, disk: MemoryDisk, settings: Settings) -> Self {
+        Self::spawn_as(ledger, transport(&ledger.network, "prover-1"), disk, settings)
+    }
+
+    fn spawn_as(
+        ledger: &Ledger,
+        transport: Transport,
+        disk: MemoryDisk,
+        settings: Settings,
+    ) -> Self {
         let host = Host { network: ledger.network.clone(), ..Host::inline(disk) };
-        let (transport, trust) = (transport(&ledger.network, "prover-1"), ledger.trust.clone());
+        let (url, trust) = (format!("http://{}", settings.public_address), ledger.trust.clone());
         let shutdown = CancellationToken::new();
         let task = tokio::spawn(run(
             host,
-            transport,
+            transport.clone(),
             trust,
             Exposure::Loopback,
             settings,
             shutdown.clone(),
         ));
         let server =
-            ProofServer::new(ledger.network.clone(), URL, None).unwrap().with_timeout(PATIENCE);
+            ProofServer::new(ledger.network.clone(), &url, None).unwrap().with_timeout(PATIENCE);
         Self {
             server,
-            raw: Peer::public(ledger.network.clone(), URL, None).unwrap(),
+            raw: Peer::public(ledger.network.clone(), &url, None).unwrap(),
+            transport,
             shutdown,
             task,
         }
@@ -288,7 +300,8 @@ async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
     let sweep = |reader: &rootbook_replica::Reader| {
         let pinned = reader.pin(3).ok()?;
         let answers = tags.iter().map(|&tag| proving::prove(reader, &pinned, &[tag]));
-        let sent = (0..).zip(answers).filter_map(|(number, answer)| Some((number, answer.ok()?)));
+        let sent =
+            (0..).zip(answers).filter_map(|(number, answer)| Some((number, answer.ok()?.answer)));
         Some(sent.map(|(number, answer)| check(&ledger, &answer, [number])).count())
     };
     for bit in [0, 77, 255] {

@@ -6,7 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rootbook_client::status::status;
-use rootbook_protocol::{Form, PublicKey};
+use rootbook_protocol::{Form, PublicKey, SliceRange};
+use rootbook_wire::Part;
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -84,6 +85,12 @@ pub struct Enrol {
     /// The public key that `auditor keygen` printed
     #[arg(long, value_name = "HEX")]
     key: PublicKey,
+    /// It audits only this key range, such as 0-15 [default: every slice]
+    #[arg(long, value_name = "A-B")]
+    slices: Option<SliceRange>,
+    /// Its cosignatures count under this auditor's name, together with that auditor's other parts
+    #[arg(long, value_name = "AUDITOR", requires = "slices")]
+    part_of: Option<String>,
     /// A group that trust files can ask for, such as regulators
     #[arg(long = "group", value_name = "GROUP")]
     groups: Vec<String>,
@@ -94,11 +101,12 @@ pub struct Enrol {
 
 impl Enrol {
     fn run(self, output: Output) -> Result<ExitCode> {
-        let Self { cluster, identity, key, groups, require } = self;
+        let Self { cluster, identity, key, slices, part_of, groups, require } = self;
         let (form, name) = (identity.form(), identity.name);
         let auditor =
             rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
-        let files = cluster.open()?.enrol(auditor, require)?;
+        let part = slices.map(|slices| Part { slices, of: part_of });
+        let files = cluster.open()?.enrol(auditor, part, require)?;
         let files = files.display().to_string();
         let text =
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
@@ -110,6 +118,7 @@ impl Enrol {
 pub struct Revoke {
     #[command(flatten)]
     cluster: ClusterFlag,
+    /// An auditor with all its parts, or one part
     #[arg(long)]
     name: String,
     /// The last batch for which its cosignature counts [default: the newest]

@@ -5,7 +5,9 @@ pub mod books;
 pub mod check;
 pub mod explain;
 pub mod prove;
+pub mod prover;
 pub mod run;
+pub mod signing_key;
 pub mod status;
 pub mod submit;
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use rootbook_client::prove::{ProofClient, ProofServer, Proven};
+use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
 use rootbook_cluster::{Cluster, read_trust};
 use rootbook_host::Tcp;
-use rootbook_protocol::{Account, Asset, Credential, Receipt, Statement};
+use rootbook_protocol::{Account, Asset, Credential, JointReceipt, Receipt, Statement};
 use serde_json::{Value, json};
 
 use super::{ClusterFlag, name_of, read_whole};
@@ -39,7 +39,12 @@ pub struct Prove {
     cluster: Option<PathBuf>,
     #[arg(allow_negative_numbers = true)]
     account: Account,
-    asset: Asset,
+    /// Several get one proof under one root, in a joint receipt
+    #[arg(value_name = "ASSET", required = true)]
+    assets: Vec<Asset>,
+    /// Print an ordinary receipt for each asset instead, one a line
+    #[arg(long)]
+    separate: bool,
     /// One of the latest 100 batches [default: the newest]
     #[arg(long, value_name = "N")]
     batch: Option<u64>,
@@ -62,6 +67,10 @@ pub struct Prove {
 
 impl Prove {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
+        ensure!(
+            !(self.separate && output.json),
+            "--separate prints several objects, and --json one"
+        );
         let trust = match &self.trust {
             Some(path) => read_trust(path)?,
             None => self.cluster()?.trust()?,
@@ -76,11 +85,23 @@ impl Prove {
             "the proof key and the trust file are for different ledgers"
         );
         let client = ProofClient::new(self.servers()?, trust);
-        let Proven { receipt, statement } =
-            client.prove(&credential, self.asset, self.batch).await?;
-        let code = output.print(&receipt, serde_json::to_string_pretty(&receipt)?)?;
+        let ProvenJointly { receipt, statements } =
+            client.prove_all(&credential, &self.assets, self.batch).await?;
+        let code = if self.separate {
+            let lines = receipt
+                .separate()?
+                .iter()
+                .map(serde_json::to_string)
+                .collect::<Result<Vec<_>, _>>()?;
+            Output { json: false }.print((), lines.join("\n"))?
+        } else if self.assets.len() == 1 {
+            let single = receipt.separate()?.remove(0);
+            output.print(&single, serde_json::to_string_pretty(&single)?)?
+        } else {
+            output.print(&receipt, serde_json::to_string_pretty(&receipt)?)?
+        };
         if !output.json && console::user_attended_stderr() {
-            note(in_words(&statement, &receipt));
+            note(in_words(&statements, &receipt));
         }
         Ok(code)
     }
@@ -134,28 +155,45 @@ pub struct Verify {
 impl Verify {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
-        let receipt: Receipt = serde_json::from_str(&read_text(&self.receipt)?)
+        let (receipt, is_joint) = read_receipt(&read_text(&self.receipt)?)
             .with_context(|| format!("{name} is not a receipt"))?;
-        let statement = receipt.verify(&trust).with_context(|| format!("{name} does not hold"))?;
-        let Statement { account, asset, holding, header, cosigners } = &statement;
-        let fields = json!({
+        let statements = receipt.verify(&trust).with_context(|| format!("{name} does not hold"))?;
+        let Statement { account, asset, holding, header, cosigners } = &statements[0];
+        let mut fields = json!({
             "account": account,
-            "asset": asset,
-            "balance": holding.balance(),
             "batch": header.batch,
             "root": header.post_root,
             "cosigners": cosigners,
             "time_ms": header.time_ms,
         });
-        output.print(fields, in_words(&statement, &receipt))
+        if is_joint {
+            let entry =
+                |one: &Statement| json!({ "asset": one.asset, "balance": one.holding.balance() });
+            fields["entries"] = statements.iter().map(entry).collect();
+        } else {
+            (fields["asset"], fields["balance"]) = (json!(asset), json!(holding.balance()));
+        }
+        output.print(fields, in_words(&statements, &receipt))
     }
 }
 
-fn in_words(statement: &Statement, receipt: &Receipt) -> String {
-    let Statement { account, asset, holding, header, cosigners } = statement;
-    let amount = holding.balance().map_or("no".to_owned(), |amount| amount.to_string());
+/// Either kind, and whether it was a joint one.
+fn read_receipt(text: &str) -> serde_json::Result<(JointReceipt, bool)> {
+    if serde_json::from_str::<Value>(text)?.get("entries").is_some() {
+        return Ok((serde_json::from_str(text)?, true));
+    }
+    Ok((serde_json::from_str::<Receipt>(text)?.into(), false))
+}
+
+fn in_words(statements: &[Statement], receipt: &JointReceipt) -> String {
+    let Statement { account, header, cosigners, .. } = &statements[0];
+    let holding = |Statement { holding, asset, .. }: &Statement| match holding.balance() {
+        Some(amount) => format!("{amount} {asset}"),
+        None => format!("no {asset}"),
+    };
+    let holdings = statements.iter().map(holding).collect::<Vec<_>>().join(", ");
     let mut text = format!(
-        "Verified: account \"{}\" held {amount} {asset}.\n  batch     {}, closed {}\n  \
+        "Verified: account \"{}\" held {holdings}.\n  batch     {}, closed {}\n  \
          root      {}\n  cosigned  by {}",
         harmless(account.as_str()),
         header.batch,

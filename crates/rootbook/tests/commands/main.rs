@@ -3,4 +3,6 @@
 mod cluster;
 mod members;
 mod offline;
+mod ranges;
 mod shell;
+mod signing_key;

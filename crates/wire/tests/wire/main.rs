@@ -101,6 +101,7 @@ fn roster(address: &str, edit: impl FnOnce(&mut Vec<Member>)) -> Roster {
         key: key_of(name).public(),
         address: (role == Role::Ledger).then(|| address.into()),
         public_url: None,
+        part: None,
     };
     let mut members = MEMBERS.map(member).to_vec();
     edit(&mut members);

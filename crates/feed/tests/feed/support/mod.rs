@@ -92,7 +92,14 @@ impl Cluster {
         }));
         let members = roles.into_iter().zip(0..).map(|((role, number), index)| {
             let name = format!("{}-{number}", role.kind());
-            Member { address: Some(name.clone()), name, role, key: [index; 32], public_url: None }
+            Member {
+                address: Some(name.clone()),
+                name,
+                role,
+                key: [index; 32],
+                public_url: None,
+                part: None,
+            }
         });
         let auditors = (1..=AUDITORS).map(|number| Auditor {
             name: format!("auditor-{number}"),

@@ -37,6 +37,7 @@ impl World {
             key: [key; 32],
             address,
             public_url: None,
+            part: None,
         };
         let relay = |n| member(format!("relay-{n}"), Role::Relay, n, Some(format!("relay-{n}:1")));
         let follower = member("follower".into(), Role::OpenAuditor, 0, None);

@@ -1,0 +1,76 @@
+//! Changing the ledger's signing key, in three steps that are each safe to repeat.
+
+use anyhow::{Context, Result};
+use rootbook_protocol::{Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
+use rootbook_wire::Role;
+
+use crate::Cluster;
+use crate::cluster::EXCHANGE;
+use crate::init::random;
+
+const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
+
+impl Cluster {
+    /// Gives the exchange and the ledger nodes' folders the next key, and returns its public half
+    /// and its file's name. A key that the trust file does not list yet is still the next.
+    pub fn add_signing_key(&self) -> Result<(PublicKey, String)> {
+        let _alone = self.lock()?;
+        let (exchange, trust) = (self.folder(EXCHANGE), self.trust()?);
+        let (number, newest) = exchange.newest_signing_key()?;
+        let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
+        let (number, key) = if is_listed {
+            (number + 1, SigningKey::from_seed(random()))
+        } else {
+            (number, newest)
+        };
+        // The exchange's copy goes first, so that a second run hands out the same key.
+        let file = exchange.write_signing_key(number, &key)?;
+        for node in self.roster()?.with_role(Role::Ledger).map(|node| self.folder(&node.name)) {
+            if node.0.is_dir() {
+                node.write_signing_key(number, &key)?;
+            }
+        }
+        Ok((key.public(), file))
+    }
+
+    /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
+    pub async fn use_signing_key(&self) -> Result<PublicKey> {
+        let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
+        self.submitter()?.change_signing_key(key).await?;
+        Ok(key)
+    }
+
+    /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
+    /// keys before it. Returns the batch of the handover.
+    pub async fn retire_signing_keys(&self) -> Result<u64> {
+        let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
+        let mut handovers = None;
+        let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
+        for node in self.transport()?.peers(Role::Ledger) {
+            let Ok(joined) = node.get("/v1/handovers").bytes(HANDOVERS_LIMIT_BYTES).await else {
+                continue;
+            };
+            let found = SignedHeader::decode_joined(&joined)?;
+            let is_enough = found.iter().any(|signed| to_newest(&signed));
+            handovers = Some(found);
+            if is_enough {
+                break;
+            }
+        }
+        let handovers = handovers.context("no ledger node answers")?;
+        let handover = handovers.iter().rfind(to_newest).context(
+            "no header hands over to the newest key yet: run `signing-key use`, and submit a batch",
+        )?;
+
+        let _alone = self.lock()?;
+        let mut trust = self.trust()?;
+        let last = trust.keyring().after(&handovers)?.check(handover)?.batch;
+        trust.ledger_keys.retain(|known| known.key != key);
+        for old in &mut trust.ledger_keys {
+            old.last_batch.get_or_insert(last);
+        }
+        trust.ledger_keys.push(LedgerKey { key, last_batch: None });
+        self.publish(&self.roster()?, &trust)?;
+        Ok(last)
+    }
+}

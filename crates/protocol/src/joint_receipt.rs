@@ -1,0 +1,175 @@
+//! Several of one account's assets under one root, with one proof. A [`Receipt`] is the case of one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::answer::verify_balances;
+use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
+use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
+use crate::{Statement, Tag, Trust};
+
+/// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JointReceipt {
+    pub version: u32,
+    pub account: Account,
+    pub entries: Vec<Claim>,
+    pub batch: u64,
+    pub root: Root,
+    /// The proof server's word when it answered. Nothing signs this.
+    pub stale: bool,
+    /// True if any entry is an absence.
+    pub reveals_proof_key: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proof_key: Option<ProofKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<Certificate>,
+    pub proof: Proof,
+    pub header: SignedHeader,
+    pub handovers: Vec<SignedHeader>,
+    pub cosignatures: Vec<Cosignature>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claim {
+    pub asset: Asset,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub balance: Option<Amount>,
+    pub nonce: Nonce,
+}
+
+impl JointReceipt {
+    /// Puts together the answer for `assets` and what vouches for its root. It checks nothing.
+    pub fn new(
+        credential: &Credential,
+        assets: &[Asset],
+        answer: ProofAnswer,
+        root: Attested,
+    ) -> Self {
+        let claim = |(place, &asset): (usize, &Asset)| Claim {
+            asset,
+            balance: answer.balances.get(place).copied().filter(|amount| !amount.is_zero()),
+            nonce: credential.proof_key.nonce(&asset),
+        };
+        let entries: Vec<_> = assets.iter().enumerate().map(claim).collect();
+        let has_absence = entries.iter().any(|claim| claim.balance.is_none());
+        Self {
+            version: Receipt::VERSION,
+            account: credential.account().clone(),
+            entries,
+            batch: answer.batch,
+            root: answer.root,
+            stale: answer.stale,
+            reveals_proof_key: has_absence,
+            proof_key: has_absence.then_some(credential.proof_key),
+            certificate: has_absence.then(|| credential.certificate.clone()),
+            proof: answer.proof,
+            header: root.header,
+            handovers: root.handovers,
+            cosignatures: root.cosignatures,
+        }
+    }
+
+    /// One statement for each entry, in their order. There is at least one.
+    pub fn verify(&self, trust: &Trust) -> Result<Vec<Statement>, ReceiptError> {
+        if self.version != Receipt::VERSION {
+            return Err(ReceiptError::Version(self.version));
+        }
+        let trusted = trust.check(&Attested {
+            header: self.header,
+            handovers: self.handovers.clone(),
+            cosignatures: self.cosignatures.clone(),
+        })?;
+        let (header, cosigners) = (trusted.header, trusted.cosigners);
+        if (self.batch, self.root) != (header.batch, header.post_root) {
+            return Err(ReceiptError::OtherHeader);
+        }
+        if self.entries.iter().any(|claim| claim.balance == Some(Amount::ZERO)) {
+            return Err(ReceiptError::Shape);
+        }
+        let has_absence = self.entries.iter().any(|claim| claim.balance.is_none());
+        match (has_absence, self.reveals_proof_key, &self.proof_key, &self.certificate) {
+            (false, false, None, None) => {}
+            (true, true, Some(proof_key), Some(certificate)) => {
+                let is_certified = certificate.is_signed(&trusted.keyring)
+                    && certificate.names(&self.account, proof_key)
+                    && self
+                        .entries
+                        .iter()
+                        .all(|claim| proof_key.nonce(&claim.asset) == claim.nonce);
+                if !is_certified {
+                    return Err(ReceiptError::Uncertified);
+                }
+            }
+            _ => return Err(ReceiptError::Shape),
+        }
+        let read =
+            |claim: &Claim| ((self.tag(claim), claim.asset), claim.balance.unwrap_or_default());
+        let (entries, claimed): (Vec<_>, Vec<_>) = self.entries.iter().map(read).unzip();
+        let holdings = verify_balances(&self.proof, &header.post_root, &entries, &claimed)?;
+        let statement = |(claim, holding): (&Claim, _)| Statement {
+            account: self.account.clone(),
+            asset: claim.asset,
+            holding,
+            header,
+            cosigners,
+        };
+        Ok(self.entries.iter().zip(holdings).map(statement).collect())
+    }
+
+    /// For each entry, the very receipt that asking for it alone would have given. So one balance
+    /// can be shown without the others.
+    pub fn separate(&self) -> Result<Vec<Receipt>, ProofError> {
+        let paths: Vec<_> = self.entries.iter().map(|claim| self.tag(claim).path()).collect();
+        let walks = self.proof.split(&self.root, &paths)?;
+        let single = |(&claim, walk)| self.single(claim, Proof::join(&[walk]));
+        Ok(self.entries.iter().zip(walks).map(single).collect())
+    }
+
+    pub(crate) fn single(&self, claim: Claim, proof: Proof) -> Receipt {
+        let (Claim { asset, balance, nonce }, is_absence) = (claim, claim.balance.is_none());
+        Receipt {
+            version: self.version,
+            account: self.account.clone(),
+            asset,
+            balance,
+            batch: self.batch,
+            root: self.root,
+            stale: self.stale,
+            nonce,
+            reveals_proof_key: is_absence,
+            proof_key: self.proof_key.filter(|_| is_absence),
+            certificate: self.certificate.clone().filter(|_| is_absence),
+            proof,
+            header: self.header,
+            handovers: self.handovers.clone(),
+            cosignatures: self.cosignatures.clone(),
+        }
+    }
+
+    fn tag(&self, claim: &Claim) -> Tag {
+        claim.nonce.tag(&self.account, &claim.asset)
+    }
+}
+
+impl From<Receipt> for JointReceipt {
+    fn from(receipt: Receipt) -> Self {
+        let Receipt { asset, balance, nonce, .. } = receipt;
+        Self {
+            version: receipt.version,
+            account: receipt.account,
+            entries: vec![Claim { asset, balance, nonce }],
+            batch: receipt.batch,
+            root: receipt.root,
+            stale: receipt.stale,
+            reveals_proof_key: receipt.reveals_proof_key,
+            proof_key: receipt.proof_key,
+            certificate: receipt.certificate,
+            proof: receipt.proof,
+            header: receipt.header,
+            handovers: receipt.handovers,
+            cosignatures: receipt.cosignatures,
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! A proof server whose ledger has signed a contradiction.
+
+use super::*;
+
+#[tokio::test]
+async fn a_halted_server_proves_its_last_sound_root_as_stale_and_stays_halted() {
+    let (mut ledger, disk) = (Ledger::start().await, MemoryDisk::new());
+    ledger.publish(3).await;
+    let running = Running::spawn(&ledger, disk.clone(), patient());
+    eventually(async || running.server.ready().await.ok()).await;
+    let operator = transport(&ledger.network, "ledger-1").peer("prover-1");
+    let halted = async || {
+        let status: NodeStatus = operator.get("/v1/status").json().await.ok()?;
+        (status.state == State::Halted).then_some(status)
+    };
+
+    // One batch behind would be fresh, so only the halt can make these answers stale.
+    ledger.publish_false_totals().await;
+    let status = eventually(halted).await;
+    assert!(status.batch == Some(3) && status.detail.unwrap().starts_with("batch 4"));
+    for batch in [None, Some(2)] {
+        let answer = running.server.fetch(&request(batch, 0..4)).await.unwrap();
+        assert_eq!((answer.batch, answer.stale), (batch.unwrap_or(3), true));
+        check(&ledger, &answer, 0..4);
+    }
+    let forged = running.server.fetch(&request(Some(4), [1])).await;
+    assert!(matches!(forged, Err(FetchError::NotYet(_))));
+    assert!(running.server.ready().await.unwrap_err().to_string().contains("halted"));
+    running.stop().await;
+
+    let Running { server, .. } = Running::spawn(&ledger, disk.power_cut(1), patient());
+    eventually(halted).await;
+    assert!(server.fetch(&request(None, [1])).await.unwrap_err().to_string().contains("halted"));
+}

@@ -1,0 +1,177 @@
+//! Proof servers that each hold one of the mock ledger's two slices.
+
+use rootbook_wire::{Member, Part, Role, Roster};
+
+use super::*;
+
+/// `prover-1`, which users ask, holds slice 0. `prover-2` and `prover-3` hold slice 1.
+fn ranged(ledger: &Ledger, name: &str) -> Transport {
+    let transport = transport(&ledger.network, name);
+    let mut members = transport.roster().members()[..1].to_vec();
+    members.extend([(1, "0-0"), (2, "1-1"), (3, "1-1")].map(|(number, slices)| Member {
+        name: format!("prover-{number}"),
+        role: Role::Prover,
+        key: [10 + number; 32],
+        address: Some(format!("prover-{number}:1")),
+        public_url: None,
+        part: Some(Part { slices: slices.parse().unwrap(), of: None }),
+    }));
+    transport.set_roster(Roster::new(members).unwrap());
+    transport
+}
+
+async fn start(ledger: &Ledger, number: u16, mut settings: Settings) -> Running {
+    let transport = ranged(ledger, &format!("prover-{number}"));
+    settings.public_address = format!("localhost:{}", 80 + number);
+    settings.replica.slices = transport.roster().named(transport.name()).unwrap().slices();
+    settings.routing.timeout_ms = 60_000;
+    let running = Running::spawn_as(ledger, transport, MemoryDisk::new(), settings);
+    eventually(async || running.server.ready().await.ok()).await;
+    running
+}
+
+/// Stands in for `prover-2`, and gives every question the answer that `answer` makes of it.
+async fn impostor<F: Future<Output = Vec<u8>> + Send + 'static>(
+    ledger: &Ledger,
+    answer: impl Fn(ProofRequest) -> F + Clone + Send + Sync + 'static,
+) {
+    let handler = move |_, request| {
+        let answer = answer.clone();
+        async move {
+            let body = rootbook_wire::read_body(request, 1 << 20).await?;
+            Ok(reply::bytes(answer(ProofRequest::decode(&body).unwrap()).await))
+        }
+    };
+    let server = ranged(ledger, "prover-2").listen().await.unwrap();
+    tokio::spawn(server.serve(handler, CancellationToken::new()));
+}
+
+fn accounts_in(slice: usize) -> impl Iterator<Item = u64> + Clone {
+    (0..ACCOUNTS).filter(move |&number| slicing().slice_of(&tag(number).path()) == slice)
+}
+
+#[tokio::test]
+async fn any_server_gives_one_proof_for_tags_in_any_ranges() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(110).await;
+    let servers = [start(&ledger, 1, patient()).await, start(&ledger, 2, patient()).await];
+    for Running { server, .. } in &servers {
+        let one_each = [0, 1].map(|slice| accounts_in(slice).take(1).collect());
+        for accounts in one_each.into_iter().chain([vec![9, 2, 1, 9, 0, 3], (0..1000).collect()]) {
+            for batch in [None, Some(11), Some(60)] {
+                let answer = server.fetch(&request(batch, accounts.clone())).await.unwrap();
+                assert_eq!((answer.batch, answer.stale), (batch.unwrap_or(110), false));
+                check(&ledger, &answer, accounts.clone());
+            }
+        }
+        let too_old = server.fetch(&request(Some(10), 0..20)).await;
+        assert!(matches!(too_old, Err(FetchError::TooOld(_))));
+    }
+}
+
+#[tokio::test]
+async fn through_bursts_a_routed_answer_is_fresh_and_at_most_two_batches_behind() {
+    let mut ledger = Ledger::start().await;
+    let front = start(&ledger, 1, patient()).await;
+    let _holder = start(&ledger, 2, patient()).await;
+    for burst in 1..=8 {
+        ledger.publish(burst).await;
+        let head = ledger.headers.last().unwrap().batch;
+        let answer = front.server.fetch(&request(None, 0..20)).await.unwrap();
+        assert!(!answer.stale && answer.batch + 2 >= head);
+        check(&ledger, &answer, 0..20);
+        assert_eq!(front.server.fetch_caught_up(&request(None, 0..20)).await.unwrap().batch, head);
+    }
+}
+
+#[tokio::test]
+async fn a_range_with_no_holder_left_is_refused_and_the_others_are_still_served() {
+    let ledger = Ledger::start().await;
+    let Running { server, .. } = start(&ledger, 1, patient()).await;
+    let holders = [start(&ledger, 2, patient()).await, start(&ledger, 3, patient()).await];
+    for holder in holders {
+        for _ in 0..10 {
+            check(&ledger, &server.fetch(&request(None, 0..20)).await.unwrap(), 0..20);
+        }
+        holder.stop().await;
+    }
+    assert!(matches!(server.fetch(&request(None, 0..20)).await, Err(FetchError::Unavailable(_))));
+    check(&ledger, &server.fetch(&request(None, accounts_in(0))).await.unwrap(), accounts_in(0));
+}
+
+#[tokio::test]
+async fn a_holder_that_is_silent_or_lies_is_passed_over() {
+    for is_silent in [true, false] {
+        let ledger = Ledger::start().await;
+        let mut settings = patient();
+        settings.routing.shun_ms = 0;
+        let Running { server, .. } = start(&ledger, 1, settings).await;
+        let _honest = start(&ledger, 3, patient()).await;
+        let honest = ranged(&ledger, "prover-2").peer("prover-3");
+        let questions = Arc::new(std::sync::atomic::AtomicU64::new(0));
+        let counted = questions.clone();
+        impostor(&ledger, move |request| {
+            counted.fetch_add(1, SeqCst);
+            let call = honest.post("/v1/shares", request.encode());
+            async move {
+                if is_silent {
+                    std::future::pending().await
+                }
+                let mut share = call.bytes(1 << 20).await.unwrap().to_vec();
+                // The last byte of the first balance.
+                share[65] ^= 1;
+                share
+            }
+        })
+        .await;
+        while questions.load(SeqCst) < 3 {
+            check(&ledger, &server.fetch(&request(None, 0..20)).await.unwrap(), 0..20);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_on() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, transport, .. } = start(&ledger, 1, patient()).await;
+    let _honest = start(&ledger, 3, patient()).await;
+    // The users' server knows only of a holder that is stuck at batch 0.
+    let honest = ranged(&ledger, "prover-2").peer("prover-3");
+    impostor(&ledger, move |request| {
+        let call = honest.post("/v1/shares", request.encode());
+        async move {
+            match request.batch {
+                Some(0) => call.bytes(1 << 20).await.unwrap().to_vec(),
+                _ => vec![0; 9],
+            }
+        }
+    })
+    .await;
+    let mut members = transport.roster().members().to_vec();
+    members.pop();
+    transport.set_roster(Roster::new(members).unwrap());
+
+    for head in 1..=4 {
+        ledger.publish(1).await;
+        let own = server.fetch_caught_up(&request(None, accounts_in(0))).await.unwrap();
+        assert_eq!((own.batch, own.stale), (head, false));
+        let answer = server.fetch(&request(None, 0..20)).await.unwrap();
+        assert_eq!((answer.batch, answer.stale), (0, head > 2));
+        check(&ledger, &answer, 0..20);
+        let named = server.fetch(&request(Some(head), 0..20)).await;
+        assert!(matches!(named, Err(FetchError::Unavailable(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_holder_never_routes_and_serves_only_proof_servers() {
+    let ledger = Ledger::start().await;
+    let _servers = [start(&ledger, 1, patient()).await, start(&ledger, 2, patient()).await];
+    let ask = async |caller, slice| {
+        let body = request(Some(0), accounts_in(slice)).encode();
+        let call = ranged(&ledger, caller).peer("prover-1").post("/v1/shares", body);
+        call.send_unchecked().await.unwrap().status().as_u16()
+    };
+    let statuses = [ask("prover-3", 0).await, ask("prover-3", 1).await, ask("ledger-1", 0).await];
+    assert_eq!(statuses, [200, 503, 403]);
+}

@@ -1,0 +1,65 @@
+//! `prover add` and `prover remove`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use rootbook_protocol::SliceRange;
+use serde_json::json;
+
+use super::ClusterFlag;
+use crate::output::Output;
+
+const SPREAD_THE_ROSTER: &str = "Copy the new roster.toml to nodes on other machines.";
+
+#[derive(Subcommand)]
+pub enum Prover {
+    /// Write a new proof server's folder, and admit it
+    Add(Add),
+    /// Shut a proof server out
+    Remove(Remove),
+}
+
+#[derive(Args)]
+pub struct Add {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Its port for members. Users get the next one
+    #[arg(long, value_name = "HOST:PORT")]
+    at: String,
+    /// Hold only this key range, such as 0-15 [default: every slice]
+    #[arg(long, value_name = "A-B")]
+    slices: Option<SliceRange>,
+    /// Serve users plain HTTP, because a proxy in front ends TLS
+    #[arg(long)]
+    behind_proxy: bool,
+}
+
+#[derive(Args)]
+pub struct Remove {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Such as prover-2
+    name: String,
+}
+
+impl Prover {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Add(Add { cluster, at, slices, behind_proxy }) => {
+                let (name, folder) = cluster.open()?.add_prover(&at, slices, behind_proxy)?;
+                let folder = folder.display().to_string();
+                let text = format!(
+                    "Added {name}. On its machine, run: rootbook node {folder}\n{SPREAD_THE_ROSTER}"
+                );
+                output.print(json!({ "name": name, "folder": folder }), text)
+            }
+            Self::Remove(Remove { cluster, name }) => {
+                cluster.open()?.remove_prover(&name)?;
+                let text =
+                    format!("Removed {name}. Stop it, and delete its folder.\n{SPREAD_THE_ROSTER}");
+                output.print(json!({ "name": name }), text)
+            }
+        }
+    }
+}

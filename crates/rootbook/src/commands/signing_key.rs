@@ -1,0 +1,57 @@
+//! `signing-key`: the three steps that change the key which signs headers.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use super::ClusterFlag;
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum SigningKey {
+    /// First: make the next key, and put it in the ledger nodes' folders
+    Add(Step),
+    /// Second, once every ledger node has restarted with it: have the next batch hand over to it
+    Use(Step),
+    /// Third, after that batch: list the new key in trust.json, and end the old one there
+    Retire(Step),
+}
+
+#[derive(Args)]
+pub struct Step {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+}
+
+impl SigningKey {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Add(Step { cluster }) => {
+                let (key, file) = cluster.open()?.add_signing_key()?;
+                let text = format!(
+                    "Wrote {file}, with the public key {key}.\nCopy it to ledger nodes on other \
+                     machines, restart every ledger node one at a time, then run `signing-key use`."
+                );
+                output.print(json!({ "key": key, "file": file }), text)
+            }
+            Self::Use(Step { cluster }) => {
+                let key = cluster.open()?.use_signing_key().await;
+                let key = key.context("the ledger has not confirmed the change")?;
+                let text = format!(
+                    "The next batch hands over to {key}. After it, run `signing-key retire`."
+                );
+                output.print(json!({ "key": key }), text)
+            }
+            Self::Retire(Step { cluster }) => {
+                let last_batch = cluster.open()?.retire_signing_keys().await?;
+                let text = format!(
+                    "The old key counts up to batch {last_batch}. Copy trust.json to nodes on other \
+                     machines, and publish it."
+                );
+                output.print(json!({ "last_batch": last_batch }), text)
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Everybody crosses a change of the ledger's signing key.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::shell::Shell;
+
+#[test]
+fn followers_and_receipts_cross_a_change_of_key() {
+    let shell = Shell::with_cluster("--provers 2 --relays 1 --auditors 3");
+    let start = |name: &str| shell.start(&format!("node c/{name}"));
+    let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
+    let mut running = Vec::from(ledgers.map(start));
+    let _steady = ["relay-1", "prover-1", "auditor-1", "auditor-2"].map(start);
+    let sleepers = ["prover-2", "auditor-3"];
+    let sleeping = sleepers.map(start);
+    shell.submit(1, "kim,BTC,1").json(0);
+    for name in ["prover-1", "auditor-1", "auditor-2"].iter().chain(&sleepers).chain(&ledgers) {
+        shell.wait_for_node(name, "ready", Some(1));
+    }
+    shell.write("old-trust.json", shell.read("c/trust.json"));
+    shell.write("old-key", shell.run("key -c c kim").succeeds());
+    let mut receipts = Vec::new();
+    let mut prove = |flags: &str| {
+        // An absence rests on the certificate too, which a ledger key signs.
+        for asset in ["BTC", "ETH"] {
+            receipts.push(shell.run(&format!("prove -c c kim {asset} {flags}")).succeeds());
+        }
+    };
+    prove("");
+    for node in sleeping {
+        node.stop(Signal::KILL);
+    }
+
+    let added = shell.run("signing-key add -c c --json").json(0);
+    assert_eq!(shell.run("signing-key add -c c --json").json(0), added);
+    shell.run("signing-key use -c c").fails_with("ledger-");
+    let mut restart_ledgers = |batch| {
+        for name in ledgers {
+            running.remove(0).stop(Signal::TERM);
+            running.push(start(name));
+            shell.wait_for_node(name, "ready", Some(batch));
+        }
+    };
+    restart_ledgers(1);
+    assert_eq!(shell.run("signing-key use -c c --json").json(0)["key"], added["key"]);
+    shell.run("signing-key retire -c c").fails_with("submit a batch");
+    for id in [2, 3] {
+        shell.submit(id, "kim,BTC,1").json(0);
+        prove("");
+    }
+
+    // One follower slept through the change, and the other has lost its disk too. Neither has been
+    // told of the new key.
+    fs::remove_dir_all(shell.path("c/prover-2/data")).unwrap();
+    let _woken = sleepers.map(start);
+    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(3)));
+    prove("--from prover-2");
+
+    for _ in 0..2 {
+        assert_eq!(shell.run("signing-key retire -c c --json").json(0)["last_batch"], 2);
+    }
+    for name in ledgers.iter().chain(&["exchange"]) {
+        fs::remove_file(shell.path(&format!("c/{name}/signing-key-1.pem"))).unwrap();
+    }
+    restart_ledgers(3);
+    shell.submit(4, "kim,BTC,1").json(0);
+    sleepers.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(4)));
+    prove("");
+    prove("--proof-key old-key --trust old-trust.json");
+    for receipt in &receipts {
+        for trust in ["old-trust.json", "c/trust.json"] {
+            shell.pipe(receipt, &format!("verify - --trust {trust}")).succeeds();
+        }
+    }
+    let newest: serde_json::Value = serde_json::from_str(receipts.last().unwrap()).unwrap();
+    assert_eq!((&newest["batch"], newest["handovers"].as_array().unwrap().len()), (&4.into(), 1));
+    assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
+}
