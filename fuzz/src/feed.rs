@@ -57,7 +57,7 @@ impl Listener for Pipe {
 fn connected(name: &str) -> (Transport, DuplexStream) {
     let member = |name: &str, role, key, address: Option<&str>| {
         let (name, address) = (name.into(), address.map(Into::into));
-        Member { name, role, key: [key; 32], address, public_url: None }
+        Member { name, role, key: [key; 32], address, public_url: None, part: None }
     };
     let hub = member("hub", Role::Relay, 1, Some("hub:1"));
     let roster = Roster::new(vec![hub, member("auditor", Role::BlindAuditor, 2, None)]).unwrap();

@@ -137,7 +137,14 @@ pub const CONFIGURATION: Target = Target {
             format!("{text}[machine]\nshare = 0.5\n{settings}")
         };
         let (name, address) = ("ledger-1".into(), Some("a:1".into()));
-        let member = Member { name, role: Role::Ledger, key: [1; 32], address, public_url: None };
+        let member = Member {
+            name,
+            role: Role::Ledger,
+            key: [1; 32],
+            address,
+            public_url: None,
+            part: None,
+        };
         let roster = toml::to_string(&Roster::new(vec![member]).unwrap()).unwrap();
         let nodes = ["ledger", "relay", "prover", "blind-auditor"].map(node);
         nodes.into_iter().chain([roster]).map(String::into_bytes).collect()
