@@ -16,8 +16,8 @@ tree itself, against a cap of 8 GiB for everything.
 | **Own hash and four references** | 48 | the node and three siblings, scattered |
 
 The second copies a third as much for each version, and pays in scattered reads. Those reads depend on
-nothing but the plan, so they are asked for while earlier nodes are being hashed. Measured at 30M entries:
-the tree with 100 versions takes 1.28 GB in all.
+nothing but the plan, so they are asked for while earlier nodes are being hashed. Measured at 30M entries
+with buckets of up to 12, the tree with 100 versions takes 1.28 GB in all.
 
 Nodes have no reference counts. A version lists the nodes that it replaced, and pruning moves that list,
 whole, to the allocator. Readers hold an immutable window of versions, swapped atomically, so the oldest
@@ -27,6 +27,17 @@ is why a snapshot piece holds only its file and no pin.
 Slots are atomic words. On x86 that costs nothing but vector loads, and it leaves one `unsafe` expression
 in the slab: a slot reused too early would be a wrong hash, which the checks above the engine catch, and
 not undefined behaviour.
+
+Fresh huge pages are slow to clear. While the window filled, that was a third of the process's CPU time in
+one profile. The folding thread now touches a growing slab's next pages before a batch needs them, which left
+under 4% on the threads that hash.
+
+## Nodes are not written to disk
+
+The cheapest way to write them was tried: append each batch's new nodes to the log, and never compact or read
+them. At 30M entries a batch then wrote 18.2 MB against 5.0, and was durable 10 ms after its root against
+0.1 ms, because nodes can only be written once they are hashed while the request is synced during the hashing.
+All that it could buy is a faster restart, and rebuilding 300M entries takes 14 to 17 s.
 
 ## Recent changes expire without being visited
 
@@ -59,6 +70,43 @@ ledger's syncs queued behind them for 175 ms.
 Looking for memory to trade showed a mistake. Slices fold in turn, so on average half a cycle's changes
 are waiting. But each slice had its own slab, which stayed at its peak: 1.4 GB at 30M entries, the whole
 cycle. The slices now share one slab, and the saving pays for the full 600 batches from 20M entries up.
+
+Reading the code again found two more faults in the pacing, now both tested. A replay of 600 batches made a
+whole cycle come due at once, just as the node rejoined. And a fold on a nearly full disk would have taken the
+last free bytes from the log before it failed.
+
+## Whole slices, not tiered runs
+
+One slice of a 300M ledger on real files, scaled to 64 (`experiments/src/bin/tiered-runs.rs`). A run that holds
+nothing of a bucket costs no read.
+
+| Flush every | Runs at most | Written a batch | Reads a change | Disk an entry, at worst |
+|---|---|---|---|---|
+| **600 batches** | **1** | 25.0 MB | 1.00 | 50.0 B |
+| 150 | 1 | 100.0 MB | 1.00 | 50.0 B |
+| 150 | 4 | 26.9 MB | 1.56 | 53.7 B |
+| 600 | 2 | 13.7 MB | 1.41 | 54.8 B |
+| 600 | 4 | 8.0 MB | 2.25 | 64.3 B |
+
+Tiers save writes or memory, and pay in reads. Out of memory, one read a change already takes most of the
+500 ms, so there are none to spare. At 2 billion entries the choice changes: one run would write 167 MB a batch.
+
+## Mapped in memory, explicit out of it
+
+50,000 reads of 900 bytes from a 4 GiB file on 8 threads (`experiments/src/bin/reads.rs`), median of five, on a
+very busy Zen 5 machine, so read the ratios and not the times.
+
+| Way | Cached | Not cached |
+|---|---|---|
+| Mapped | **7 ms** | 1,418 ms |
+| `pread` | 20 ms | 922 ms |
+| `fadvise` for all, then mapped | 25 ms | 417 ms |
+| `fadvise` for all, then `pread` | 42 ms | **369 ms** |
+| `io_uring` | 124 ms | 417 ms |
+| `io_uring`, direct, 4 KiB | 672 ms | 470 ms |
+
+Any deep queue reaches the disk's limit, so `io_uring` would add a dependency and `unsafe` code for nothing. No
+one way is good at both, so a segment picks by comparing the ledger's size with the memory setting.
 
 ## What the tests found
 

@@ -9,16 +9,29 @@ is one byte too many for one block. At 80 to 100 ns each through `sha2`, hashing
 ## Kernels
 
 One core of a shared AMD EPYC (Zen 5) at 3.0 GHz, best of 2,000 runs of 1,024 messages
-(`cargo run --release -p rootbook-lanes --example speed`).
+(`experiments/src/bin/hash-libraries.rs` and `crates/lanes/examples/speed.rs`).
 
-| Back end | 65-byte node | 32-byte message |
+| Way | 65-byte node | 32-byte message |
 |---|---|---|
-| `sha2`, one at a time | 96 ns | 32 ns |
-| SHA extensions, two interleaved | 55 ns | 25 ns |
-| AVX-512, 16 lanes, as first written | 32 ns | 20 ns |
+| `sha2`, one at a time | 93 ns | 63 ns |
+| `tape-sha256` 0.2 | 45 ns | 195 ns |
+| `commonware-cryptography` 2026.10, with its allocation | 40 ns | 22 ns |
+| Ours, AVX-512, as first written | 33 ns | 20 ns |
+| **Ours, AVX-512** | 24 ns | 15 ns |
+| Ours, SHA extensions, two interleaved, as first written | 57 ns | 25 ns |
+| The same, four interleaved | 50 ns | 25 ns |
+| **The same, two interleaved, with a table** | 47 ns | 24 ns |
 
-The design had timed `tape-sha256` at 36 ns against 24 for a plain kernel, and at 165 ns on short messages,
-which a bucket needs two of for each record. That is not within a fifth, so the kernel is ours.
+No library came within a fifth, so the kernels are ours.
+
+The first AVX-512 kernel was a third slower than its instruction count allowed. The disassembly showed why:
+LLVM regrouped each round's additions so that the round constant came last, which made the chain from one
+round to the next five instructions long. Empty `asm!` blocks now pin the order. Pinning the textbook order
+gave 28 to 31 ns, and an order with one more addition but a chain of three gave 24.
+
+A node's second block holds one byte of the message, so it has only 256 possible schedules. With the SHA
+extensions they are looked up. That matters because many servers have no AVX-512, including the only quiet
+machine that was available for measuring.
 
 With eight messages or fewer left over, the SHA extensions finish before one pass over 16 lanes would. That
 is the common case in a proof and at the top of a slice.
@@ -30,17 +43,38 @@ tree's shape, which needs only counts and paths, and files each hash that it wil
 it hashes the deepest level first. One planner serves batches, bulk loads, proofs and the scrub, so the rule
 that lifts a lone leaf is written once.
 
-## Buckets are rehashed
+## Bucket depth and node width
 
 Below the upper tree nothing is stored but records, so touching a bucket costs a path, a value hash, a leaf
-and about 1.4 inner nodes for each record in it. Storing leaf hashes would add 32 bytes to an entry's 50,
-against a target of 56.
+and about 1.4 inner nodes for each record in it. The throwaway engine cut buckets at one depth. Here each
+bucket splits and merges by its own count, so no batch ever has to rebuild a slice to a new depth, and crafted
+paths that share 255 bits need no special case in the tree.
 
-The throwaway engine cut buckets at one depth. Here each bucket splits and merges by its own count, so no
-batch ever has to rebuild a slice to a new depth, and crafted paths that share 255 bits need no special
-case in the tree.
+These ran on the same 450 batches at 30M entries, on 8 Zen 3 cores with other runs beside them, once each, and
+all gave one root. The tree includes 100 versions.
 
-## A wrong guess
+| Nodes | Bucket capacity | To root, p50 | CPU | Tree and index | Disk an entry | Proofs/s |
+|---|---|---|---|---|---|---|
+| 4-way | 2 | 24.3 ms | 178 ms | 3.5 GB | 50 B | 136,000 |
+| **4-way** | **4** | 25.4 ms | 179 ms | 2.3 GB | 50 B | 162,000 |
+| 4-way | 12 | 39.2 ms | 283 ms | 1.3 GB | 50 B | 105,000 |
+| 4-way | 48 | 103.5 ms | 741 ms | 0.8 GB | 50 B | 47,000 |
+| 2-way | 4 | 27.0 ms | 198 ms | 3.4 GB | 50 B | 108,000 |
+| 8-way | 4 | 26.9 ms | 198 ms | 2.5 GB | 50 B | 120,000 |
+| 4-way, paths and leaves stored | 4 | 24.2 ms | 187 ms | 2.3 GB | 114 B | 160,000 |
+| 4-way, paths and leaves stored | 48 | 78.9 ms | 593 ms | 0.8 GB | 114 B | 67,000 |
 
-Adding up the hashes gave about 1.5 µs of CPU a change at 30M entries. The first measurement was 3.9 µs, and
-24 ms to root on a busy machine. Only a third of that was hashing.
+Four-way nodes win on every count: binary ones hash least but visit twice as many nodes, and eight-way ones
+rehash too many siblings. Storing hashes gains a quarter with large buckets and nothing with small ones, for
+more than twice the disk and the overlay. So buckets are rehashed, and are as small as memory allows.
+
+## Wrong guesses
+
+- **That the hashes were the cost.** Adding them up gave about 1.5 µs of CPU a change at 30M entries. The
+  first measurement was 3.9 µs, and only a third of it was hashing. Two linear passes in place of a recursion,
+  buckets read in groups of 128, and no branch on where a hash is kept removed some of the rest.
+- **That a capacity of 12 was small enough.** A change lands in a bucket in proportion to its size, and at 30M
+  entries most buckets sat just under the split, at about 8 records. The `baseline` tag has that default. With
+  4 and the table above, the time to root fell from 29.3 to 20.3 ms (medians of three runs in turn).
+- **That prefetching would hide memory.** It hides the latency, but a prefetch that misses the TLB still
+  stalls. The two hottest lines outside the kernels are prefetch instructions.
