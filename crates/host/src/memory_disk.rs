@@ -65,6 +65,7 @@ struct Contents {
     current: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    unreadable: Option<u64>,
 }
 
 enum Change {
@@ -188,12 +189,17 @@ impl MemoryDisk {
         }
     }
 
+    /// Makes each [`File::read_at`] that covers this byte of a file fail, as a bad sector does.
+    pub fn set_unreadable(&self, path: &str, byte: Option<u64>) {
+        self.state.lock().names[path].lock().unreadable = byte;
+    }
+
     fn boot_from(&self, state: &mut State, image: DiskImage) -> Self {
         let inode = |bytes: Vec<u8>| {
             Inode::new(Mutex::new(Contents {
                 durable: bytes.clone(),
                 current: bytes,
-                unsynced: vec![],
+                ..Contents::default()
             }))
         };
         state.names = image.0.into_iter().map(|(name, bytes)| (name, inode(bytes))).collect();
@@ -349,6 +355,10 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let wanted = offset..offset + buffer.len() as u64;
+        if self.inode.lock().unreadable.is_some_and(|byte| wanted.contains(&byte)) {
+            return Err(io::Error::other("a sector cannot be read"));
+        }
         self.inspect(|bytes| {
             let found = bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
             found.map(|found| buffer.copy_from_slice(found)).ok_or(ErrorKind::UnexpectedEof.into())

@@ -143,7 +143,7 @@ pub fn open<R: Hashable>(
     let assembler = IntoNodes { lanes, nodes: &nodes, capacity };
     let mut intake = Intake::new(lanes, prefix, assembler);
     for first in (0..count).step_by(BLOCK_RECORDS) {
-        let records = piece.records(first, BLOCK_RECORDS)?;
+        let records = piece.records_if_readable(first, BLOCK_RECORDS)?;
         let paths = intake.push(&records, assets).map_err(|error| match error {
             Error::BadRecord { index, .. } => {
                 piece.damage(index as usize..index as usize + 1, "a record is out of place").into()

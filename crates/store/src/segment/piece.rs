@@ -25,6 +25,11 @@ pub struct Piece<R> {
 impl<R: Record> Piece<R> {
     pub(crate) fn open(file: Arc<dyn File>, slicing: Slicing, slice: usize) -> Result<Self, Error> {
         let bytes = file.map()?;
+        // A read reports a bad sector, where touching the map would end the process. A block's
+        // checksum is under a ten-thousandth of the block, so this covers the whole tail.
+        let framing = bytes.len().min(HEAD_BYTES + bytes.len() / 10_000);
+        let ends = [(0, framing), ((bytes.len() - framing) as u64, framing)];
+        file.read_many(&ends, &mut vec![0; 2 * framing])?;
         let layout = Layout::read(&bytes).map_err(|fault| damage(slice, fault))?;
         if layout.label != (Label { form: R::FORM, slicing, slice, ..layout.label }) {
             return Err(damage(slice, misplaced()).into());
@@ -51,6 +56,13 @@ impl<R: Record> Piece<R> {
     /// Up to `limit` records from the `first` on, checked. Multiples of 1,024 cost least.
     pub fn records(&self, first: u64, limit: usize) -> Result<Vec<R>, Damage> {
         self.read_range(self.clamp(first, limit))
+    }
+
+    /// [`Self::records`], after a read that reports a bad sector. Touching it through the map would
+    /// end the process, and at every restart again.
+    pub(crate) fn records_if_readable(&self, first: u64, limit: usize) -> Result<Vec<R>, Damage> {
+        self.copy_unchecked(std::iter::once(self.clamp(first, limit)))?;
+        self.records(first, limit)
     }
 
     /// The same records in the delta's encoding, without a copy.

@@ -109,3 +109,19 @@ fn a_flipped_bit_in_the_tree_is_scrubbed_out_or_harmless_and_never_panics() {
         drop(rig.slices[0].apply_records(3, &ASSETS, &batch));
     }
 }
+
+/// Through the map, such a sector is a signal that would end the process at every restart.
+#[test]
+fn opening_reports_an_unreadable_sector_anywhere_in_a_segment() {
+    let (rng, disk) = (&mut rng(7), MemoryDisk::new());
+    let keys = keys(rng, 3000);
+    let records = updates(rng, &keys, 6000, 0.0);
+    let rig = Rig::<OpenRecord>::on(Arc::new(disk.clone()), &Setup::new(0, 4, 1), records);
+    let size = disk.used_bytes();
+    for byte in (0..size).step_by(4096).chain(size - 40..size) {
+        disk.set_unreadable(FILE, Some(byte));
+        assert!(rig.store.open::<OpenRecord>(0, &ASSETS, |_| {}).is_err(), "byte {byte}");
+    }
+    disk.set_unreadable(FILE, None);
+    rig.store.open::<OpenRecord>(0, &ASSETS, |_| {}).unwrap();
+}
