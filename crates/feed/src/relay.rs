@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
 use crate::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, LiveTrust, Pieces};
-use crate::{Sources, WriteError};
+use crate::{Sources, WriteError, seen_header};
 
 /// A relay that has heard of a batch more than this far past its own calls itself stale.
 const FRESH_BATCHES: u64 = 2;
@@ -52,7 +52,9 @@ pub async fn run(
         pieces,
         settings.server,
     );
-    let (name, standing) = (transport.name().into(), Mutex::new(Standing::OutOfTouch));
+    let has_halted = server.has_evidence_from(transport.name()).await.map_err(io::Error::other)?;
+    let standing = Mutex::new(if has_halted { Standing::Halted } else { Standing::OutOfTouch });
+    let name = transport.name().into();
     let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
     let port = transport.listen().await?;
 
@@ -96,6 +98,9 @@ enum Interruption {
 impl Relay {
     /// Keeps the archive level with the ledger. After a contradiction it only serves what it has.
     async fn follow(&self) {
+        if matches!(*self.standing.lock(), Standing::Halted) {
+            return tracing::error!("halted for as long as its own evidence is in data/evidence");
+        }
         let mut last = self.archive.head().map(|head| head.signed);
         let evidence = loop {
             let interruption = match last {
@@ -159,7 +164,18 @@ impl Relay {
         if request.method() == Method::GET && request.uri().path() == "/v1/status" {
             return Ok(reply::json(&self.status()));
         }
+        if let Some(seen) = seen_header(&request) {
+            self.pass_on(seen);
+        }
         self.server.handle(caller, request).await
+    }
+
+    /// Auditors never call ledger nodes, so a relay bears witness for them.
+    fn pass_on(&self, seen: SignedHeader) {
+        let newest = self.ledgers.newest_seen().map(|newest| newest.header.batch);
+        if newest < Some(seen.header.batch) && self.ledgers.keyring().check(&seen).is_ok() {
+            let _its_auditor_finds_a_fork_too = self.ledgers.remember(&seen);
+        }
     }
 
     fn status(&self) -> NodeStatus {

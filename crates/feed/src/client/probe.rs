@@ -103,6 +103,14 @@ pub(super) async fn run(
             continue;
         };
         let order = client.order();
+        // Sources hear what we have seen when they are probed, and an only source never is.
+        let announced = progress.lock().announced;
+        if order.len() == 1
+            && client.newest_seen().is_some_and(|seen| seen.header.batch > announced)
+            && let Err(Miss::Ledger(evidence)) = client.head_of(&current).await
+        {
+            return evidence;
+        }
         let heads = match ask_heads(client, &order, &current, 2 * period).await {
             Ok(heads) => heads,
             Err(evidence) => return evidence,

@@ -192,6 +192,12 @@ impl FeedServer {
         self.0.desk.file_evidence(name, evidence.encode().into()).await
     }
 
+    /// Whether the member `name` has left any evidence here.
+    pub(crate) async fn has_evidence_from(&self, name: &str) -> Result<bool, Refusal> {
+        let names = self.0.desk.evidence_names().await?;
+        Ok(names.iter().any(|kept| kept.split('.').next() == Some(name)))
+    }
+
     /// Answers with a stream that counts against the caller's limit until it ends.
     async fn seated(
         &self,

@@ -136,3 +136,40 @@ async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
     let ended = soon(client.follow(chain.signed(2), Form::Open, None).next()).await;
     assert!(matches!(ended, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_halted_relay_stays_halted_after_a_restart() {
+    let (cluster, disk, chain) = (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(3));
+    let broken = chain.branch(2, |header| header.pre_root = Root::ZERO);
+    let ledger = cluster.hub("ledger-1", &broken, 0..=2).await;
+    let relay = cluster.relay("relay-1", &disk);
+    pass_seconds(1).await;
+    ledger.kept.add(&broken, 3..=3).await;
+    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+    relay.stop.cancel();
+    soon(relay.task).await.unwrap().unwrap();
+    ledger.stop.cancel();
+    pass_seconds(1).await;
+
+    // This batch 3 follows batch 2, and is a second header for its number.
+    let _ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let _relay = cluster.relay("relay-1", &disk.power_cut(0));
+    assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_shows_the_ledger_what_its_auditors_have_seen_if_it_is_signed() {
+    let (cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
+    let ledger = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+    pass_seconds(1).await;
+    let mut forged = chain.signed(9);
+    forged.header.batch += 1;
+    for seen in [chain.signed(5), forged] {
+        let call = cluster.peer("auditor-2", "relay-1").get("/v1/head");
+        call.header(SEEN, seen.to_string()).send().await.unwrap();
+    }
+    pass_seconds(5).await;
+    let shown = ledger.conduct.lock().calls.iter().rev().find_map(|(_, seen)| *seen);
+    assert_eq!(shown, Some(chain.signed(5)));
+}
