@@ -127,6 +127,10 @@ pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<R
 /// A node without the chain's key can publish only after a peer has, so each is asked first.
 pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
     let (reign, _) = leading(node)?;
+    let handovers = node.history.archive.handovers().await.map_err(Refusal::unavailable)?;
+    if handovers.iter().any(|handover| handover.header.key_id == key.id()) {
+        return Err(Refusal::new(StatusCode::CONFLICT, "that key has been retired"));
+    }
     let holds_key = |name: String| async move {
         let status = node.transport.peer(&name).get(STATUS_PATH).json::<Status>().await;
         let status = status.map_err(|error| Refusal::unavailable(format!("{name}: {error}")))?;

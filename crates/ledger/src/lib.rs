@@ -169,6 +169,7 @@ async fn take_part(
         },
         () = reign::lead(&node) => {}
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
+        never = witness::canvass(&node) => match never {},
         never = node.history.mend() => match never {},
     }
 }

@@ -9,6 +9,7 @@ use rootbook_protocol::{Keyring, SignedHeader};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
@@ -48,6 +49,8 @@ pub struct Node {
     pub doorway: Semaphore,
     pub timings: Timings,
     pub fence_ages: FenceAges,
+    /// Fires once the relays have been asked for their newest header, and none contradicts ours.
+    pub canvassed: CancellationToken,
     trust: LiveTrust,
     /// `None` while the tree is being restored.
     view: watch::Sender<Option<Arc<View>>>,
@@ -78,6 +81,7 @@ impl Node {
             doorway,
             timings,
             fence_ages: FenceAges::default(),
+            canvassed: CancellationToken::new(),
             trust,
             view,
             halted,

@@ -55,6 +55,7 @@ impl Routes {
         let admit_exchange = async || {
             caller.require(&[Role::Exchange])?;
             intake::leading(node)?;
+            witness::until_canvassed(node).await?;
             match seen {
                 Some(seen) => witness::hear(node, seen).await,
                 None => Ok(()),

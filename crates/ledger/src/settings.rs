@@ -15,6 +15,8 @@ pub struct Settings {
     pub queue_wait_ms: u64,
     /// A leader takes no batch while its archive has more than this many still to sync.
     pub max_unarchived: u64,
+    /// How long a start waits for each relay to show its newest header.
+    pub canvass_ms: u64,
     pub checkpoint_ms: u64,
     /// Behind its checkpoint the log keeps this many entries for slow followers, two a batch,
     /// unless `log_kept_bytes` of requests come to fewer.
@@ -32,6 +34,7 @@ impl Default for Settings {
             max_waiting: 16,
             queue_wait_ms: 2000,
             max_unarchived: 64,
+            canvass_ms: 1000,
             checkpoint_ms: 1000,
             log_kept_entries: 1000,
             log_kept_bytes: 256 << 20,

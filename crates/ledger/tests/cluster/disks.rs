@@ -4,11 +4,12 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rootbook_client::submit::{Outcome, Reason};
+use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_host::{Aftermath, DiskFault, DiskImage};
 use rootbook_protocol::PROVABLE_ROOTS;
-use rootbook_wire::State;
+use rootbook_wire::{State, reply};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::books::{changes, traffic};
 use crate::harness::{Cluster, eventually, key};
@@ -184,6 +185,33 @@ async fn a_ledger_with_every_disk_rolled_back_halts_before_it_signs_a_fork() {
         cluster.kill_all();
         cluster.nodes().for_each(|node| cluster.boot(node));
     }
+}
+
+/// A relay speaks up twice a second, and the first batch after a start once got in before it.
+#[tokio::test(start_paused = true)]
+async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
+    let mut cluster = Cluster::start(3).await;
+    let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
+    cluster.trade(2).await;
+    let head = cluster.peer(cluster.leader().await).get("/v1/head").bytes(1 << 20).await.unwrap();
+    let relay = cluster.transport("relay").listen().await.unwrap();
+    let answer = move |_, _| std::future::ready(Ok(reply::bytes(head.clone())));
+    tokio::spawn(relay.serve(answer, CancellationToken::new()));
+    cluster.kill_all();
+    for (machine, image) in cluster.machines.iter_mut().zip(old) {
+        machine.disk = machine.disk.restore(image);
+    }
+    cluster.nodes().for_each(|node| cluster.boot(node));
+
+    let outcome = cluster.desk().submit(Batch { id: 3, after: None, rows: changes(&[]) }).await;
+    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+    let mut halted = 0;
+    for node in cluster.nodes() {
+        let status = cluster.until(node, "answering", |_| true).await.node;
+        assert_eq!(status.batch, Some(0));
+        halted += usize::from(status.state == State::Halted);
+    }
+    assert!(halted >= 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -85,12 +85,13 @@ impl Cluster {
             ("exchange", Role::Exchange),
             ("desk", Role::Exchange),
             ("auditor", Role::OpenAuditor),
+            ("relay", Role::Relay),
         ];
         let member = |((name, role), number): ((&str, Role), u8)| Member {
             name: name.into(),
             role,
             key: [number; 32],
-            address: (role == Role::Ledger).then(|| name.into()),
+            address: matches!(role, Role::Ledger | Role::Relay).then(|| name.into()),
             public_url: None,
             part: None,
         };

@@ -279,6 +279,19 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
     assert_eq!(signers, [1, 1, 2, 2, 2].map(|number| key(number).public().id()));
 }
 
+/// Hubs find changes of key by bisection, which would miss a change and its undoing.
+#[tokio::test(start_paused = true)]
+async fn a_retired_signing_key_never_comes_back() {
+    let mut cluster = Cluster::found(1);
+    cluster.machines[0].keys.signing.push(key(2));
+    cluster.start_all().await;
+    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    cluster.trade(1).await;
+    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    let refused = cluster.submitter.change_signing_key(key(1).public()).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::CONFLICT));
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_exchange_may_submit() {
     let cluster = Cluster::start(1).await;
