@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_host::Tcp;
-use rootbook_protocol::{Account, Credential, Secret, SigningKey, Slicing, Trust};
+use rootbook_protocol::{Account, Credential, Secret, SignedHeader, SigningKey, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ use crate::folder::{self, Folder};
 pub(crate) const EXCHANGE: &str = "exchange";
 pub(crate) const TERMS: &str = "exchange.toml";
 pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
+const SEEN: &str = "seen";
 
 /// What was fixed at genesis that the exchange's tools need.
 #[derive(Serialize, Deserialize)]
@@ -105,6 +106,19 @@ impl Cluster {
 
     pub fn submitter(&self) -> Result<Submitter> {
         Ok(Submitter::new(self.transport()?, SubmitterSettings::default()))
+    }
+
+    /// The newest header that a command was answered with, if there is one that can be read.
+    pub fn seen(&self) -> Option<SignedHeader> {
+        files::parse(&self.folder(EXCHANGE).file(SEEN), |text| text.trim().parse()).ok()
+    }
+
+    /// Keeps `signed` for [`Self::seen`], unless that is as new.
+    pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
+        if self.seen().is_some_and(|kept| kept.header.batch >= signed.header.batch) {
+            return Ok(());
+        }
+        self.folder(EXCHANGE).write(SEEN, format!("{signed}\n"), Readers::Owner)
     }
 
     /// Each proof server's name, and where users reach it.

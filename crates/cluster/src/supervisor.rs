@@ -91,11 +91,20 @@ impl Supervisor {
 
     fn open_log(&self, name: &str) -> Result<fs::File> {
         let path = self.log_path(name);
-        if fs::metadata(&path).is_ok_and(|log| log.len() > LARGEST_LOG_BYTES) {
-            fs::rename(&path, path.with_file_name(OLD_LOG))?;
-        }
         let log = OpenOptions::new().create(true).append(true).mode(0o600).open(&path);
         log.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Sets aside each log that has grown long. A node keeps its log open, so it is copied and then
+    /// emptied, and a line written between the two is lost.
+    pub fn rotate_logs(&self) -> Result<()> {
+        for path in self.children.keys().map(|name| self.log_path(name)) {
+            if fs::metadata(&path).is_ok_and(|log| log.len() > LARGEST_LOG_BYTES) {
+                fs::copy(&path, path.with_file_name(OLD_LOG))?;
+                OpenOptions::new().write(true).open(&path)?.set_len(0)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn log_path(&self, name: &str) -> PathBuf {

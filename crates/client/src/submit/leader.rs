@@ -68,6 +68,10 @@ impl Finder {
         }
     }
 
+    pub fn newest_header(&self) -> Option<SignedHeader> {
+        *self.newest_header.lock()
+    }
+
     pub fn note_trouble(&self, peer: &Peer, error: &CallError) {
         *self.trouble.lock() = Some(format!("{}: {error}", peer.name()));
     }
@@ -104,7 +108,7 @@ impl Finder {
     async fn ask(&self, peer: &Peer, id: u64) -> Option<Leader> {
         let term = self.last_seen.lock().as_ref().map(|leader| leader.ticket.term);
         let mut call = peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable();
-        if let Some(seen) = *self.newest_header.lock() {
+        if let Some(seen) = self.newest_header() {
             call = call.header(SEEN_HEADER, seen.to_string());
         }
         let answer = call.timeout(self.settings.ticket_timeout).json::<Ticket>().await;

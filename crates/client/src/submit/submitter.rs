@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_protocol::PublicKey;
+use rootbook_protocol::{PublicKey, SignedHeader};
 use rootbook_wire::{Body, CallError, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -105,6 +105,17 @@ impl Submitter {
     /// way, from any process, so "rejected" stays true until somebody submits it afresh.
     pub async fn outcome(&self, id: u64) -> Outcome {
         self.0.patiently(self.0.fence(id)).await
+    }
+
+    /// The newest header that the ledger has answered with. Keep it across restarts and give it to
+    /// [`Self::remember`], so that a ledger whose disks were rolled back halts and signs no fork.
+    pub fn newest_header(&self) -> Option<SignedHeader> {
+        self.0.finder.newest_header()
+    }
+
+    /// Shows `saved` to the ledger with every call, until it answers with a newer header.
+    pub fn remember(&self, saved: SignedHeader) {
+        self.0.finder.note_saved(saved);
     }
 
     /// Has the next header hand over to `key`, whose private half every ledger node must already

@@ -56,6 +56,7 @@ async fn watch_over(
         output.print(json!({ "ready": true, "batch": batch, "nodes": nodes, "urls": urls }), text);
     loop {
         tokio::time::sleep(Duration::from_millis(100)).await;
+        let _tried_again_next_time = supervisor.rotate_logs();
         for (name, status) in supervisor.ended() {
             let (log, folder) = (supervisor.log_path(&name), cluster.path().join(&name));
             let (log, folder) = (log.display(), folder.display());

@@ -30,7 +30,11 @@ impl Ask {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         // Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
         let verdict = match self.submitter() {
-            Ok(submitter) => Verdict::of(submitter.outcome(self.id).await, Reason::to_string),
+            Ok(submitter) => {
+                let outcome = submitter.outcome(self.id).await;
+                self.keep_seen(&submitter);
+                Verdict::of(outcome, Reason::to_string)
+            }
             Err(error) => Verdict::Unknown(format!("{error:#}")),
         };
         Ok(verdict.print(self.id, output))
@@ -39,7 +43,21 @@ impl Ask {
     fn submitter(&self) -> Result<Submitter> {
         let patience = Duration::from_secs(self.timeout.into());
         let settings = SubmitterSettings { patience, ..SubmitterSettings::default() };
-        Ok(Submitter::new(self.cluster.open()?.transport()?, settings))
+        let cluster = self.cluster.open()?;
+        let submitter = Submitter::new(cluster.transport()?, settings);
+        if let Some(seen) = cluster.seen() {
+            submitter.remember(seen);
+        }
+        Ok(submitter)
+    }
+
+    /// Lets the next command be a witness. The outcome stands even if this fails.
+    fn keep_seen(&self, submitter: &Submitter) {
+        if let Some(seen) = submitter.newest_header()
+            && let Err(error) = self.cluster.open().and_then(|cluster| cluster.keep_seen(seen))
+        {
+            note(format_args!("{error:#}"));
+        }
     }
 }
 
@@ -61,7 +79,9 @@ impl Submit {
         let verdict = match self.prepare() {
             Ok((submitter, file)) => {
                 let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-                Verdict::of(submitter.submit(batch).await, |reason| match reason.row() {
+                let outcome = submitter.submit(batch).await;
+                self.ask.keep_seen(&submitter);
+                Verdict::of(outcome, |reason| match reason.row() {
                     Some(_) => format!("{}: {}", name_of(&self.file), file.explain(reason)),
                     None => reason.to_string(),
                 })

@@ -148,3 +148,15 @@ fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
         shell.wait_for_node(name, "ready", Some(1));
     }
 }
+
+#[test]
+fn a_long_log_is_rotated_while_its_node_runs() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
+    let up = shell.up();
+    let log = File::options().append(true).open(shell.path("c/relay-1/node.log")).unwrap();
+    log.set_len(65 << 20).unwrap();
+    eventually("the log is short again", || log.metadata().unwrap().len() < 1 << 20);
+    assert_eq!(up.stop(Signal::TERM), Some(0));
+    assert!(shell.read("c/relay-1/node.log.1").contains("starting"));
+    assert!(shell.read("c/relay-1/node.log").trim_end().ends_with("stopped"));
+}

@@ -4,5 +4,6 @@ mod cluster;
 mod members;
 mod offline;
 mod ranges;
+mod rollback;
 mod shell;
 mod signing_key;
