@@ -1,0 +1,63 @@
+# What a reading of the code found
+
+The simulator and `torture` cover crashes and partitions. This review read the code for what they cannot
+see: real threads, mapped files, a majority of old disks, keys and rights, and long runs. Each bug below
+had a failing test before its fix.
+
+## Bugs
+
+| Bug | Why no test saw it | Fix |
+|---|---|---|
+| With every ledger disk rolled back, `rootbook submit` got a second header for batch 1, on real processes. Each command is a new process, so it had no header to show. | The witness test kept one `Submitter` alive across the rollback. | The command keeps the newest header in `exchange/seen`. |
+| The same fork was signed while a relay held the first header. Followers speak twice a second and are not waited for, so the first batch after a start could beat them. | No test had a follower as the only witness. | After each start a node asks the relays, and takes no call from the exchange until it has heard them. |
+| What an auditor had seen never reached the ledger, since auditors call only relays. | The test that presents an auditor's header has no relay. | A relay adopts a newer, validly signed header, and shows it. |
+| A follower with one source showed its header once, on connecting, perhaps to a node that could not yet judge it. | Probes ask the other sources, and there were none. | It goes on showing it while the source is behind. |
+| A relay that halted on a broken link, once restarted, passed on a second header for that batch and called itself ready. | It was documented as intended. | Its own evidence file keeps it halted. |
+| A bad sector in a segment would end the process with `SIGBUS` at every restart, because opening read through the map. | The simulated disk had no read errors. | Opening reads each range with an ordinary call first, so the slice is fetched from a peer. The test uses a simulated bad sector, not a real signal. |
+| The ledger accepted a return to a retired signing key. Hubs find changes of key by bisection, which misses A to B to A until the scrub gets there. | Tests changed the key once. | The return is refused. A retired key should not sign again in any case. |
+| `node.log` grew without limit while `up` ran. | It was rotated at a start. | `up` rotates it as it runs. |
+
+Asking the relays at each election was set aside: one silent relay would add its time-out to every
+failover. Asking once, when a node first learns of a leader, is enough, since a disk can only be rolled
+back while its node is stopped.
+
+## Suspicions that did not hold
+
+One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
+leader's mapped segment gave the right root, and every node was ready afterwards. After a relay outage of
+160 batches, longer than retention, the relay and both auditors rejoined and a receipt verified. With every
+ledger disk rolled back and a submit already waiting, with no header to show, all three nodes halted.
+
+The rest were settled by reading.
+
+- **A slot reused under a reader.** Only the writer frees, and only what the oldest window still held
+  cannot reach. A fold holds its runs by `Arc`. The acquire fence pairs with the last holder's drop, and
+  slots are atomics, so even a mistake would be a wrong value that the proof check catches.
+- **An auditor halting a node.** Every halt needs a header that the ledger signed. Reports and evidence
+  are filed, and no node acts on them.
+- **A blind auditor or a stranger getting anything open.** Each open route checks the caller's own role,
+  on a relay too. Evidence is for the exchange alone. A stranger is turned away before any HTTP is parsed.
+- **A false halt from an honest witness.** A header ahead of the node is judged only behind a read barrier.
+- **`stale` from an old round.** Answers carry their round, and a request joins only a round that begins
+  after it.
+- **A resent id judged by today's assets.** The rows' digest is over paths, signs and amounts alone.
+- **The Raft log needs a scrub.** It holds about 1,000 entries, each checked when read and at every start,
+  and a peer supplies what fails.
+
+## What is left
+
+- If most ledger disks are rolled back, no relay answers within `canvass_ms`, and the exchange shows no
+  header, a second header can be signed. Followers that saw the first then halt with both as evidence.
+- `last_batch` does not contain a stolen retired key. The thief can sign a handover dated before it, to a
+  key of their own, and can certify a false proof key. A receipt's root still needs the cosignatures, but a
+  false absence under a true root does not. Closing this changes the specification and every verifier.
+- The default retention is 4 GiB, 14 minutes at 100,000 changes a second. After a longer outage followers
+  rejoin from pieces and leave the gap unaudited. Pieces are up to 700 batches old, so by arithmetic a
+  follower that needs well over 8 minutes to download them may never finish joining.
+- A sector that goes bad under a running node still ends the process once.
+- A halted ledger node keeps its open streams alive, so a relay of a wholly halted ledger says `ready`.
+- Headers are kept for ever, 23 GB a year on each hub at two batches a second, and the scrub's pass grows
+  with them.
+- Up to four spent Raft files keep account names until they are written over.
+- An open auditor restarted at a batch whose blinder is no longer served cannot build evidence against the
+  next. It never cosigns that batch, but reports repairing, not halted.
