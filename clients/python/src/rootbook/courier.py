@@ -15,7 +15,7 @@ from .wire import Reader
 RESENT_COSIGNATURES = 100
 
 _REPORT_SECONDS = 0.5
-_FINAL_REFUSALS = (400, 410, 413)
+_FINAL_REFUSALS = (400, 413)
 
 log = logging.getLogger(__name__)
 

@@ -80,13 +80,19 @@ export class Auditor {
     this.held.set(header.batch, toBinary(header.bytes));
   }
 
-  /** Steps 1 to 7. Throws a `Refusal`, a `Halt` or `OwnDamage`, and then the state is as it was. */
-  accept({ published, assets, slices }: Batch): void {
+  /** Steps 1 to 4, which the slices must not hold up. */
+  checkPublished(published: Published): void {
     const [a, b] = [this.header, published.header];
     this.observe(b);
     demand(b.batch === a.batch + 1n, `expected batch ${a.batch + 1n}, not ${b.batch}`);
     if (!follows(b, a)) throw this.stop(haltFor("broken link", b.batch, [a.bytes, b.bytes]));
     if (!isCoherent(published)) throw this.stop(haltFor("incoherent", b.batch, [published.bytes]));
+  }
+
+  /** Steps 1 to 7. Throws a `Refusal`, a `Halt` or `OwnDamage`, and then the state is as it was. */
+  accept({ published, assets, slices }: Batch): void {
+    this.checkPublished(published);
+    const b = published.header;
     const names = this.form === "open" ? this.checkAssets(assets, b) : null;
     demand(slices.length === this.pieces.length, "the number of slices is wrong");
     for (const [slice, bytes] of slices.entries()) {

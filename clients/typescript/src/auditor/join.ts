@@ -28,7 +28,6 @@ export class Join {
     private readonly form: Form,
     private readonly store: Store,
     private readonly signal: AbortSignal,
-    private readonly log: (message: string) => void,
   ) {
     this.keyring = Keyring.of(trust);
   }
@@ -77,14 +76,9 @@ export class Join {
   /** After a long absence the pieces are newer than the saved header. They must still descend from it. */
   private async bridge(saved: SignedHeader, auditor: Auditor): Promise<void> {
     let last = saved;
-    try {
-      while (last.batch < auditor.header.batch) {
-        const from = last;
-        last = await this.fromAnyRelay((relay) => this.followHeaders(relay, from, auditor));
-      }
-    } catch (error) {
-      if (!hasStatus(error, 410)) throw error;
-      this.log(`no relay keeps the headers after batch ${last.batch}, so the pieces cannot be linked to it`);
+    while (last.batch < auditor.header.batch) {
+      const from = last;
+      last = await this.fromAnyRelay((relay) => this.followHeaders(relay, from, auditor));
     }
   }
 

@@ -51,7 +51,7 @@ export class Outbox {
     try {
       await this.relay.post("/v1/cosignatures", concat(cosignatures), signal);
     } catch (error) {
-      if (!hasStatus(error, 400, 410)) throw error;
+      if (!hasStatus(error, 400, 413)) throw error;
       // Sending these again can never work, and one of them must not take the others down with it.
       if (cosignatures.length === 1) this.log(`a cosignature was refused: ${String(error)}`);
       else for (const cosignature of cosignatures) await this.post([cosignature], signal);

@@ -7,8 +7,6 @@ import type { OpenChange } from "./slice.js";
 import { adjustTotals, commitTotals, type Totals } from "./totals.js";
 import { find, hashOf, update, type Change, type Leaf, type Tree } from "./tree.js";
 
-const MOST_DELTA_RECORDS = 1_000_000;
-
 export type Rule =
   "malformed" | "unknown asset" | "disordered" | "no-op" | "other asset" | "blind digest" | "subtree" | "totals";
 
@@ -36,7 +34,7 @@ export function decodeDelta(
 ): Delta | Rule {
   const { batch, sliceBits } = published.header;
   const decoded = unlessRefused(() => decodeSlice(bytes, assets ? "open" : "blind", batch, slice));
-  if (decoded === null || decoded.count > MOST_DELTA_RECORDS) return "malformed";
+  if (decoded === null) return "malformed";
   let open: Delta["open"] = null;
   if (assets) {
     const changes = unlessRefused(() => openChanges(decoded.records, assets));

@@ -99,13 +99,13 @@ class Service {
   }
 
   private async audit(): Promise<void> {
-    const { trust, form, log } = this.options;
+    const { trust, form } = this.options;
     const relays = this.outboxes.map(({ relay }) => relay);
     const { signal } = this.halting;
     while (!signal.aborted) {
       try {
         this.auditor = null;
-        this.auditor = await new Join(relays, trust, form, this.store, signal, log).run();
+        this.auditor = await new Join(relays, trust, form, this.store, signal).run();
         this.show("joining", `replaying from batch ${this.auditor.header.batch}`);
         this.commit(this.auditor);
         await this.followAnyRelay(this.auditor);
@@ -146,7 +146,7 @@ class Service {
     let head = 0n;
     let idleBeats = 0;
     let isOvertaken = false as boolean;
-    for await (const item of readStream(relay.stream(path, this.halting.signal))) {
+    for await (const item of readStream(relay.stream(path, this.halting.signal), auditor.checkPublished.bind(auditor))) {
       if (typeof item === "bigint") {
         head = item;
         // A relay cut off from the ledger still sends heartbeats, so silence alone would never unseat it.

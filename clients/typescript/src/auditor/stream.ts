@@ -30,7 +30,10 @@ async function* readFrames(chunks: AsyncIterable<Buffer>): AsyncGenerator<[kind:
 }
 
 /** Gives whole batches, and the server's newest batch number whenever it says it. */
-export async function* readStream(chunks: AsyncIterable<Buffer>): AsyncGenerator<Batch | bigint> {
+export async function* readStream(
+  chunks: AsyncIterable<Buffer>,
+  onPublished: (published: Published) => void,
+): AsyncGenerator<Batch | bigint> {
   let published: Published | null = null;
   let assets: Uint8Array | null = null;
   let slices: Uint8Array[] = [];
@@ -41,6 +44,7 @@ export async function* readStream(chunks: AsyncIterable<Buffer>): AsyncGenerator
       demand(published === null, "a batch began inside another");
       // A copy, since the keyring and the pieces keep views of it.
       published = decode(Uint8Array.from(payload), readPublished);
+      onPublished(published);
       slices = [];
     } else if (kind === FRAME.assets) {
       assets = payload;
