@@ -11,7 +11,7 @@ use rootbook_feed::FeedClient;
 use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
 use rootbook_protocol::Cosignature;
 use rootbook_replica::{Phase, Progress};
-use rootbook_wire::{Peer, State, Transport};
+use rootbook_wire::{CallError, Peer, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -96,7 +96,7 @@ impl Courier {
         loop {
             let mut unsent = Vec::from_iter(cosignatures.borrow_and_update().iter().copied());
             unsent.retain(|cosignature| Some(cosignature.batch) > delivered);
-            if post_cosignatures(&self.hub, &unsent).await.is_err() {
+            if is_worth_repeating(post_cosignatures(&self.hub, &unsent).await) {
                 delivered = None;
                 sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
                 continue;
@@ -144,8 +144,19 @@ impl Courier {
         let Some(evidence) = halted.ok().and_then(|progress| progress.evidence.clone()) else {
             return;
         };
-        while post_evidence(&self.hub, &evidence).await.is_err() {
+        while is_worth_repeating(post_evidence(&self.hub, &evidence).await) {
             sleep(self.outbox.report_period()).await;
         }
     }
+}
+
+/// A 403 is, since a hub may not have read the roster that admits this auditor yet.
+fn is_worth_repeating(posted: Result<(), CallError>) -> bool {
+    let Err(error) = posted else { return false };
+    let is_final =
+        matches!(error.status(), Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE));
+    if is_final {
+        tracing::warn!(%error, "a hub will not take what it was sent");
+    }
+    !is_final
 }

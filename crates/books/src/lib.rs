@@ -6,9 +6,11 @@
 mod batch;
 mod bulk;
 mod error;
+mod find;
 mod read;
 
 pub use batch::{BatchFile, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
+pub use find::{Found, find};
 pub use read::{DecimalMark, Input};

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use crate::live::LiveCommand;
 use crate::script::Script;
+use crate::subject::KeepingEvidence;
 use crate::{Case, Process, Subject, random, shrink::shrink, vectors};
 
 /// Runs any verifier or auditor through the vectors, then through random chains
@@ -27,6 +29,21 @@ pub struct Conform {
     /// Save the first failing case's requests here, to pipe into the command
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Run only the vectors whose names hold this text, or one of these
+    #[arg(long, value_name = "TEXT")]
+    only: Vec<String>,
+    /// Run no vectors, only random chains
+    #[arg(long, conflicts_with = "only")]
+    no_vectors: bool,
+    /// Make the random chains' trees this many times as large
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    scale: u16,
+    /// The command is a live auditor: serve it the forged chains over TLS, as a lying relay
+    #[arg(long, conflicts_with_all = ["changes", "no_vectors"])]
+    live: bool,
+    /// Keep each piece of evidence in this folder, with the trust file that judges it
+    #[arg(long, value_name = "DIR")]
+    evidence: Option<PathBuf>,
     /// The program that speaks the line protocol, and its arguments
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
@@ -46,11 +63,20 @@ struct Summary {
 
 impl Conform {
     pub fn run(self, json: bool) -> Result<ExitCode> {
-        let subject = &mut Process::start(self.command, Duration::from_secs(self.patience))?;
+        let (command, patience) = (self.command.clone(), Duration::from_secs(self.patience));
+        let mut subject: Box<dyn Subject> = match self.live {
+            true => Box::new(LiveCommand::new(command, patience)?),
+            false => Box::new(Process::start(command, patience)?),
+        };
+        if let Some(folder) = &self.evidence {
+            subject = Box::new(KeepingEvidence::new(subject, folder)?);
+        }
         let mut summary = Summary::default();
-        summary.run_vectors(subject);
-        summary.run_chains(subject, self.seed, self.changes);
-        if summary.passed == 0 {
+        summary.run_vectors(&mut *subject, vectors::released().filter(|case| self.wants(case)));
+        if !self.live {
+            summary.run_chains(&mut *subject, &self);
+        }
+        if summary.passed + summary.chains == 0 && summary.failures.is_empty() {
             summary.failures.push("the command passed no case".to_owned());
         }
         if let (Some(path), Some(case)) = (&self.save, &summary.first_failure) {
@@ -69,11 +95,17 @@ impl Conform {
         }
         Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+
+    fn wants(&self, case: &Case) -> bool {
+        let is_named =
+            self.only.is_empty() || self.only.iter().any(|text| case.name.contains(text));
+        is_named && !self.no_vectors && (!self.live || LiveCommand::can_run(case))
+    }
 }
 
 impl Summary {
-    fn run_vectors(&mut self, subject: &mut dyn Subject) {
-        for case in vectors::released() {
+    fn run_vectors(&mut self, subject: &mut dyn Subject, cases: impl Iterator<Item = Case>) {
+        for case in cases {
             match case.run(subject) {
                 Ok(true) => self.passed += 1,
                 Ok(false) => self.unsupported += 1,
@@ -83,13 +115,14 @@ impl Summary {
     }
 
     /// Stops at the first disagreement, and shrinks it.
-    fn run_chains(&mut self, subject: &mut dyn Subject, first_seed: u64, changes: u64) {
+    fn run_chains(&mut self, subject: &mut dyn Subject, options: &Conform) {
         let mut written = 0;
-        for seed in (0..).map(|chain| first_seed.wrapping_add(chain)) {
-            if self.changes.max(written) >= changes {
+        for seed in (0..).map(|chain| options.seed.wrapping_add(chain)) {
+            if self.changes.max(written) >= options.changes {
                 return;
             }
-            let (script, name) = (random::script(seed), format!("random chain, seed {seed}"));
+            let (script, name) =
+                (random::script(seed, options.scale.into()), format!("random chain, seed {seed}"));
             let mut is_supported = false;
             for build in [Script::for_verifier, Script::for_auditor] {
                 let case = build(&script, &name);

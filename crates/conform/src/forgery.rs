@@ -25,6 +25,8 @@ enum Kind {
     Damaged(fn(&mut Delivery) -> Option<()>),
     /// The true batch is followed by another with its number.
     Fork { as_header: bool },
+    /// A signed fault that the header and table show, with the slices held back.
+    Withheld(&'static str, fn(&mut Scene<'_>) -> Option<()>),
 }
 
 /// A batch being forged.
@@ -98,6 +100,20 @@ impl Scene<'_> {
         Some(())
     }
 
+    /// What a blind auditor does with a fault that only the open form shows.
+    fn unseen(self, honest: &Draft) -> Vec<Step> {
+        let step = |draft: &Draft, expect| Delivery::of(draft, Form::Blind).into_batch(expect);
+        if self.draft.table[self.slice].blind != honest.table[self.slice].blind {
+            return vec![step(&self.draft, Expected::Refused)];
+        }
+        let mut model = self.after.clone();
+        let forged = self.draft.sign().signed.header;
+        model.head = Some(forged);
+        let mut later = model.commit(&[]);
+        (later.header.asset_count, later.header.assets) = (forged.asset_count, forged.assets);
+        [self.draft, later].iter().map(|it| step(it, accepted(it, Form::Blind, 0))).collect()
+    }
+
     fn deliver(mut self, form: Form) -> Delivery {
         let Some(rewrite) = self.rewrite else { return Delivery::of(&self.draft, form) };
         let mut bytes = self.draft.slice_bytes(form, self.slice);
@@ -115,7 +131,7 @@ fn flip_last(bytes: &mut [u8]) -> Option<()> {
     Some(())
 }
 
-use Kind::{Damaged, Fork, Signed, SignedOpen, Unsigned};
+use Kind::{Damaged, Fork, Signed, SignedOpen, Unsigned, Withheld};
 
 const fn forgery(name: &'static str, kind: Kind) -> Forgery {
     Forgery { name, kind }
@@ -217,6 +233,13 @@ pub const FORGERIES: &[Forgery] = &[
     forgery("a damaged asset list", Damaged(|it| flip_last(it.assets.as_mut()?))),
     forgery("a second batch with one number", Fork { as_header: false }),
     forgery("a second header seen elsewhere", Fork { as_header: true }),
+    forgery("a new value twice", Signed("disordered", |s| s.records(|records| {
+        let place = records.iter().position(|entry| !entry.blind.is_delete())?;
+        records.insert(place, records[place]);
+        Some(())
+    }))),
+    forgery("a broken link, and no slices", Withheld("broken link", |s| flip_last(&mut s.draft.header.previous.0))),
+    forgery("an incoherent table, and no slices", Withheld("incoherent", |s| flip_last(&mut s.draft.header.post_root.0))),
 ];
 
 impl Forgery {
@@ -235,10 +258,22 @@ impl Forgery {
         let halted =
             |fault: &str| Expected::Halted { batch: draft.header.batch, fault: fault.to_owned() };
         Some(match self.kind {
-            SignedOpen(..) if form == Form::Blind => return None,
+            SignedOpen(_, forge) if form == Form::Blind => {
+                // Crafted entries have no open form to forge.
+                after.assets.names().first()?;
+                forge(&mut scene)?;
+                scene.unseen(draft)
+            }
             Signed(fault, forge) | SignedOpen(fault, forge) => {
                 forge(&mut scene)?;
                 vec![scene.deliver(form).into_batch(halted(fault)), honest(halted(fault))]
+            }
+            Withheld(fault, forge) => {
+                forge(&mut scene)?;
+                vec![
+                    Delivery { slices: Vec::new(), ..scene.deliver(form) }
+                        .into_batch(halted(fault)),
+                ]
             }
             Unsigned(forge) => {
                 forge(&mut scene)?;

@@ -7,7 +7,9 @@
 mod case;
 mod command;
 mod forgery;
+mod live;
 pub mod model;
+mod production;
 mod random;
 mod script;
 mod shrink;
@@ -16,4 +18,5 @@ pub mod vectors;
 
 pub use case::{Answer, Case, Disagreement, Expected, Request, Step};
 pub use command::Conform;
+pub use production::Production;
 pub use subject::{Process, Subject};

@@ -11,14 +11,14 @@ use crate::script::Script;
 
 const ASSETS: [&str; 6] = ["BTC", "ETH", "X", "USD.E", "1000SATS", "A_VERY-LONG.NAME_020"];
 
-/// The same seed gives the same script on every machine.
-pub fn script(seed: u64) -> Script {
+/// The same seed and scale give the same script on every machine.
+pub fn script(seed: u64, scale: usize) -> Script {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let is_crafted = random.random_bool(0.4);
     let form = if is_crafted || random.random_bool(0.3) { Form::Blind } else { Form::Open };
     // Few keys, so that batches keep meeting the same entries. Crafted ones cost 256 hashes each.
     let sizes: &[usize] = if is_crafted { &[2, 3, 6, 20, 60] } else { &[2, 3, 8, 40, 300, 3000] };
-    let key_count = *pick(sizes, random);
+    let key_count = *pick(sizes, random) * if is_crafted { 1 } else { scale };
     let paths = crafted_paths(if is_crafted { key_count } else { 0 }, random);
     let first_account = u64::from(random.random::<u32>());
 

@@ -41,6 +41,18 @@ impl Delivery {
         }
     }
 
+    /// What a `start` or `batch` request carries.
+    pub fn within(request: &Request) -> Option<Self> {
+        let (Request::Start { published, assets, pieces: slices, .. }
+        | Request::Batch { published, assets, slices }) = request
+        else {
+            return None;
+        };
+        let bytes = |hex: &Hex| hex.0.clone();
+        let slices = slices.iter().map(bytes).collect();
+        Some(Self { published: bytes(published), assets: assets.as_ref().map(bytes), slices })
+    }
+
     pub fn into_batch(self, expect: Expected) -> Step {
         let (published, assets) = (Hex(self.published), self.assets.map(Hex));
         let slices = self.slices.into_iter().map(Hex).collect();

@@ -2,14 +2,16 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail};
+use rootbook_protocol::Digest;
 
-use crate::{Answer, Request};
+use crate::{Answer, Request, model};
 
 pub trait Subject {
     fn ask(&mut self, request: &Request) -> Result<Answer>;
@@ -78,5 +80,32 @@ impl Drop for Running {
     fn drop(&mut self) {
         let _already_gone = self.child.kill();
         let _status = self.child.wait();
+    }
+}
+
+/// Files the evidence that another subject halts with, for other checkers to run.
+pub struct KeepingEvidence {
+    subject: Box<dyn Subject>,
+    folder: PathBuf,
+}
+
+impl KeepingEvidence {
+    pub fn new(subject: Box<dyn Subject>, folder: &Path) -> Result<Self> {
+        let trust = serde_json::to_string_pretty(&model::trust())?;
+        fs::create_dir_all(folder)
+            .and_then(|()| fs::write(folder.join("trust.json"), trust))
+            .with_context(|| folder.display().to_string())?;
+        Ok(Self { subject, folder: folder.to_owned() })
+    }
+}
+
+impl Subject for KeepingEvidence {
+    fn ask(&mut self, request: &Request) -> Result<Answer> {
+        let answer = self.subject.ask(request)?;
+        if let Answer::Halted(evidence) = &answer {
+            let name = format!("{:.16}.evidence", Digest::of(&evidence.0));
+            fs::write(self.folder.join(name), &evidence.0).context("keeping the evidence")?;
+        }
+        Ok(answer)
     }
 }

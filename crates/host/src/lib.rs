@@ -7,6 +7,7 @@ mod disk;
 mod memory_disk;
 mod network;
 mod os_disk;
+mod pipes;
 mod turns;
 mod workers;
 
@@ -19,6 +20,7 @@ pub use disk::{Disk, File};
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use os_disk::OsDisk;
+pub use pipes::Pipes;
 pub use turns::Turns;
 pub use workers::{Inline, Job, Lane, Threads, Workers};
 

@@ -7,6 +7,7 @@
 
 mod books;
 mod check;
+mod comparison;
 mod edition;
 mod follower;
 mod genesis;
@@ -23,13 +24,14 @@ mod verdict;
 
 pub use books::Kept;
 pub use check::check;
-pub use follower::{Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
+pub use comparison::{Comparison, Held};
+pub use follower::{ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
 pub use genesis::GenesisSlice;
 pub use pieces::Pieces;
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::RestoreError;
-pub use settings::Settings;
+pub use settings::{Hashing, Settings};
 pub use stage::{StageError, Staged, Update};
 
 /// The folder under a node's `data/` that holds its segments.

@@ -34,11 +34,12 @@ impl<R: Kept> Replica<R> {
     pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
         let (mut slices, batch) = (mem::take(&mut self.slices), batch.clone());
         let (workers, parent) = (self.host.workers.clone(), batch.number() - 1);
+        let lanes = self.settings.lanes();
         let job = move || {
             let due =
                 slices.values_mut().filter(|slice| slice.staged_batch() + 1 == batch.number());
             let replayed = workers.map(due, |slice| {
-                replay_slice(slice, &batch).err().map(|mismatch| (slice.number(), mismatch))
+                replay_slice(slice, &batch, lanes).err().map(|mismatch| (slice.number(), mismatch))
             });
             (slices, replayed.into_iter().flatten().collect())
         };
@@ -53,14 +54,18 @@ impl<R: Kept> Replica<R> {
 }
 
 /// The feed has already checked the slice's bytes against the digest for their form.
-fn replay_slice<R: Kept>(slice: &mut Slice<R>, batch: &Batch) -> Result<(), Mismatch> {
+fn replay_slice<R: Kept>(
+    slice: &mut Slice<R>,
+    batch: &Batch,
+    lanes: Lanes,
+) -> Result<(), Mismatch> {
     let signed = &batch.published.table[slice.number()];
     let bytes = batch.slice(slice.number()).expect("every slice that is due was fetched");
     let (head, records) = decode_slice::<R>(bytes).map_err(|_| Mismatch::Differs)?;
     require((head.batch, head.slice) == (batch.number(), slice.number()))?;
 
     let records: Vec<_> = records.collect();
-    let paths = R::paths(Lanes::fastest(), &records);
+    let paths = R::paths(lanes, &records);
     // A delete's asset is in no hash, so only comparing it with the entry's holds it to account.
     let mut keeps_assets = true;
     let staged = slice.stage(&batch.assets, head.blinder, &paths, |index, old| {

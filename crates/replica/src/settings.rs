@@ -1,7 +1,9 @@
 //! Sizes and periods. None of them affects a root.
 
+use std::str::FromStr;
 use std::time::Duration;
 
+use rootbook_lanes::Lanes;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
@@ -15,10 +17,13 @@ pub struct Settings {
     pub pieces_at_once: usize,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,
-    /// The pause between two steps of folding and scrubbing.
+    /// The pause between two steps of folding and scrubbing, and between two looks for evidence.
     pub upkeep_ms: u64,
     /// A round of the scrub takes each record twice: on disk, then in the tree. 0 turns it off.
     pub scrub_records_per_s: u64,
+    /// The hashing back end for the tree. By default, the fastest that this processor has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hashing: Option<Hashing>,
     pub store: rootbook_store::Settings,
 }
 
@@ -30,6 +35,7 @@ impl Default for Settings {
             retry_ms: 200,
             upkeep_ms: 250,
             scrub_records_per_s: 100_000,
+            hashing: None,
             store: rootbook_store::Settings::default(),
         }
     }
@@ -47,7 +53,51 @@ impl Settings {
         self.store.retained_versions.max(1)
     }
 
+    pub(crate) fn lanes(&self) -> Lanes {
+        self.hashing.map_or_else(Lanes::fastest, |hashing| hashing.0)
+    }
+
+    pub(crate) fn upkeep_pause(&self) -> Duration {
+        Duration::from_millis(self.upkeep_ms.max(1))
+    }
+
     pub(crate) fn retry(&self) -> Duration {
         Duration::from_millis(self.retry_ms.max(1))
+    }
+}
+
+/// A hashing back end that this processor can run, known by its name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Hashing(Lanes);
+
+impl Hashing {
+    pub fn available() -> impl Iterator<Item = Self> {
+        Lanes::available().map(Self)
+    }
+}
+
+impl FromStr for Hashing {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::available().find(|hashing| hashing.0.name() == name).ok_or_else(|| {
+            let names = Vec::from_iter(Lanes::available().map(Lanes::name));
+            format!("this processor can hash with: {}", names.join(", "))
+        })
+    }
+}
+
+impl TryFrom<String> for Hashing {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        name.parse()
+    }
+}
+
+impl From<Hashing> for String {
+    fn from(hashing: Hashing) -> Self {
+        hashing.0.name().into()
     }
 }

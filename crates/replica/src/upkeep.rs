@@ -48,7 +48,7 @@ impl<R: Kept> Upkeep<R> {
         Self(Arc::new(Shared {
             workers,
             reader,
-            pause: Duration::from_millis(pause_ms),
+            pause: settings.upkeep_pause(),
             records_to_scrub: records as usize,
             slices: Mutex::default(),
             assets: Mutex::default(),

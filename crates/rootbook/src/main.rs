@@ -54,7 +54,7 @@ enum Command {
     Verify(prove::Verify),
     /// Compute the root of a dump, with no cluster
     Root(books::Root),
-    /// Make an outside auditor's key, or enrol or revoke an auditor
+    /// Make an outside auditor's key, enrol or revoke an auditor, or compare auditors' heads
     #[command(subcommand)]
     Auditor(auditor::Auditor),
     /// Add or remove a proof server, for all keys or for a range of them
@@ -73,6 +73,9 @@ enum Command {
     Explain(explain::Explain),
     /// Run any verifier or auditor through the conformance suite
     Conform(rootbook_conform::Conform),
+    /// Put this program's own verifier and auditor behind the conformance line protocol
+    #[command(hide = true)]
+    Subject(rootbook_conform::Production),
     /// Cause faults under load on real processes, and check that every promise holds
     Torture(rootbook_torture::Torture),
     /// How `torture` starts its nodes: on a disk and a clock that misbehave to order
@@ -107,6 +110,7 @@ impl Command {
             Self::Conform(conform) => conform.run(output.json),
             Self::Torture(torture) => on_every_core(torture.run(output.json)),
             Self::TorturedNode(node) => node.run_tortured(output),
+            Self::Subject(production) => production.run(),
             Self::Bench(bench) => on_every_core(bench.run(output.json)),
         }
     }

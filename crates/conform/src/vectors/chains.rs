@@ -6,7 +6,7 @@ use super::proofs::path;
 use crate::forgery::FORGERIES;
 use crate::model::{Draft, Model, Write};
 use crate::script::{Delivery, Script, accepted};
-use crate::{Case, Expected};
+use crate::{Case, Expected, Request, Step};
 
 const FORMS: [Form; 2] = [Form::Open, Form::Blind];
 
@@ -56,7 +56,45 @@ pub fn golden() -> Vec<Case> {
         Script::new(Form::Blind, 8, batches)
             .for_auditor("blind, 8 slice bits: a leaf at every depth"),
     );
+
+    let twins = [8, 31, 32, 53, 63, 64, 127, 128, 255].into_iter().flat_map(|shared| {
+        [1, 0].map(|value| vec![Write::crafted(Path::ZERO.turned(shared), value)])
+    });
+    let script = Script::new(Form::Blind, 0, [spine(1)].into_iter().chain(twins).collect());
+    cases.push(script.for_auditor("blind: a lone leaf meets its near twin"));
+
+    let many = (0..300).map(|asset| Write::row(7, &format!("A{asset}"), 1));
+    let batches = vec![many.collect(), rows(7..9, "A299", 2), rows(7..8, "A256", 0)];
+    cases.push(Script::new(Form::Open, 0, batches).for_auditor("open: more than 256 assets"));
+    cases.extend([large_ids(), retired_key()]);
     cases
+}
+
+/// Starts at genesis and takes empty batches, each as `edit` leaves it.
+fn edited_chain(batches: u64, edit: fn(&mut Draft)) -> Vec<Step> {
+    let (form, mut model) = (Form::Blind, Model::new(0));
+    let step = |batch| {
+        let mut draft = model.commit(&[]);
+        edit(&mut draft);
+        model.head = Some(draft.sign().signed.header);
+        let (delivery, expect) = (Delivery::of(&draft, form), accepted(&draft, form, 0));
+        if batch == 0 { delivery.into_start(form, expect) } else { delivery.into_batch(expect) }
+    };
+    (0..=batches).map(step).collect()
+}
+
+fn large_ids() -> Case {
+    let steps = edited_chain(2, |Draft { header, .. }| header.id = u64::MAX - 2 + header.batch);
+    Case { name: "blind: ids that a float cannot tell apart".into(), steps }
+}
+
+fn retired_key() -> Case {
+    let mut steps = edited_chain(2, |_| {});
+    if let Request::Start { trust, .. } = &mut steps[0].request {
+        trust.ledger_keys[0].last_batch = Some(1);
+    }
+    steps[2].expect = Expected::Refused;
+    Case { name: "blind: a key past its last batch, though the last header names it".into(), steps }
 }
 
 /// Starting from pieces at batch 1, and every way in which they can be wrong.
@@ -103,6 +141,7 @@ pub fn pieces() -> Vec<Case> {
         refused("with another value", &|_| {}, |it| {
             *it.slices[1].last_mut().expect("it has bytes") ^= 4
         });
+        refused("with a byte too many", &|_| {}, |it| it.slices[1].push(0));
         if form == Form::Open {
             refused("with another blinder", &|_| {}, |it| it.slices[0][30] ^= 1);
             refused("with wrong totals in the table", &|it| it.table[1].totals.0[0] ^= 1, |_| {});

@@ -72,6 +72,8 @@ fn forged() -> Vec<Case> {
     let posing = |path: Path| Some(Leaf { path: path.turned(255), value_hash: ValueHash([1; 32]) });
     let zeros_as_hash = [&honest[..honest.len() - 1], &[1], &[0; 32]].concat();
     let stray = Leaf { path: target.turned(0), value_hash: ValueHash([1; 32]) };
+    let hidden_root = [&b"RBP\x01\x01"[..], &root.0].concat();
+    let for_no_path = Request::Proof { root, paths: Vec::new(), proof: Hex(hidden_root.clone()) };
     vec![
         against_root("a bit flipped in each byte", flipped.collect()),
         against_root(
@@ -84,7 +86,7 @@ fn forged() -> Vec<Case> {
             vec![model.prove(&held[..1]).0, model.prove(&held[2..]).0],
         ),
         against_root("more shown than was asked", vec![model.prove(&held).0]),
-        against_root("the root itself, hidden", vec![[&b"RBP\x01\x01"[..], &root.0].concat()]),
+        against_root("the root itself, hidden", vec![hidden_root]),
         against_root("ending early on an empty node", ended_early(|_| None)),
         against_root("ending early on a made-up leaf", ended_early(posing)),
         against_root("an empty node written as a hash", vec![zeros_as_hash]),
@@ -92,5 +94,6 @@ fn forged() -> Vec<Case> {
         misshapen("a leaf that was not lifted", &[Hash::EMPTY], walk.end),
         misshapen("two empty children", &[Hash::EMPTY], None),
         misshapen("a leaf off its own path", &[Hash([7; 32])], Some(stray)),
+        case("for no path", vec![Step { request: for_no_path, expect: Expected::Refused }]),
     ]
 }

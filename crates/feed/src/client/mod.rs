@@ -42,7 +42,7 @@ pub enum FeedError {
     /// Every source was down, refused, or sent bad bytes. Wait, and ask again.
     #[error("no source could supply it: {0}")]
     Unavailable(String),
-    /// Halt, and keep the evidence: a fork, a broken link or a bad asset list, all signed.
+    /// Halt, and keep the evidence: a signed fault that shows without replay.
     #[error("the ledger has signed a contradiction")]
     Contradiction(Evidence),
 }

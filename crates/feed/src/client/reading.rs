@@ -168,6 +168,9 @@ impl Reading {
         let mut fault = None;
         if link.is_err() {
             fault = Some(self.explain_broken_link(source, signed).await);
+        } else if !published.is_coherent() {
+            // The table alone shows it, and a ledger that lies may never send the slices.
+            fault = Some(Evidence::Incoherent(Box::new(Published::clone(published))));
         } else if self.form == Form::Open
             && (assets.is_none() || header.assets != self.last.header.assets)
         {

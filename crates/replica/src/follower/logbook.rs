@@ -4,6 +4,9 @@
 //! ring twice, far apart: losing the newest to a flipped bit would let the node accept another
 //! header for a batch that it has already cosigned.
 //!
+//! A second, longer ring follows, of every 64th header: the *milestones*. Any follower's recent
+//! headers include one, so two followers can compare histories that were taken days apart.
+//!
 //! ```text
 //! entry = "RBl" 1 ‖ signed header ‖ u8 open ‖ u8 first slice ‖ u8 last slice ‖ u64 since ‖ SHA-256 of all that
 //! ```
@@ -16,7 +19,7 @@ use rootbook_feed::Damage;
 use rootbook_host::{Disk, File};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
-const FILE: &str = "accepted";
+pub const ACCEPTED_FILE: &str = "accepted";
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 /// More than the provable roots, whose cosignatures an auditor must be able to make again.
 const ENTRIES: usize = 128;
@@ -24,6 +27,10 @@ const ENTRIES: usize = 128;
 pub const MAX_GROUP: usize = 8;
 /// One sector, so that a torn write harms no neighbour.
 const SLOT_BYTES: usize = 512;
+const RECENT_BYTES: usize = 2 * ENTRIES * SLOT_BYTES;
+const MILESTONE_BATCHES: u64 = 64;
+/// Twelve days at two batches a second, in 16 MiB.
+const MILESTONES: u64 = 32_768;
 
 /// A batch that was replayed, and whose header is on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,20 +72,37 @@ impl Accepted {
         is_whole.then_some(accepted).ok_or(DecodeError::Invalid("the entry fails its checksum"))
     }
 
-    fn offsets(&self) -> [usize; 2] {
+    fn offsets(&self) -> impl Iterator<Item = usize> {
         let place = (self.batch() % ENTRIES as u64) as usize;
         [place * SLOT_BYTES, (ENTRIES + place) * SLOT_BYTES]
+            .into_iter()
+            .chain(self.milestone_offset())
     }
+
+    fn milestone_offset(&self) -> Option<usize> {
+        let place = (self.batch() / MILESTONE_BATCHES % MILESTONES) as usize;
+        self.batch().is_multiple_of(MILESTONE_BATCHES).then_some(RECENT_BYTES + place * SLOT_BYTES)
+    }
+}
+
+/// The recent entries and the milestones, each oldest first. Damaged slots are passed over.
+pub fn read(file: &[u8]) -> [Vec<Accepted>; 2] {
+    let (recent, milestones) = file.split_at(RECENT_BYTES.min(file.len()));
+    [recent, milestones].map(|ring| {
+        let whole = ring.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok());
+        let by_batch: BTreeMap<_, _> = whole.map(|entry| (entry.batch(), entry)).collect();
+        by_batch.into_values().collect()
+    })
 }
 
 /// The slots that are neither unused nor whole.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    let bytes = data.read(FILE)?.unwrap_or_default();
+    let bytes = data.read(ACCEPTED_FILE)?.unwrap_or_default();
     let slots = bytes.chunks(SLOT_BYTES).zip((0..).step_by(SLOT_BYTES));
     let used = slots.filter(|(slot, _)| slot.iter().any(|&byte| byte != 0));
     let damage = |(slot, offset)| {
         let problem = Accepted::from_slot(slot).err()?.to_string();
-        Some(Damage { file: FILE.into(), offset, problem })
+        Some(Damage { file: ACCEPTED_FILE.into(), offset, problem })
     };
     Ok(used.filter_map(damage).collect())
 }
@@ -95,10 +119,9 @@ pub struct Logbook {
 impl Logbook {
     /// Everything in it is durable on return, even if the last process died before its sync.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let bytes = disk.read(FILE)?.unwrap_or_default();
-        let whole = bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok());
-        let by_batch: BTreeMap<_, _> = whole.map(|entry| (entry.batch(), entry)).collect();
-        let mut logbook = Self { disk, file: None, entries: by_batch.into_values().collect() };
+        let bytes = disk.read(ACCEPTED_FILE)?.unwrap_or_default();
+        let [recent, _] = read(&bytes);
+        let mut logbook = Self { disk, file: None, entries: recent.into() };
         if !logbook.entries.is_empty() {
             logbook.drop_torn_group();
             logbook.rewrite(&[])?;
@@ -139,10 +162,7 @@ impl Logbook {
             Some(file) => {
                 for accepted in group {
                     let slot = accepted.to_slot();
-                    accepted
-                        .offsets()
-                        .iter()
-                        .try_for_each(|&at| file.write_at(at as u64, &slot))?;
+                    accepted.offsets().try_for_each(|at| file.write_at(at as u64, &slot))?;
                 }
                 file.sync()?;
                 self.file = Some(file);
@@ -154,14 +174,17 @@ impl Logbook {
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
-        let mut bytes = vec![0; 2 * ENTRIES * SLOT_BYTES];
-        for entry in self.entries.iter().chain(group) {
-            for offset in entry.offsets() {
-                bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
-            }
+        let [_, milestones] = read(&self.disk.read(ACCEPTED_FILE)?.unwrap_or_default());
+        let old = milestones.iter().filter_map(|entry| Some((entry, entry.milestone_offset()?)));
+        let recent = self.entries.iter().chain(group);
+        let recent = recent.flat_map(|entry| entry.offsets().map(move |offset| (entry, offset)));
+        let mut bytes = vec![0; RECENT_BYTES];
+        for (entry, offset) in old.chain(recent) {
+            bytes.resize(bytes.len().max(offset + SLOT_BYTES), 0);
+            bytes[offset..][..SLOT_BYTES].copy_from_slice(&entry.to_slot());
         }
-        self.disk.replace(FILE, &bytes)?;
-        self.file = Some(self.disk.open(FILE)?);
+        self.disk.replace(ACCEPTED_FILE, &bytes)?;
+        self.file = Some(self.disk.open(ACCEPTED_FILE)?);
         Ok(())
     }
 }

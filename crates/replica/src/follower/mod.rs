@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use logbook::{Accepted, check as check_logbook};
+pub use logbook::{ACCEPTED_FILE, Accepted, check as check_logbook, read as read_logbook};
 use pending::{Pending, Replayed};
 pub use records::EVIDENCE_FILE;
 use records::{Patient, Records};
@@ -104,7 +104,7 @@ impl<R: Kept> Follower<R> {
         let (host, pause) = (self.replica.host.clone(), self.replica.settings.retry());
         let disk = Patient { host, pause, progress: self.progress.clone() };
         let old_evidence = disk.evidence().await;
-        let mut records = Records::open(disk).await;
+        let mut records = Records::open(disk.clone()).await;
         if let Some(last) = records.last()
             && self.feed.keyring().check(&last.signed) == Err(TrustError::OtherLedger)
         {
@@ -116,16 +116,20 @@ impl<R: Kept> Follower<R> {
             self.announce(accepted, &mut on_accepted);
         }
         if let Some(bytes) = old_evidence {
-            let evidence = Evidence::decode(&bytes).ok();
-            let finding = match &evidence {
-                Some(evidence) => self.confirm(evidence).await,
-                None => None,
-            };
-            return self.halt(describe(finding), evidence);
+            return self.halt_on_file(&bytes).await;
         }
 
         loop {
-            match self.restore_and_follow(&mut records, &mut on_accepted).await {
+            let ended = tokio::select! {
+                biased;
+                bytes = disk.evidence_arrives(self.replica.settings.upkeep_pause()) => Err(bytes),
+                ended = self.restore_and_follow(&mut records, &mut on_accepted) => Ok(ended),
+            };
+            let ended = match ended {
+                Ok(ended) => ended,
+                Err(bytes) => return self.halt_on_file(&bytes).await,
+            };
+            match ended {
                 Ok(phase) => self.enter(phase),
                 Err(unfit @ RestoreError::Unfit { .. }) => {
                     return self.halt(unfit.to_string(), None);
@@ -275,6 +279,15 @@ impl<R: Kept> Follower<R> {
 
     fn enter(&self, phase: Phase) {
         self.progress.send_modify(|progress| (progress.phase, progress.detail) = (phase, None));
+    }
+
+    async fn halt_on_file(&self, bytes: &[u8]) {
+        let evidence = Evidence::decode(bytes).ok();
+        let finding = match &evidence {
+            Some(evidence) => self.confirm(evidence).await,
+            None => None,
+        };
+        self.halt(describe(finding), evidence);
     }
 
     /// The halt is durable before it is reported, unless the disk would keep the operator waiting.

@@ -64,6 +64,18 @@ impl Patient {
     pub async fn evidence(&self) -> Option<Vec<u8>> {
         self.insist(|disk| disk.read(EVIDENCE_FILE)).await
     }
+
+    /// Waits for another process to put evidence there, as a comparison of heads does.
+    pub async fn evidence_arrives(&self, period: Duration) -> Vec<u8> {
+        loop {
+            sleep(period).await;
+            let disk = self.host.disk.clone();
+            let read = self.host.workers.run(Lane::Disk, move || disk.read(EVIDENCE_FILE));
+            if let Ok(Some(bytes)) = read.await {
+                return bytes;
+            }
+        }
+    }
 }
 
 impl Records {

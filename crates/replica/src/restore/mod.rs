@@ -201,7 +201,8 @@ impl<R: Kept> Restore<'_, R> {
         let data = host.disk.clone();
         let folder = host.workers.run(Lane::Disk, move || data.folder(SEGMENTS_FOLDER)).await;
         let store =
-            Store::new(folder.map_err(Setback::passing)?, slicing, range, settings.store.clone());
+            Store::new(folder.map_err(Setback::passing)?, slicing, range, settings.store.clone())
+                .with_lanes(settings.lanes());
         Ok(layout.insert(Layout { store, range }).clone())
     }
 

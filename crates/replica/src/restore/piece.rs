@@ -40,7 +40,7 @@ impl PieceReader {
     pub async fn next(&mut self) -> Result<Option<Bytes>, FeedError> {
         let records = self.records_left.min(STRETCH_RECORDS);
         if records == 0 {
-            return Ok(None);
+            return self.arriving.finish().await.map(|()| None);
         }
         self.records_left -= records;
         self.arriving.take(records as usize * self.head.form().record_bytes()).await.map(Some)
@@ -62,6 +62,13 @@ impl Arriving {
             }
         }
         Ok(self.unread.split_to(length).freeze())
+    }
+
+    async fn finish(&mut self) -> Result<(), FeedError> {
+        match self.take(1).await {
+            Ok(_) => Err(self.refuse("has bytes after its end")),
+            Err(_no_more) => Ok(()),
+        }
     }
 
     fn refuse(&self, flaw: impl std::fmt::Display) -> FeedError {

@@ -10,7 +10,7 @@ use rootbook_protocol::{Form, PublicKey, SliceRange};
 use rootbook_wire::Part;
 use serde_json::json;
 
-use super::ClusterFlag;
+use super::{ClusterFlag, heads};
 use crate::output::Output;
 
 const SPREAD_THE_FILES: &str = "Nodes on this machine take this up within a second. \
@@ -25,6 +25,10 @@ pub enum Auditor {
     Enrol(Enrol),
     /// Shut an auditor out. Receipts that it has cosigned still hold
     Revoke(Revoke),
+    /// Print an auditor's last signed headers, for another auditor to compare
+    Heads(heads::Show),
+    /// Hold other people's headers against an auditor's own, and halt it on a fork
+    Compare(heads::Compare),
 }
 
 impl Auditor {
@@ -33,6 +37,8 @@ impl Auditor {
             Self::Keygen(keygen) => keygen.run(output),
             Self::Enrol(enrol) => enrol.run(output),
             Self::Revoke(revoke) => revoke.run(output).await,
+            Self::Heads(show) => show.run(output),
+            Self::Compare(compare) => compare.run(output).await,
         }
     }
 }

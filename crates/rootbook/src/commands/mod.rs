@@ -4,6 +4,7 @@ pub mod auditor;
 pub mod books;
 pub mod check;
 pub mod explain;
+mod heads;
 pub mod prove;
 pub mod prover;
 pub mod run;
@@ -18,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use rootbook_books::{DecimalMark, Input};
 use rootbook_cluster::Cluster;
+use rootbook_protocol::{Encoded, SignedHeader};
 
 #[derive(Args)]
 struct ClusterFlag {
@@ -72,4 +74,17 @@ fn read_whole(path: &Path, most_mib: u64) -> Result<Vec<u8>> {
         Ok(bytes)
     };
     read().with_context(|| format!("cannot read {}", name_of(path)))
+}
+
+/// The signed headers in a file, oldest first: joined as the feed gives them, or as hex anywhere in
+/// a text, such as a receipt or what `auditor heads` prints.
+fn read_headers(path: &Path) -> Result<Vec<SignedHeader>> {
+    let bytes = read_whole(path, 64)?;
+    let mut headers = SignedHeader::decode_joined(&bytes).unwrap_or_else(|_| {
+        let words = bytes.split(|byte| !byte.is_ascii_hexdigit());
+        words.filter_map(|word| str::from_utf8(word).ok()?.parse().ok()).collect()
+    });
+    headers.sort_by_key(|signed| signed.header.batch);
+    headers.dedup();
+    Ok(headers)
 }

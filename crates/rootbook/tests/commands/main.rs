@@ -1,6 +1,8 @@
 //! The commands as a user types them, against real processes.
 
 mod cluster;
+mod conform;
+mod disputes;
 mod members;
 mod offline;
 mod ranges;

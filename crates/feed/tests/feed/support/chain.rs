@@ -1,4 +1,5 @@
-//! A made-up ledger. The feed never replays a delta, so its roots need only link up.
+//! A made-up ledger. The feed never replays a delta, so its roots need only link up and
+//! match its tables.
 
 use std::sync::Arc;
 
@@ -59,6 +60,7 @@ impl Chain {
             assets.insert(Asset::new(format!("COIN{number}").as_bytes()).unwrap()).unwrap();
         }
         let mut table = vec![SliceSummary::default(); self.slicing.count()];
+        table[0].subtree = Subtree { hash: Hash(sha256(&[&batch.to_be_bytes()])), count: 1 };
         let mut slices = Vec::new();
         for (slice, summary) in table.iter_mut().enumerate().filter(|_| batch > 0) {
             let records = Vec::from_iter((0..self.records_per_slice).map(|index| OpenRecord {
@@ -80,7 +82,7 @@ impl Chain {
             time_ms: 500 * batch,
             previous: before.map_or(HeaderHash::ZERO, Header::hash),
             pre_root: before.map_or(Root::ZERO, |before| before.post_root),
-            post_root: Root(sha256(&[&batch.to_be_bytes()])),
+            post_root: table[0].subtree.root(),
             slicing: self.slicing,
             table: SliceSummary::table_digest(&table),
             asset_count: assets.count(),

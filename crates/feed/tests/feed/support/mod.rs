@@ -1,7 +1,6 @@
 //! A cluster whose hubs can be made to misbehave.
 
 mod chain;
-mod pipes;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use futures::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use rootbook_feed::*;
-use rootbook_host::{Host, MemoryDisk};
+use rootbook_host::{Host, MemoryDisk, Pipes};
 use rootbook_protocol::{Auditor, Form, SignedHeader, SigningKey, Trust};
 use rootbook_wire::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
 use tokio::sync::watch;
@@ -22,7 +21,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use chain::{Chain, LEDGER, key};
-use pipes::Pipes;
 
 pub const AUDITORS: u8 = 30;
 

@@ -3,14 +3,12 @@
 
 mod chain;
 mod hub;
-#[path = "../../../../feed/tests/feed/support/pipes.rs"]
-mod pipes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::{FeedClient, LiveTrust, Sources};
-use rootbook_host::{Host, MemoryDisk, Network};
+use rootbook_host::{Host, MemoryDisk, Network, Pipes};
 use rootbook_protocol::{Keyring, Trust};
 use rootbook_replica::Settings;
 use rootbook_wire::{Member, Role, Roster, Transport};
@@ -42,7 +40,7 @@ impl World {
         let relay = |n| member(format!("relay-{n}"), Role::Relay, n, Some(format!("relay-{n}:1")));
         let follower = member("follower".into(), Role::OpenAuditor, 0, None);
         let roster = Roster::new((1..=hubs).map(relay).chain([follower]).collect()).unwrap();
-        let network: Arc<dyn Network> = Arc::new(pipes::Pipes::default());
+        let network: Arc<dyn Network> = Arc::new(Pipes::default());
         let (shutdown, mut hubs) = (CancellationToken::new(), Vec::new());
         for relay in roster.hubs() {
             let transport = Transport::plain(network.clone(), &relay.name, roster.clone());

@@ -5,9 +5,10 @@ use std::io;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rootbook_host::{Listener, Network, Stream};
 use tokio::io::{DuplexStream, duplex};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::{Listener, Network, Stream};
 
 const BUFFER_BYTES: usize = 16 << 10;
 

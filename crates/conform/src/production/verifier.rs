@@ -1,0 +1,58 @@
+//! The requests that need no auditor, put to the protocol crate.
+
+use anyhow::{Result, bail, ensure};
+use rootbook_protocol::{Account, Amount, Asset, Leaf, Proof, Receipt, Subtree, Trust, value_hash};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Request;
+
+/// An error is a refusal.
+pub fn answer(request: &Request) -> Result<Value> {
+    Ok(match request {
+        Request::Entry { secret, account, asset, amount } => {
+            let (account, amount): (Account, Amount) = (account.parse()?, amount.parse()?);
+            ensure!(!amount.is_zero(), "an amount of zero is no entry");
+            let (asset, proof_key) =
+                (Asset::from_input(asset.as_bytes())?, secret.proof_key(&account));
+            let tag = secret.tag(&account, &asset);
+            let leaf = Leaf { path: tag.path(), value_hash: value_hash(&tag, amount, &asset) };
+            json!({
+                "proof_key": proof_key,
+                "nonce": proof_key.nonce(&asset),
+                "tag": tag,
+                "path": leaf.path,
+                "value_hash": leaf.value_hash,
+                "leaf": leaf.hash(),
+            })
+        }
+        Request::Root { leaves } => {
+            let mut leaves =
+                Vec::from_iter(leaves.iter().map(|&(path, value_hash)| Leaf { path, value_hash }));
+            leaves.sort_unstable();
+            ensure!(leaves.is_sorted_by(|a, b| a.path < b.path), "a path is repeated");
+            json!({"root": Subtree::of(&leaves, 0).root()})
+        }
+        Request::Signature { key, message, signature } => {
+            ensure!(key.verifies(&message.0, signature), "the signature does not hold");
+            json!({})
+        }
+        Request::Proof { root, paths, proof } => {
+            json!({"values": Proof(proof.0.clone()).verify(root, paths)?})
+        }
+        Request::Receipt { trust, receipt } => {
+            let proved = Receipt::deserialize(receipt)?.verify(&Trust::deserialize(trust)?)?;
+            json!({
+                "account": proved.account,
+                "asset": proved.asset,
+                "balance": proved.holding.balance(),
+                "batch": proved.header.batch,
+                "root": proved.header.post_root,
+                "cosigners": proved.cosigners,
+            })
+        }
+        Request::Start { .. } | Request::Batch { .. } | Request::Header { .. } => {
+            bail!("no auditor has started")
+        }
+    })
+}

@@ -1,0 +1,82 @@
+//! Holding a header from elsewhere against those that a follower has accepted.
+
+use std::collections::BTreeMap;
+
+use rootbook_feed::{FeedClient, FeedError};
+use rootbook_protocol::{Evidence, Form, Keyring, SignedHeader, TrustError};
+
+use crate::edition::require_same;
+use crate::follower::read_logbook;
+use crate::restore::History;
+
+/// The headers in a follower's [`ACCEPTED_FILE`](crate::ACCEPTED_FILE), which may be read while
+/// it runs.
+pub struct Held {
+    recent: Vec<SignedHeader>,
+    by_batch: BTreeMap<u64, SignedHeader>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Comparison {
+    /// Each header names the one before, so the two histories are one up to this batch.
+    Same,
+    Contradicted(Box<Evidence>),
+    /// It is later than any header held.
+    Ahead,
+    /// The follower no longer holds that batch, or never did. See [`Held::bridge`].
+    NotHeld,
+}
+
+impl Held {
+    pub fn read(file: &[u8]) -> Self {
+        let [recent, milestones] =
+            read_logbook(file).map(|ring| Vec::from_iter(ring.iter().map(|entry| entry.signed)));
+        let all = milestones.iter().chain(&recent);
+        Self { by_batch: all.map(|signed| (signed.header.batch, *signed)).collect(), recent }
+    }
+
+    /// The last hundred or so, oldest first.
+    pub fn recent(&self) -> &[SignedHeader] {
+        &self.recent
+    }
+
+    /// Adds the keys that the accepted headers name.
+    pub fn teach(&self, keyring: &mut Keyring) {
+        self.by_batch.values().for_each(|signed| keyring.learn(signed.header.next_key));
+    }
+
+    /// Needs nothing from the exchange.
+    pub fn compare(
+        &self,
+        shown: &SignedHeader,
+        keyring: &Keyring,
+    ) -> Result<Comparison, TrustError> {
+        let batch = keyring.check(shown)?.batch;
+        Ok(match self.by_batch.range(batch..).next() {
+            None => Comparison::Ahead,
+            Some((&later, _)) if later > batch => Comparison::NotHeld,
+            Some((_, ours)) => require_same(*ours, *shown)
+                .map_or_else(Comparison::Contradicted, |()| Comparison::Same),
+        })
+    }
+
+    /// Links a trusted header to the next one held, through the feed's headers in between.
+    ///
+    /// The exchange can withhold those, but cannot make another history's header agree.
+    pub async fn bridge(
+        &self,
+        shown: &SignedHeader,
+        feed: &FeedClient,
+    ) -> Result<Comparison, FeedError> {
+        let Some((_, ours)) = self.by_batch.range(shown.header.batch..).next() else {
+            return Ok(Comparison::Ahead);
+        };
+        match History::new(feed, None, Form::Blind).join(*shown, *ours).await {
+            Ok(()) => Ok(Comparison::Same),
+            Err(FeedError::Contradiction(evidence)) => {
+                Ok(Comparison::Contradicted(evidence.into()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! `explain`.
+
+mod difference;
+mod locate;
+mod tree;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use rootbook_cluster::read_trust;
+use rootbook_protocol::{Encoded, Evidence, Fault, Finding, Keyring, Unfounded};
+use serde_json::json;
+
+use super::{name_of, read_headers, read_whole};
+use crate::output::Output;
+use locate::Trees;
+
+#[derive(Args)]
+pub struct Explain {
+    /// What a halted auditor wrote in its data/ folder; - for standard input
+    evidence: PathBuf,
+    /// The trust file [default: the nearest trust.json in a folder above the evidence]
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+    /// The ledger's changes of key since the trust file: the feed's /v1/handovers, or any receipt
+    #[arg(long, value_name = "FILE")]
+    handovers: Option<PathBuf>,
+    #[command(flatten)]
+    trees: Trees,
+}
+
+impl Explain {
+    /// Succeeds only if the evidence holds against the ledger.
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let evidence = Evidence::decode(&read_whole(&self.evidence, 1024)?)
+            .with_context(|| format!("{} is not evidence", name_of(&self.evidence)))?;
+        let trust_path = self.trust_path()?;
+        let judged_by = format!("Judged by {}.", trust_path.display());
+        let Finding { batch, fault } = match evidence.check(&self.keyring(&trust_path)?) {
+            Ok(finding) => finding,
+            // A key that we do not know says nothing for or against anyone.
+            Err(Unfounded::Untrusted(error)) => {
+                let trust = trust_path.display();
+                let hint =
+                    format!("cannot judge by {trust} (after a change of key, give --handovers)");
+                return Err(error).context(hint);
+            }
+            Err(unfounded) => {
+                let reason = unfounded.to_string();
+                let text = format!("The accuser is wrong: {reason}.\n{judged_by}");
+                let fields =
+                    json!({ "wrong": "accuser", "batch": null, "slice": null, "reason": reason });
+                return output.print(fields, text).map(|_| ExitCode::FAILURE);
+            }
+        };
+
+        let (slice, located) = match (&evidence, fault) {
+            (Evidence::BadSlice(dispute), Fault::BadSlice { slice, fault }) => {
+                (Some(slice), self.trees.locate(dispute, fault)?)
+            }
+            _ => {
+                ensure!(
+                    self.trees.tree.is_none(),
+                    "no slice is in dispute ({fault}), so leave out --tree"
+                );
+                (None, None)
+            }
+        };
+        let place = batch.map_or(String::new(), |batch| format!(" at batch {batch}"));
+        let entry = located.as_ref().map_or(String::new(), |located| format!("{located}\n"));
+        let reason = fault.to_string();
+        output.print(
+            json!({ "wrong": "ledger", "batch": batch, "slice": slice, "reason": reason, "tree": located }),
+            format!("The ledger is wrong{place}: {reason}.\n{entry}{judged_by}"),
+        )
+    }
+
+    fn trust_path(&self) -> Result<PathBuf> {
+        let nearest = || {
+            let evidence = std::path::absolute(&self.evidence).ok()?;
+            evidence.ancestors().map(|folder| folder.join("trust.json")).find(|path| path.is_file())
+        };
+        self.trust.clone().or_else(nearest).context("give the trust file with --trust")
+    }
+
+    fn keyring(&self, trust_path: &std::path::Path) -> Result<Keyring> {
+        let keyring = read_trust(trust_path)?.keyring();
+        let Some(file) = &self.handovers else { return Ok(keyring) };
+        let mut headers = read_headers(file)?;
+        headers.retain(|signed| signed.header.hands_over());
+        keyring.after(&headers).with_context(|| format!("in {}", name_of(file)))
+    }
+}

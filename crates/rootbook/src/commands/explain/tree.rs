@@ -1,0 +1,107 @@
+//! One slice of somebody's tree, from a snapshot piece or a dump of the books.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path as FilePath, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rootbook_books::{Dump, Found, Input, Loading, Sorted};
+use rootbook_protocol::{Amount, Asset, AssetList, BlindRecord, Leaf, OpenRecord, Path};
+use rootbook_protocol::{Record, Secret, Slicing, Subtree, decode_slice};
+
+use crate::commands::read_whole;
+
+const MOST_PIECE_MIB: u64 = 16 << 10;
+
+/// Which slice, and what it takes to read it.
+pub struct Wanted<'a> {
+    pub slicing: Slicing,
+    pub slice: usize,
+    /// For an open piece.
+    pub assets: Option<&'a AssetList>,
+    /// For a dump.
+    pub secret: Option<Secret>,
+}
+
+pub struct Tree {
+    /// In path order.
+    pub leaves: Vec<Leaf>,
+    pub subtree: Subtree,
+    /// Beside each leaf, unless the tree is blind.
+    holdings: Vec<(Asset, Amount)>,
+    dump: Option<(PathBuf, Secret)>,
+}
+
+impl Tree {
+    pub fn read(file: &FilePath, wanted: &Wanted) -> Result<Self> {
+        let read = || {
+            let mut start = Vec::new();
+            File::open(file)?.take(4).read_to_end(&mut start)?;
+            let mut tree = match &start[..] {
+                b"RBB\x01" => Self::blind(piece::<BlindRecord>(file, wanted)?),
+                b"RBO\x01" => {
+                    let assets = wanted.assets.context("blind evidence needs a blind piece")?;
+                    Self::open(&piece(file, wanted)?, assets)?
+                }
+                _ => Self::from_dump(file, wanted)?,
+            };
+            let Wanted { slicing, slice, .. } = *wanted;
+            ensure!(
+                tree.leaves.is_sorted_by(|a, b| a.path < b.path)
+                    && tree.leaves.iter().all(|leaf| slicing.slice_of(&leaf.path) == slice),
+                "its paths do not rise within the slice"
+            );
+            tree.subtree = Subtree::of(&tree.leaves, slicing.bits());
+            Ok(tree)
+        };
+        read().with_context(|| format!("cannot use {}", file.display()))
+    }
+
+    fn blind(leaves: Vec<Leaf>) -> Self {
+        Self { leaves, subtree: Subtree::EMPTY, holdings: Vec::new(), dump: None }
+    }
+
+    fn open(records: &[OpenRecord], assets: &AssetList) -> Result<Self> {
+        let both = |record: &OpenRecord| {
+            Some((record.blind(assets)?, (*assets.get(record.asset)?, record.amount)))
+        };
+        let both: Option<(_, _)> = records.iter().map(both).collect();
+        let (leaves, holdings) = both.context("it names an asset that the batch does not list")?;
+        Ok(Self { holdings, ..Self::blind(leaves) })
+    }
+
+    fn from_dump(file: &FilePath, wanted: &Wanted) -> Result<Self> {
+        let secret = wanted.secret.context("it is not a piece, and a dump needs --secret-file")?;
+        let loading = Loading { show_progress: true, ..Loading::default() };
+        let sorted = Sorted::new(Dump::File(Input::open(file)?), &secret, &loading)?;
+        let assets = sorted.assets().clone();
+        let slices = sorted.slices(wanted.slicing, |slice, runs| {
+            runs.take_while(|_| slice == wanted.slice).collect::<Result<Vec<_>, _>>()
+        })?;
+        let records = Vec::from_iter(slices.into_iter().flatten().flatten().map(|(_, it)| it));
+        Ok(Self { dump: Some((file.to_owned(), secret)), ..Self::open(&records, &assets)? })
+    }
+
+    pub fn holding(&self, path: &Path) -> Option<(Asset, Amount)> {
+        let place = self.leaves.binary_search_by_key(path, |leaf| leaf.path).ok()?;
+        self.holdings.get(place).copied()
+    }
+
+    /// The row with this path, if the tree is a dump that has one.
+    pub fn row(&self, path: &Path) -> Result<Option<Found>> {
+        match (&self.dump, self.holding(path)) {
+            (Some((file, secret)), Some(_)) => {
+                Ok(rootbook_books::find(Input::open(file)?, secret, path)?)
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+fn piece<R: Record>(file: &FilePath, wanted: &Wanted) -> Result<Vec<R>> {
+    let bytes = read_whole(file, MOST_PIECE_MIB)?;
+    let (head, records) = decode_slice::<R>(&bytes)?;
+    ensure!(head.slice == wanted.slice, "it is slice {}, not {}", head.slice, wanted.slice);
+    ensure!(!records.clone().any(|record| record.is_delete()), "it is a delta, not a piece");
+    Ok(records.collect())
+}

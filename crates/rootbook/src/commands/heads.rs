@@ -1,0 +1,80 @@
+//! `auditor heads` and `auditor compare`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use rootbook_cluster::{Compared, Heads};
+use serde_json::json;
+
+use super::{name_of, read_headers};
+use crate::output::{Output, counted};
+
+/// As from `submit`: ask again.
+const NOT_KNOWN: u8 = 2;
+
+#[derive(Args)]
+pub struct Show {
+    /// The auditor's folder. It may be running
+    folder: PathBuf,
+}
+
+impl Show {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let heads = Heads::open(&self.folder)?;
+        let headers = heads.recent();
+        let newest = headers[headers.len() - 1].header;
+        let lines = headers.iter().map(|signed| format!("{} {signed}", signed.header.batch));
+        output.print(
+            json!({ "batch": newest.batch, "root": newest.post_root, "headers": headers }),
+            Vec::from_iter(lines).join("\n"),
+        )
+    }
+}
+
+#[derive(Args)]
+pub struct Compare {
+    /// The auditor's folder. It may be running
+    folder: PathBuf,
+    /// What `auditor heads` printed for another, a receipt, or any text with signed headers in hex
+    file: PathBuf,
+}
+
+impl Compare {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let shown = read_headers(&self.file)?;
+        ensure!(!shown.is_empty(), "{} holds no signed header", name_of(&self.file));
+        let Compared { agreed, ahead, doubt, fault } =
+            Heads::open(&self.folder)?.compare(&shown).await?;
+
+        let mut lines = Vec::from_iter(agreed.map(|batch| format!("Agreed up to batch {batch}.")));
+        let (outcome, code) = match (&fault, &doubt, agreed) {
+            (Some(_), ..) => ("contradicted", ExitCode::FAILURE),
+            (None, None, Some(_)) => ("agreed", ExitCode::SUCCESS),
+            _ => ("unknown", ExitCode::from(NOT_KNOWN)),
+        };
+        if ahead > 0 {
+            let headers = counted(ahead as u64, "header is", "headers are");
+            lines.push(format!("{headers} later than this auditor's newest. Compare again soon."));
+        }
+        lines.extend(doubt.iter().map(|doubt| format!("Not compared: {doubt}.")));
+        let (finding, evidence) = fault.unzip();
+        let batch = finding.and_then(|finding| finding.batch);
+        if let (Some(finding), Some(batch), Some(file)) = (finding, batch, &evidence) {
+            let (fault, file) = (finding.fault, file.display());
+            lines.push(format!(
+                "Batch {batch}: {fault}. The auditor halts, with evidence in {file}."
+            ));
+        }
+        let fields = json!({
+            "outcome": outcome,
+            "agreed": agreed,
+            "ahead": ahead,
+            "reason": finding.map(|finding| finding.fault.to_string()).or(doubt),
+            "batch": batch,
+            "evidence": evidence,
+        });
+        output.print(fields, lines.join("\n")).map(|_| code)
+    }
+}

@@ -1,0 +1,178 @@
+//! `explain` on a real auditor's evidence, and auditors comparing heads.
+
+use std::time::Duration;
+
+use rootbook_conform::model::{Draft, Hex, LEDGER_SEEDS, Model, SECRET, Write, trust};
+use rootbook_conform::{Answer, Process, Request, Subject};
+use rootbook_protocol::{Amount, Encoded, Form, Header, Path, SignedHeader, SigningKey};
+use rootbook_wire::NodeKey;
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+
+const ACCOUNTS: u32 = 300;
+
+fn row(account: u32, coins: u128) -> Write {
+    Write::row(account, "BTC", coins * Amount::ONE.0)
+}
+
+fn path_of(account: u32) -> Path {
+    Model::new(0).entry(&row(account, 1)).blind.path
+}
+
+/// Account N is on line N + 2.
+fn dump(writes: &[Write]) -> String {
+    let line = |account: u32| {
+        let balance = writes.iter().rev().find_map(|write| match write {
+            Write::Row { account: it, amount, .. } if it.as_str() == account.to_string() => {
+                Some(*amount)
+            }
+            _ => None,
+        });
+        format!("{account},BTC,{}\n", balance.unwrap_or_default())
+    };
+    (0..=ACCOUNTS).fold("account,asset,balance\n".to_owned(), |dump, account| dump + &line(account))
+}
+
+/// Batch 1 hands over to a new key. Batch 3 sets account 7 to 9, and then makes `hidden`, which
+/// its delta leaves out.
+fn lie(form: Form, hidden: Write) -> Shell {
+    let (shell, mut model) = (Shell::new(), Model::new(2));
+    let genesis = Vec::from_iter((0..ACCOUNTS).map(|account| row(account, 5)));
+    let mut drafts = vec![model.commit(&genesis)];
+    model.next_signer = LEDGER_SEEDS[2];
+    drafts.extend([model.commit(&[]), model.commit(&[])]);
+    let honest = model.clone().commit(&[row(7, 9)]);
+    let slice = model.slicing.slice_of(&model.clone().entry(&hidden).blind.path);
+    let mut forged = Draft { slices: honest.slices, ..model.commit(&[row(7, 9), hidden.clone()]) };
+    forged.bind_slice(slice);
+    let mut pieces = forged.clone();
+    pieces.slices[slice] = model.in_slice(slice).copied().collect();
+    drafts.push(forged);
+
+    let command = [env!("CARGO_BIN_EXE_rootbook"), "subject"].map(Into::into).into();
+    let mut auditor = Process::start(command, Duration::from_secs(60)).unwrap();
+    let answers = drafts.iter().map(|draft| {
+        let published = Hex(draft.sign().encode());
+        let assets = (form == Form::Open).then(|| Hex(draft.assets.clone()));
+        let slices = (0..4).map(|slice| Hex(draft.slice_bytes(form, slice))).collect();
+        let (trust, seed) = (trust(), Hex(vec![1; 32]));
+        auditor.ask(&match draft.header.batch {
+            0 => Request::Start { trust, form, seed, published, assets, pieces: slices },
+            _ => Request::Batch { published, assets, slices },
+        })
+    });
+    let Some(Ok(Answer::Halted(evidence))) = Vec::from_iter(answers).pop() else {
+        panic!("no halt")
+    };
+
+    shell.write("evidence", evidence.0);
+    shell.write("trust.json", json!(trust()).to_string());
+    shell.write("handovers", drafts[1].sign().signed.encode());
+    shell.write(
+        "receipt",
+        json!({"handovers": [drafts[1].sign().signed], "header": drafts[2].sign().signed})
+            .to_string(),
+    );
+    shell.write("secret", SECRET.to_hex());
+    shell.write("piece", pieces.slice_bytes(form, slice));
+    shell.write("before.csv", dump(&genesis));
+    shell.write("after.csv", dump(&[genesis, vec![row(7, 9), hidden]].concat()));
+    shell
+}
+
+fn difference(shell: &Shell, flags: &str) -> Value {
+    let line =
+        format!("explain evidence --handovers handovers --secret-file secret --json {flags}");
+    let found = shell.run(&line).json(0);
+    assert_eq!((&found["batch"], &found["tree"]["is_signed"]), (&json!(3), &json!(true)));
+    found["tree"]["difference"].clone()
+}
+
+#[test]
+fn evidence_after_a_change_of_key_needs_the_handovers() {
+    let shell = lie(Form::Blind, row(7, 8));
+    shell.run("explain evidence").fails_with("--handovers");
+    for file in ["handovers", "receipt"] {
+        let found = shell.run(&format!("explain evidence --handovers {file} --json")).json(0);
+        assert_eq!(found["wrong"], "ledger");
+    }
+}
+
+#[test]
+fn a_changed_entry_is_named_from_the_evidence_and_one_tree() {
+    let open = lie(Form::Open, row(7, 8));
+    let found = difference(&open, "--tree after.csv");
+    assert_eq!(
+        (&found["account"], &found["asset"], &found["line"]),
+        (&json!("7"), &json!("BTC"), &json!(9))
+    );
+    assert_eq!(
+        (&found["replay"]["balance"], &found["tree"]["balance"]),
+        (&json!("9"), &json!("8"))
+    );
+    for shell in [open, lie(Form::Blind, row(7, 8))] {
+        assert_eq!(difference(&shell, "--tree piece")["path"], json!(path_of(7)));
+    }
+}
+
+#[test]
+fn an_untouched_entry_is_narrowed_down_and_then_named_from_the_tree_before() {
+    for (account, coins) in [(100, 4), (100, 0), (ACCOUNTS, 1)] {
+        let shell = lie(Form::Blind, row(account, coins));
+        let range = difference(&shell, "--tree after.csv");
+        let start: Path = range["path"].as_str().unwrap().parse().unwrap();
+        assert!(start.shared_bits(&path_of(account)) as u64 >= range["bits"].as_u64().unwrap());
+
+        let found = difference(&shell, "--tree after.csv --before before.csv");
+        assert_eq!(found["account"], account.to_string());
+        assert_eq!(found["replay"]["balance"], json!((account < ACCOUNTS).then_some("5")));
+        assert_eq!(found["tree"]["balance"], json!((coins > 0).then(|| coins.to_string())));
+    }
+}
+
+#[test]
+fn the_wrong_trees_are_told_apart() {
+    let shell = lie(Form::Open, row(7, 8));
+    let explain = |flags| shell.run(&format!("explain evidence --handovers handovers {flags}"));
+    explain("--tree after.csv").fails_with("--secret-file");
+    explain("--secret-file secret --tree piece --before after.csv")
+        .fails_with("not the tree of batch 2");
+    assert!(
+        explain("--secret-file secret --tree before.csv").succeeds().contains("is not the one")
+    );
+}
+
+#[test]
+fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 2");
+    let _up = shell.up();
+    shell.submit(1, "1001,BTC,1").json(0);
+    shell.wait_for_node("auditor-1", "ready", Some(1));
+    shell.wait_for_node("auditor-2", "ready", Some(1));
+    let compare = |text: &str| {
+        shell.write("shown", text);
+        shell.run("auditor compare c/auditor-2 shown --json")
+    };
+    let receipt = shell.run("prove -c c 1001 BTC").succeeds();
+    for text in [&shell.run("auditor heads c/auditor-1").succeeds(), &receipt] {
+        assert_eq!(compare(text).json(0)["agreed"], 1);
+    }
+
+    let fields: Value = serde_json::from_str(&receipt).unwrap();
+    let honest: SignedHeader = fields["header"].as_str().unwrap().parse().unwrap();
+    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let with = |header: Header, seed| {
+        let key = SigningKey::from_seed(seed);
+        let forged = Header { key_id: key.public().id(), ..header }.sign(&key);
+        receipt.replace(&honest.to_string(), &forged.to_string())
+    };
+    let twin = Header { id: 99, ..honest.header };
+    assert_eq!(compare(&with(twin, [9; 32])).json(2)["outcome"], "unknown");
+    assert_eq!(compare(&with(Header { batch: 5, ..twin }, key.seed())).json(2)["ahead"], 1);
+    assert!(!shell.path("c/auditor-2/data/evidence").exists());
+
+    assert_eq!(compare(&with(twin, key.seed())).json(1)["outcome"], "contradicted");
+    shell.wait_for_node("auditor-2", "halted", Some(1));
+    assert_eq!(shell.run("explain c/auditor-2/data/evidence --json").json(0)["batch"], 1);
+}
