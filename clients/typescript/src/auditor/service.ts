@@ -146,7 +146,10 @@ class Service {
     let head = 0n;
     let idleBeats = 0;
     let isOvertaken = false as boolean;
-    for await (const item of readStream(relay.stream(path, this.halting.signal), auditor.checkPublished.bind(auditor))) {
+    for await (const item of readStream(
+      relay.stream(path, this.halting.signal),
+      auditor.checkPublished.bind(auditor),
+    )) {
       if (typeof item === "bigint") {
         head = item;
         // A relay cut off from the ledger still sends heartbeats, so silence alone would never unseat it.
