@@ -51,7 +51,8 @@ exchange, and its handshake took three times as long, which five million users w
 
 aws-lc has a cost that this benchmark hides: it gathers entropy from CPU jitter when a process first
 uses it, which a profile showed to be most of the 30 to 50 ms of CPU in `rootbook status`. A build
-variable turns that off. We left it on, since it changes where keys' randomness comes from.
+variable turns that off. We left it on at first, since it changes where keys' randomness comes from, and
+[turned it off](key-ranges.md#every-interface) once every command had been timed.
 
 ## The first seconds were always slow
 
