@@ -38,7 +38,7 @@ even a halted or lying one, can make an answer older, and then it is marked.
 
 The price is that one server's answers can go back by a batch or two. Behind a load balancer they already could.
 
-Two mistakes were caught by reading the first draft, before any test:
+Two faults were caught by reading, before any test:
 
 - A stuck holder was forgiven as soon as it served the *earlier* batch, so every next request would have waited its
   full second again. It is now forgiven only when it has moved.
@@ -85,8 +85,8 @@ and one-entry books among them. It found no bug. No bug was planted to show that
 
 Receipts are frozen, with one path each. Splitting one proof into ordinary receipts needs no new format, and any
 verifier reads them, so `--separate` does that. But at 500,000 entries and 30 auditors, 100 receipts were 1,147,908
-bytes and a joint one 114,101, nearly all of the difference being repeated cosignatures. So there is a joint receipt
-too, and the ordinary one is checked as its one-entry case. Sharing nodes saves less than we expected: 22% for 10
+bytes and a joint one 114,101, nearly all of the difference being repeated headers and cosignatures. So there is a joint receipt
+too, and the ordinary one is checked as its one-entry case. Sharing nodes saves only 22% for 10
 tags, 39% for 100 and 53% for 1,000, since random paths part near the top.
 
 ## Every interface
@@ -104,8 +104,8 @@ The first three are aws-lc's jitter entropy, now off. The ledger secret and the 
 the operating system, so distrusting it for TLS alone protected little. The two builds also differ by a quarter of an
 hour of other changes, and 100,000 rows gained less than it should have (107 to 94), which we put down to noise.
 
-`init` synced a dozen times for each of 39 nodes, one after another, and was still running after two minutes in a
-test on a swamped disk. It now writes the folders at once.
+`init` synced a dozen times for each of 39 nodes, one after another, and one of its tests ran for over two minutes
+on a swamped disk. It now writes the folders at once.
 
 The benchmark's first run failed with "the proof leads to another root". It had taken the newest root from a proof
 server that may still have been behind its last submit. It now uses the root that the ledger gave, and waits for it.
