@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -38,8 +40,13 @@ impl Shell {
     /// With a cluster folder named `c`, of three ledger nodes and whatever `flags` say.
     pub fn with_cluster(flags: &str) -> Self {
         let shell = Self::new();
-        let made =
-            shell.run(&format!("init c --genesis books.csv --secret-file secret --json {flags}"));
+        let init = format!("init c --genesis books.csv --secret-file secret --json {flags}");
+        let has_ports = flags.contains("--base-port");
+        let made = shell.run(&if has_ports {
+            init
+        } else {
+            format!("{init} --base-port {}", own_ports())
+        });
         assert_eq!(made.json(0)["root"], ROOT);
         shell
     }
@@ -113,6 +120,19 @@ impl Shell {
             node["state"] == state && batch.is_none_or(|batch| node["batch"] == batch)
         });
     }
+}
+
+/// The first of a run of free ports that no other test here gets. Left to `init`, two tests can
+/// pick the same ports before either has started a node.
+fn own_ports() -> u16 {
+    const RUN: u16 = 20;
+    static TAKEN: AtomicU32 = AtomicU32::new(0);
+    let next = || {
+        let run = std::process::id().wrapping_mul(97).wrapping_add(TAKEN.fetch_add(1, Relaxed));
+        10_000 + (run % 500) as u16 * RUN
+    };
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    std::iter::repeat_with(next).find(|&first| (first..first + RUN).all(is_free)).unwrap()
 }
 
 impl Ran {
