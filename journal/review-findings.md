@@ -17,6 +17,10 @@ had a failing test before its fix.
 | The ledger accepted a return to a retired signing key. Hubs find changes of key by bisection, which misses A to B to A until the scrub gets there. | Tests changed the key once. | The return is refused. A retired key should not sign again in any case. |
 | `node.log` grew without limit while `up` ran. | It was rotated at a start. | `up` rotates it as it runs. |
 
+The test for leaks in logs failed 6 of 9 runs, with no leak. It makes sure that tracing was on by looking
+for a `TRACE` line, and such a line appeared only by chance. A node now writes one at its start, and the
+test is unchanged.
+
 Asking the relays at each election was set aside: one silent relay would add its time-out to every
 failover. Asking once, when a node first learns of a leader, is enough, since a disk can only be rolled
 back while its node is stopped.

@@ -107,6 +107,7 @@ impl Node {
             tokio::time::sleep(STOP_LIMIT).await;
         };
         tracing::info!(name = self.config.name, role = %self.config.role, "starting");
+        tracing::trace!("logging at every level");
         tokio::select! {
             ended = part.play(host, transport, watched_trust, shutdown.clone()) => ended?,
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),
