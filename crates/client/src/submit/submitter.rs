@@ -93,10 +93,11 @@ impl Submitter {
             let running = previous.progress.has_changed().is_ok();
             running && batch.after.map_or(previous.id < batch.id, |after| after == previous.id)
         });
-        let shared = self.0.clone();
+        // Read here: on a busy runtime, a whole `outcome` can pass before the task first runs.
+        let (shared, began) = (self.0.clone(), Instant::now());
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let submit = Submit { shared: &shared, batch, predecessor, progress };
-            shared.patiently(submit.run()).await
+            shared.patiently(submit.run(began)).await
         }));
         async move { task.await.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }) }
     }
@@ -184,8 +185,8 @@ struct Submit<'a> {
 }
 
 impl Submit<'_> {
-    async fn run(mut self) -> Outcome {
-        let (shared, id, began) = (self.shared, self.batch.id, Instant::now());
+    async fn run(mut self, began: Instant) -> Outcome {
+        let (shared, id) = (self.shared, self.batch.id);
         let mut leader = shared.finder.find(id).await;
         // Ticket 0 is older than every fence.
         let ticket =

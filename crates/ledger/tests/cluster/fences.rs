@@ -167,3 +167,19 @@ async fn a_batch_behind_a_rejected_one_does_not_follow_its_correction() {
         Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
     );
 }
+
+/// A submit once started its stopwatch when its task first ran. So on a busy runtime it passed for
+/// younger than an `outcome` that was asked after it, and was saved although that said "rejected".
+#[tokio::test]
+async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
+    let cluster = Cluster::start(1).await;
+    let busy = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let running = {
+        let _spawning_there = busy.enter();
+        cluster.submit(1, changes(DEPOSIT))
+    };
+    let asked = cluster.desk().outcome(1).await;
+    sleep(Duration::from_millis(200)).await;
+    let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();
+    assert_eq!([asked, submitted], [FENCED, FENCED]);
+}
