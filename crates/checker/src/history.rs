@@ -37,6 +37,7 @@ pub struct Call {
     pub id: u64,
     pub sent: Option<Sent>,
     pub began_at: Micros,
+    pub under_way_at: Micros,
     pub ended_at: Micros,
     pub outcome: Outcome,
 }
@@ -107,7 +108,14 @@ impl History {
     fn add(&mut self, Line { at, event }: Line, calls: &mut BTreeMap<u64, Call>) -> Result<()> {
         let unanswered = |id, sent| {
             let outcome = Outcome::Unknown { cause: "the run ended first".into() };
-            Call { id, sent, began_at: at, ended_at: Micros::MAX, outcome }
+            Call {
+                id,
+                sent,
+                began_at: at,
+                under_way_at: Micros::MAX,
+                ended_at: Micros::MAX,
+                outcome,
+            }
         };
         match event {
             Event::Began { servers } => {
@@ -121,6 +129,12 @@ impl History {
             }
             Event::Submit { call, id, after, recipe, digest } => {
                 calls.insert(call, unanswered(id, Some(Sent { after, recipe, digest })));
+            }
+            Event::UnderWay { call } => {
+                calls
+                    .get_mut(&call)
+                    .context("a call is under way that never began")?
+                    .under_way_at = at;
             }
             Event::AskOutcome { call, id } => drop(calls.insert(call, unanswered(id, None))),
             Event::Answer { call, outcome } => {

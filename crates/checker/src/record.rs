@@ -50,6 +50,10 @@ pub enum Event {
         recipe: Recipe,
         digest: Hex,
     },
+    /// The client library has taken the submit.
+    UnderWay {
+        call: u64,
+    },
     AskOutcome {
         call: u64,
         id: u64,

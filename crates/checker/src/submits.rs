@@ -115,7 +115,8 @@ impl<'a, I: Inputs> Replay<'a, I> {
     /// Whether the exchange was told that this submit can never apply.
     fn is_ended(&self, submit: &Call) -> bool {
         let is_rejected = |call: &Call| matches!(call.outcome, Outcome::Rejected(_));
-        let asked_later = |call: &&Call| call.sent.is_none() && call.began_at >= submit.ended_at;
+        let since = submit.under_way_at.min(submit.ended_at);
+        let asked_later = |call: &&Call| call.sent.is_none() && call.began_at > since;
         is_rejected(submit) || self.calls(submit.id).filter(asked_later).any(is_rejected)
     }
 

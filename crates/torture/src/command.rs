@@ -10,8 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{ValueEnum, value_parser};
 use fastrand::Rng;
 use rootbook_cluster::{Cluster, stop_signal};
+use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::clients::{Clients, Rates};
 use crate::faults::{Kind, Stage, Storm};
@@ -122,12 +124,23 @@ impl Torture {
         };
         let storm =
             Storm { kinds, one_at_a_time: self.one_at_a_time, length: seconds(self.seconds) };
-        let (faults, recovery) = (storm.run(&stage, random.fork()), seconds(self.recovery_seconds));
+        let (calm, is_calm) = oneshot::channel();
+        let faults = storm.run(&stage, random.fork());
+        let faults = async {
+            faults.await?;
+            let _the_load_has_failed = calm.send(());
+            std::future::pending().await
+        };
         // Read only now, so that the exchange dials through the proxies.
-        let transport = cluster.transport()?;
+        let (transport, recovery) = (cluster.transport()?, seconds(self.recovery_seconds));
+        // In a task of its own, since a fault blocks this one while it copies or empties a disk.
+        let load = AbortOnDropHandle::new(tokio::spawn(async move {
+            clients.run(transport, random, async { Ok(is_calm.await?) }, recovery).await
+        }));
         tokio::select! {
             failed = stage.keep_running() => failed,
-            ended = clients.run(transport, random, faults, recovery) => ended,
+            failed = faults => failed,
+            ended = load => ended?,
         }
     }
 

@@ -209,6 +209,7 @@ impl Desk {
         let call = recorder.next_call();
         recorder.event(Event::Submit { call, id, after, recipe, digest })?;
         let submit = self.submitter.submit(Batch { id, after: Some(after), rows: rows? });
+        recorder.event(Event::UnderWay { call })?;
         let desk = self.clone();
         Ok(AbortOnDropHandle::new(tokio::spawn(async move {
             let given_up = submit::Outcome::Unknown { cause: "the exchange gave up".into() };
