@@ -86,4 +86,8 @@ The clusters ran under `eatmydata`, since the disk was shared too. Small and lar
 | Rust against the model, 8 tunings, AVX-512 and portable | 100,142,969 changes in 12,752 chains | 0 |
 | Python against the model | 5,000,630 changes in 598 chains | 0 |
 | TypeScript against the model | 5,017,406 changes in 781 chains | 0 |
-| A cluster with all three, blind and open | 200 batches of 50,000 rows on a million entries | 0; all 6 cosigned all 212 batches |
+| A cluster with all three, blind and open | 10,000 batches, 9,352,330 rows, down to the empty tree 191 times | 0; all 6 cosigned every batch |
+| The same | 200 batches of 50,000 rows on a million entries | 0; all 6 cosigned all 212 batches |
+
+Against the lying relay each of the three passes all 103 cases, and `explain` upholds all 47 pieces of evidence
+from each. Blind auditors go on past a wrong total or asset list, which they cannot see.
