@@ -15,6 +15,7 @@ had a failing test before its fix.
 | A relay that halted on a broken link, once restarted, passed on a second header for that batch and called itself ready. | It was documented as intended. | Its own evidence file keeps it halted. |
 | A bad sector in a segment would end the process with `SIGBUS` at every restart, because opening read through the map. | The simulated disk had no read errors. | Opening reads each range with an ordinary call first, so the slice is fetched from a peer. The test uses a simulated bad sector, not a real signal. |
 | The ledger accepted a return to a retired signing key. Hubs find changes of key by bisection, which misses A to B to A until the scrub gets there. | Tests changed the key once. | The return is refused. A retired key should not sign again in any case. |
+| The default retention was 4 GiB, which is 14 minutes at peak. A longer outage left a gap that no auditor replayed, and by arithmetic a slow joiner might never finish. | It had been sized so that seven archives fit one benchmark disk. | Deltas may now take as much as is left free on the disk, for up to 7 days. |
 | `node.log` grew without limit while `up` ran. | It was rotated at a start. | `up` rotates it as it runs. |
 
 The test for leaks in logs failed 6 of 9 runs, with no leak. It makes sure that tracing was on by looking
@@ -55,9 +56,8 @@ The rest were settled by reading.
 - `last_batch` does not contain a stolen retired key. The thief can sign a handover dated before it, to a
   key of their own, and can certify a false proof key. A receipt's root still needs the cosignatures, but a
   false absence under a true root does not. Closing this changes the specification and every verifier.
-- The default retention is 4 GiB, 14 minutes at 100,000 changes a second. After a longer outage followers
-  rejoin from pieces and leave the gap unaudited. Pieces are up to 700 batches old, so by arithmetic a
-  follower that needs well over 8 minutes to download them may never finish joining.
+- After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
+  cosignatures say so.
 - A sector that goes bad under a running node still ends the process once.
 - A halted ledger node keeps its open streams alive, so a relay of a wholly halted ledger says `ready`.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second, and the scrub's pass grows

@@ -20,7 +20,7 @@ pub struct Settings {
 pub struct ArchiveSettings {
     /// A delta goes once it is this much older than the newest, by their headers' times.
     pub keep_ms: u64,
-    /// The oldest deltas go once all together pass this size.
+    /// The oldest deltas go once all together pass this size, or what is left free on the disk.
     pub keep_bytes: u64,
     /// The oldest deltas go, too, while the disk has less than this free.
     pub leave_free_bytes: u64,
@@ -39,7 +39,7 @@ impl Default for ArchiveSettings {
     fn default() -> Self {
         Self {
             keep_ms: 7 * 24 * HOUR_MS,
-            keep_bytes: 4096 * MIB,
+            keep_bytes: 4 << 40,
             leave_free_bytes: 512 * MIB,
             cache_bytes: 32 * MIB,
             backlog_bytes: 256 * MIB,

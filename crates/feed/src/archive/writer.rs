@@ -158,7 +158,7 @@ impl Archive {
     /// allows. Says whether it removed any.
     async fn prune(&self, wanted_bytes: u64) -> bool {
         let settings = self.0.settings;
-        let (candidates, excess_bytes, oldest_ms) = {
+        let (candidates, stored_bytes, oldest_ms) = {
             let state = self.0.state.lock();
             let (Some(floor), Some(durable), Some(head)) =
                 (state.floor, *self.0.durable.borrow(), &state.head)
@@ -168,7 +168,7 @@ impl Archive {
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
             (
                 below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(),
-                state.stored_bytes.saturating_sub(settings.keep_bytes).max(wanted_bytes),
+                state.stored_bytes,
                 head.header().time_ms.saturating_sub(settings.keep_ms),
             )
         };
@@ -176,9 +176,12 @@ impl Archive {
             return false;
         }
         let choose = move |disk: &dyn Disk| {
-            let short =
-                disk.free_bytes().map(|free| settings.leave_free_bytes.saturating_sub(free));
-            let mut excess_bytes = excess_bytes.max(short.unwrap_or(0));
+            let free_bytes = disk.free_bytes().unwrap_or(u64::MAX);
+            let mut excess_bytes = wanted_bytes
+                .max(stored_bytes.saturating_sub(settings.keep_bytes))
+                .max(settings.leave_free_bytes.saturating_sub(free_bytes))
+                // Holding no more than is left free also shares a disk fairly among archives.
+                .max(stored_bytes.saturating_sub(free_bytes) / 2);
             let goes = |&(batch, size): &(u64, u64)| {
                 let is_excess = excess_bytes > 0;
                 excess_bytes = excess_bytes.saturating_sub(size);

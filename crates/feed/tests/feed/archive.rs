@@ -162,3 +162,19 @@ async fn a_gap_is_not_filled_with_headers_from_another_branch() {
     tokio::select! { biased; _ = kept.archive.mend(&peers) => {}, () = pass_seconds(20) => {} }
     assert_eq!(kept.archive.header(5).await, Err(ReadError::Gone(5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn by_default_deltas_take_as_much_of_the_disk_as_they_leave() {
+    let (chain, disk) = (Chain::new(60), MemoryDisk::new());
+    disk.set_capacity(Some(100_000));
+    let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
+    let kept = Kept::open(&disk, settings).await.unwrap();
+    kept.archive.set_floor(u64::MAX);
+    for batch in 0..=60 {
+        kept.add(&chain, batch..=batch).await;
+    }
+    pass_seconds(1).await;
+    let deltas = disk.files().into_iter().filter(|(name, _)| name.ends_with(".batch"));
+    let (stored, free) = (deltas.map(|(_, size)| size).sum::<u64>(), 100_000 - disk.used_bytes());
+    assert!((free * 8 / 10..=free).contains(&stored), "{stored} stored and {free} free");
+}
