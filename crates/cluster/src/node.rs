@@ -78,6 +78,7 @@ impl Node {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(machine.network_threads(*role))
             .thread_name("network")
+            .on_thread_start(rootbook_host::take_short_turns)
             .enable_all()
             .build()?;
         // Spawned, so that the role runs beside its own tasks and not across a thread from them.

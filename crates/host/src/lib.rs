@@ -8,6 +8,7 @@ mod memory_disk;
 mod network;
 mod os_disk;
 mod pipes;
+mod scheduling;
 mod turns;
 mod workers;
 
@@ -21,6 +22,7 @@ pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use os_disk::OsDisk;
 pub use pipes::Pipes;
+pub use scheduling::take_short_turns;
 pub use turns::Turns;
 pub use workers::{Inline, Job, Lane, Threads, Workers};
 

@@ -3,11 +3,14 @@
 //! A simulation runs all jobs on one thread, so a job never waits for another job or a channel.
 
 use std::io;
+use std::num::NonZero;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
+
+use crate::scheduling;
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -65,7 +68,6 @@ pub struct Threads {
 }
 
 const DISK_THREADS: usize = 8;
-const BACKGROUND_NICENESS: i32 = 10;
 
 impl Threads {
     /// With `compute_threads` 0, there is one for each core.
@@ -75,20 +77,23 @@ impl Threads {
                 .num_threads(threads)
                 .thread_name(move |n| format!("{name}-{n}"))
         };
-        let compute = named("compute", compute_threads).build().map_err(io::Error::other)?;
-        let disk = named("disk", DISK_THREADS).build().map_err(io::Error::other)?;
-        let background = named("background", (compute.current_num_threads() / 2).max(2))
-            .start_handler(|_| lower_priority())
+        let count = match compute_threads {
+            0 => std::thread::available_parallelism().map_or(1, NonZero::get),
+            count => count,
+        };
+        let compute = named("compute", count)
+            .start_handler(move |place| scheduling::settle_to_compute(place, count))
+            .build()
+            .map_err(io::Error::other)?;
+        let disk = named("disk", DISK_THREADS)
+            .start_handler(|_| scheduling::take_short_turns())
+            .build()
+            .map_err(io::Error::other)?;
+        let background = named("background", (count / 2).max(2))
+            .start_handler(|_| scheduling::give_way())
             .build()
             .map_err(io::Error::other)?;
         Ok(Self { compute, disk, background })
-    }
-}
-
-/// Only Linux gives each thread a priority of its own; elsewhere this would slow the whole node.
-fn lower_priority() {
-    if cfg!(target_os = "linux") {
-        let _best_effort = rustix::process::nice(BACKGROUND_NICENESS);
     }
 }
 
