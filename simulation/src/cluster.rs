@@ -147,6 +147,7 @@ impl Shape {
         settings.consensus.file_bytes = 8192;
         settings.consensus.cache_bytes = self.cache_bytes;
         settings.consensus.message_bytes = 2000;
+        settings.consensus.ahead_bytes = 50;
         settings.consensus.reserve_bytes = 2000;
         settings
     }

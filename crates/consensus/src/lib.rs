@@ -31,6 +31,7 @@ pub use self::log::{bootstrap, check};
 use self::node::Node;
 use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;
+pub use self::rpc::ahead::Forwarder;
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
 pub use self::types::{
@@ -83,6 +84,12 @@ impl Consensus {
         let (outcome, decided) = oneshot::channel();
         let _may_have_stopped = self.proposals.send(Proposal { term, command, outcome });
         async { decided.await.unwrap_or(Err(Refused::NotLeader)) }
+    }
+
+    /// Starts to replicate a body before it is whole. That only saves time: it promises nothing,
+    /// and what is proposed afterwards may be anything.
+    pub fn forwarder(&self) -> Forwarder {
+        Forwarder::new(self.node.arriving.clone(), self.node.settings.ahead_bytes)
     }
 
     /// An entry at or after everything committed before the call. Works on any voter.

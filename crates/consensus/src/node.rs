@@ -17,6 +17,7 @@ use crate::log::{Failure, Kind, Log};
 use crate::proposals::{Proposal, propose_all};
 use crate::raft::{self, Data, Raft};
 use crate::rejoin::rejoin;
+use crate::rpc::ahead::Arriving;
 use crate::{Command, LogId, Phase, Settings, Status, steering};
 
 pub struct Node {
@@ -26,6 +27,7 @@ pub struct Node {
     pub log: Arc<Log>,
     pub status: watch::Sender<Status>,
     pub orders: watch::Sender<Orders>,
+    pub arriving: watch::Sender<Arriving>,
     pub stopping: CancellationToken,
     /// The replication stream that each peer has open. Dropping a guard closes it.
     pub streams: Mutex<BTreeMap<String, DropGuard>>,
@@ -53,6 +55,7 @@ impl Node {
             log,
             status: watch::Sender::new(status),
             orders: watch::Sender::default(),
+            arriving: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             raft: Mutex::default(),

@@ -21,6 +21,8 @@ pub struct Settings {
     pub message_bytes: u64,
     /// The most that is sent to one follower and not yet synced by it.
     pub window_bytes: u64,
+    /// A body that is still arriving is passed on to followers in parts of at least this size.
+    pub ahead_bytes: usize,
     /// With less free disk than this, a leader refuses commands that have a body and no flag.
     pub reserve_bytes: u64,
     /// The operator's override, for one start: these voters are gone, so finish the roll call
@@ -40,6 +42,7 @@ impl Default for Settings {
             cache_bytes: 64 << 20,
             message_bytes: 4 << 20,
             window_bytes: 32 << 20,
+            ahead_bytes: 64 << 10,
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),
         }

@@ -11,7 +11,7 @@ use rootbook_client::submit::api::{Answer, KeyChange, OutcomeQuery, Ticket, Tick
 use rootbook_client::submit::request::Request;
 use rootbook_consensus::{Phase, Refused};
 use rootbook_host::Lane;
-use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body, reply};
+use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body_watching, reply};
 use tokio::time::{Instant, timeout};
 
 use crate::judge::{Mismatch, check_repeat};
@@ -44,7 +44,8 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     let arrived = Instant::now();
     let _place = node.doorway.try_acquire().map_err(|_| busy())?;
     let (reign, view) = leading(node)?;
-    let encoded = read_body(call, Request::max_bytes(view.state.max_rows)).await?;
+    let (limit, mut forwarder) = (Request::max_bytes(view.state.max_rows), node.log.forwarder());
+    let encoded = read_body_watching(call, limit, move |bytes| forwarder.push(bytes)).await?;
     let received = Instant::now();
     let request = Request::decode(&encoded).map_err(Refusal::bad_request)?;
     admit(&request, &reign, &view)?;

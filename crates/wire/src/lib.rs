@@ -43,7 +43,9 @@ pub use http::{Method, StatusCode, header};
 pub use peer::Peer;
 pub use public::{Exposure, PublicServer};
 pub use refusal::Refusal;
-pub use request::{declared_bytes, parse, query, read_body, read_json, segments};
+pub use request::{
+    declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,
+};
 pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};

@@ -21,10 +21,19 @@ pub fn declared_bytes(request: &Request) -> Option<u64> {
 
 /// The whole body, or 413 if it is over `limit` bytes, or 408 if it trickles.
 pub async fn read_body(request: Request, limit: usize) -> Result<Bytes, Refusal> {
+    read_body_watching(request, limit, |_| {}).await
+}
+
+/// [`read_body`], which also shows `watch` the bytes as they arrive.
+pub async fn read_body_watching(
+    request: Request,
+    limit: usize,
+    watch: impl FnMut(&[u8]),
+) -> Result<Bytes, Refusal> {
     let mut body = request.into_body();
     let expected_bytes = body.size_hint().exact().unwrap_or(u64::MAX).min(limit as u64);
     let patience = BODY_GRACE + Duration::from_micros(expected_bytes);
-    match tokio::time::timeout(patience, read_whole(&mut body, limit)).await {
+    match tokio::time::timeout(patience, read_whole(&mut body, limit, watch)).await {
         Ok(Ok(bytes)) => Ok(bytes),
         Ok(Err(ReadError::TooLarge)) => {
             let message = format!("the body is over the limit of {limit} bytes");

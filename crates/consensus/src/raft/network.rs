@@ -18,12 +18,14 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory};
 use rootbook_wire::Peer;
+use tokio::sync::watch;
 
 use super::convert::{self, RaftSnapshot};
 use super::{Types, Vote};
 use crate::Settings;
 use crate::log::Manifest;
 use crate::node::Node;
+use crate::rpc::ahead::{Arriving, Sent as SentAhead};
 use crate::rpc::messages::{HandOver, Question, Snapshot};
 use crate::rpc::{ask, pipeline};
 
@@ -33,17 +35,22 @@ pub struct Network {
     /// By voter id. Each looks up its address in the live roster whenever it dials.
     peers: Vec<Peer>,
     settings: Arc<Settings>,
+    arriving: watch::Receiver<Arriving>,
 }
 
 impl Network {
     pub fn new(node: &Node, voters: &[String]) -> Self {
         let peers = voters.iter().map(|name| node.transport.peer(name)).collect();
-        Self { peers, settings: Arc::new(node.settings.clone()) }
+        Self {
+            peers,
+            settings: Arc::new(node.settings.clone()),
+            arriving: node.arriving.subscribe(),
+        }
     }
 
     fn link(&self, target: u64, heartbeats: bool) -> Link {
         let peer = self.peers[target as usize].clone();
-        Link { peer, settings: self.settings.clone(), heartbeats }
+        Link { peer, settings: self.settings.clone(), arriving: self.arriving.clone(), heartbeats }
     }
 }
 
@@ -62,6 +69,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Link {
     peer: Peer,
     settings: Arc<Settings>,
+    arriving: watch::Receiver<Arriving>,
     heartbeats: bool,
 }
 
@@ -84,12 +92,15 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { peer, settings, heartbeats } = &*self;
+        let Self { peer, settings, arriving, heartbeats } = &*self;
         let requests = requests.map(convert::append_message);
         let answers = match heartbeats {
             // No other heartbeat goes out while one is under way, so a lost one must fail soon.
             true => requests.then(|(append, _)| ask(peer, append, 2 * settings.election())).boxed(),
-            false => pipeline::replicate(peer, settings, requests).boxed(),
+            false => {
+                pipeline::replicate(peer, settings, SentAhead::new(arriving.clone()), requests)
+                    .boxed()
+            }
         };
         let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));
         future::ok(results.boxed()).boxed()

@@ -1,6 +1,7 @@
 //! What voters say to each other. These are our own types, so that the bytes do not change with
 //! the Raft library.
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +35,20 @@ routes! {
     "fetch": Fetch => Piece,
 }
 
-/// The route that is upgraded to a stream of [`Append`]s, each answered in order.
+/// The route that is upgraded to a stream of [`Streamed`] messages.
 pub const REPLICATE_ROUTE: &str = "replicate";
+
+#[derive(Serialize, Deserialize)]
+pub enum Streamed {
+    /// Each is answered, in order.
+    Append {
+        append: Append,
+        /// The entry whose body lacks the bytes that were sent ahead.
+        continued: Option<usize>,
+    },
+    /// Part of a body that may soon be appended. It gets no answer.
+    Ahead { is_first: bool, part: Bytes },
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vote {

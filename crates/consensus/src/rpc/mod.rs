@@ -3,6 +3,7 @@
 //! Entries flow over a pipelined stream. Everything else is a plain request, which has a
 //! connection to itself, so a heartbeat never waits behind a batch.
 
+pub mod ahead;
 pub mod frame;
 pub mod messages;
 pub mod pipeline;

@@ -12,12 +12,13 @@ use rootbook_wire::{
     Body, Caller, Method, Refusal, Request, Response, Role, read_body, reply, upgrade,
 };
 use serde::Serialize;
-use tokio::io::BufReader;
+use tokio::io::{AsyncRead, BufReader};
 use tokio_util::sync::CancellationToken;
 
+use super::ahead::Received;
 use super::messages::{
     Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, MayLead, Question,
-    REPLICATE_ROUTE, RollCall, Snapshot, Vote, Vouch,
+    REPLICATE_ROUTE, RollCall, Snapshot, Streamed, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
 use crate::Checkpoint;
@@ -108,15 +109,34 @@ impl Node {
 /// Passes entries on as they arrive, and answers each message once it is synced.
 async fn follow(raft: Raft, connection: Box<dyn Stream>) {
     let (reader, mut writer) = tokio::io::split(connection);
-    let requests = stream::unfold(BufReader::new(reader), |mut reader| async move {
-        let (append, entries): (Append, Vec<Logged>) = frame::read(&mut reader).await.ok()?;
+    let source = (BufReader::new(reader), Received::default());
+    let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
+        let (append, entries) = next_append(&mut reader, &mut ahead).await?;
         let in_order = Logged::follow(append.previous, &entries);
-        in_order.then(|| (convert::append_request(append, entries), reader))
+        in_order.then(|| (convert::append_request(append, entries), (reader, ahead)))
     });
     let mut results = pin!(raft.stream_append(requests));
     while let Some(Ok(result)) = results.next().await {
         if frame::write(&mut writer, frame::encode(&Appended::from(result), &[])).await.is_err() {
             break;
+        }
+    }
+}
+
+/// `None` once the stream has ended or makes no sense.
+async fn next_append(
+    reader: &mut (impl AsyncRead + Unpin),
+    ahead: &mut Received,
+) -> Option<(Append, Vec<Logged>)> {
+    loop {
+        match frame::read(reader).await.ok()? {
+            (Streamed::Ahead { is_first, part }, _) => ahead.add(is_first, &part)?,
+            (Streamed::Append { append, continued }, mut entries) => {
+                if let Some(place) = continued {
+                    ahead.restore(entries.get_mut(place)?)?;
+                }
+                return Some((append, entries));
+            }
         }
     }
 }
