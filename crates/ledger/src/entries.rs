@@ -1,15 +1,17 @@
 //! From a request's rows to one update for each entry, in path order.
 //!
-//! Two parallel passes, and no row is moved between them: each chunk is parsed and tagged, then
-//! each slice gathers its rows from every chunk, sorts them and nets them.
+//! First each chunk is parsed and tagged, in parallel. Then the thread that is about to update a
+//! slice gathers that slice's rows from every chunk, sorts them and nets them, so its updates never
+//! leave that core's cache.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rootbook_client::submit::{Chunk, Kind, Malformed, Reason, Row, Rows, Sign};
 use rootbook_host::Workers;
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{Amount, Asset, AssetList, Digest, Path, Secret, Slicing, Tag, sha256};
+use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, Digest, Path, Secret, Slicing};
+use rootbook_protocol::{Tag, sha256};
 use rootbook_replica::Update;
 
 use crate::net::{Net, OutOfRange};
@@ -21,6 +23,8 @@ struct TaggedRow {
     path: Path,
     tag: Tag,
     asset: Asset,
+    /// `None` if the asset was not listed before this batch.
+    listed_at: Option<AssetIndex>,
     sign: Sign,
     amount: u128,
     index: u32,
@@ -31,13 +35,15 @@ struct TaggedChunk {
     rows: Vec<TaggedRow>,
     /// Where each slice's rows begin, and where the last one's end.
     starts: Vec<usize>,
+    has_unlisted: bool,
 }
 
 /// A batch's rows, each with its tag and path.
 pub struct Tagged {
     kind: Kind,
-    slicing: Slicing,
     chunks: Vec<TaggedChunk>,
+    /// Each slice's part of the rows' digest, worked out while its rows are at hand.
+    digests: Vec<OnceLock<[u8; 32]>>,
 }
 
 impl Tagged {
@@ -46,145 +52,125 @@ impl Tagged {
         workers: &(dyn Workers + 'static),
         secret: &Secret,
         slicing: Slicing,
+        assets: &AssetList,
         rows: &Rows,
     ) -> Result<Self, Malformed> {
-        let chunks = workers.map(rows.chunks(), |chunk| TaggedChunk::new(secret, slicing, &chunk));
+        let tag = |chunk| TaggedChunk::new(secret, slicing, assets, &chunk);
         Ok(Self {
             kind: rows.kind(),
-            slicing,
-            chunks: chunks.into_iter().collect::<Result<_, _>>()?,
+            chunks: workers.map(rows.chunks(), tag).into_iter().collect::<Result<_, _>>()?,
+            digests: vec![OnceLock::new(); slicing.count()],
         })
     }
 
-    pub fn net(&self, workers: &(dyn Workers + 'static), assets: &AssetList) -> Entries {
-        let net_slice = |slice| SliceEntries::new(self.kind, &self.sorted(slice), assets);
-        Entries { kind: self.kind, slices: workers.map(0..self.slicing.count(), net_slice) }
+    /// Appends the new assets in byte order. Nobody holds an unlisted asset, and it is listed only
+    /// if somebody comes to.
+    pub fn list_new_assets(
+        &self,
+        workers: &(dyn Workers + 'static),
+        mut assets: Arc<AssetList>,
+    ) -> Result<Arc<AssetList>, Reason> {
+        if !self.chunks.iter().any(|chunk| chunk.has_unlisted) {
+            return Ok(assets);
+        }
+        let newcomers = workers.map(0..self.digests.len(), |slice| {
+            let unlisted = sorted(self.in_slice(slice).filter(|row| row.listed_at.is_none()));
+            let held = entries(self.kind, &unlisted)
+                .filter(|(_, change)| change.resolve(Amount::ZERO) != Ok(Amount::ZERO));
+            Vec::from_iter(held.map(|(row, change)| (row.asset, change.first_row())))
+        });
+        let mut first_rows = BTreeMap::new();
+        for (asset, row) in newcomers.into_iter().flatten() {
+            let first = first_rows.entry(asset).or_insert(row);
+            *first = row.min(*first);
+        }
+        for (asset, row) in first_rows {
+            let full = |_| Reason::TooManyAssets { row, limit: AssetList::MAX_ASSETS as u32 };
+            Arc::make_mut(&mut assets).insert(asset).map_err(full)?;
+        }
+        Ok(assets)
     }
 
-    /// One slice's rows, in an order that does not depend on the request's.
-    fn sorted(&self, slice: usize) -> Vec<&TaggedRow> {
-        // The leading bytes settle nearly every comparison without a look at the row.
-        let leading = |path: &Path| u64::from_be_bytes(*path.0.first_chunk().expect("8 of 32"));
-        let rows = self.chunks.iter().flat_map(|chunk| chunk.in_slice(slice));
-        let mut keyed = Vec::with_capacity(rows.clone().count());
-        rows.for_each(|row| keyed.push((leading(&row.path), row)));
-        keyed.sort_unstable_by(|(left_key, left), (right_key, right)| {
-            let whole = |row: &TaggedRow| (row.path, row.sign, row.amount);
-            left_key.cmp(right_key).then_with(|| whole(left).cmp(&whole(right)))
-        });
-        keyed.into_iter().map(|(_, row)| row).collect()
+    /// One slice's updates. `assets` is what [`Self::list_new_assets`] gave.
+    pub fn net(&self, slice: usize, assets: &AssetList) -> Vec<Update<Change>> {
+        let rows = sorted(self.in_slice(slice));
+        self.digests[slice].get_or_init(|| digest(&rows));
+        let mut updates = Vec::with_capacity(rows.len());
+        updates.extend(entries(self.kind, &rows).filter_map(|(row, change)| {
+            let asset = row.listed_at.or_else(|| assets.index_of(&row.asset))?;
+            Some(Update { path: row.path, tag: row.tag, asset, change })
+        }));
+        updates
+    }
+
+    /// The same for the same rows in any order. Saved headers depend on it, so it never changes.
+    pub fn rows_digest(&self, workers: &(dyn Workers + 'static)) -> Digest {
+        let of_slice = |slice: usize| {
+            *self.digests[slice].get_or_init(|| digest(&sorted(self.in_slice(slice))))
+        };
+        let netted: Option<Vec<_>> = self.digests.iter().map(|one| one.get().copied()).collect();
+        let digests = netted.unwrap_or_else(|| workers.map(0..self.digests.len(), of_slice));
+        Digest(sha256(&[&[self.kind as u8], digests.as_flattened()]))
+    }
+
+    fn in_slice(&self, slice: usize) -> impl Iterator<Item = &TaggedRow> + Clone {
+        let chunks = self.chunks.iter();
+        chunks.flat_map(move |chunk| &chunk.rows[chunk.starts[slice]..chunk.starts[slice + 1]])
     }
 }
 
 impl TaggedChunk {
-    fn new(secret: &Secret, slicing: Slicing, chunk: &Chunk<'_>) -> Result<Self, Malformed> {
+    fn new(
+        secret: &Secret,
+        slicing: Slicing,
+        assets: &AssetList,
+        chunk: &Chunk<'_>,
+    ) -> Result<Self, Malformed> {
         let rows = chunk.read()?;
         let names: Vec<_> = rows.iter().map(|row| (row.account, row.asset)).collect();
         let located = Lanes::fastest().locate(secret, &names);
-        let mut order: Vec<_> =
-            located.iter().map(|(_, path)| slicing.slice_of(path) as u16).zip(0u16..).collect();
-        order.sort_unstable_by_key(|&(slice, _)| slice);
-        let start_of = |slice| order.partition_point(|&(other, _)| usize::from(other) < slice);
-        let tagged = |&(_, place): &(u16, u16)| {
-            let (Row { asset, sign, amount, .. }, (tag, path)) =
-                (rows[usize::from(place)], located[usize::from(place)]);
-            TaggedRow {
-                path,
-                tag,
-                asset,
-                sign,
-                amount,
-                index: chunk.first_row() + u32::from(place),
-            }
+
+        // A counting sort. Each slice's mark moves from its end to its start as it is filled.
+        let mut starts = vec![0; slicing.count() + 1];
+        located.iter().for_each(|(_, path)| starts[slicing.slice_of(path)] += 1);
+        (1..starts.len()).for_each(|slice| starts[slice] += starts[slice - 1]);
+        let mut order = vec![0; rows.len()];
+        for (place, (_, path)) in located.iter().enumerate() {
+            let start = &mut starts[slicing.slice_of(path)];
+            *start -= 1;
+            order[*start] = place;
+        }
+
+        let tagged = |place: usize| {
+            let (Row { asset, sign, amount, .. }, (tag, path)) = (rows[place], located[place]);
+            let (listed_at, index) = (assets.index_of(&asset), chunk.first_row() + place as u32);
+            TaggedRow { path, tag, asset, listed_at, sign, amount, index }
         };
-        Ok(Self {
-            rows: order.iter().map(tagged).collect(),
-            starts: (0..=slicing.count()).map(start_of).collect(),
-        })
-    }
-
-    fn in_slice(&self, slice: usize) -> &[TaggedRow] {
-        &self.rows[self.starts[slice]..self.starts[slice + 1]]
+        let rows: Vec<_> = order.into_iter().map(tagged).collect();
+        Ok(Self { has_unlisted: rows.iter().any(|row| row.listed_at.is_none()), rows, starts })
     }
 }
 
-/// All that a batch does to one entry.
-pub struct Change {
-    net: Net,
+/// In an order that does not depend on the request's.
+fn sorted<'a>(rows: impl Iterator<Item = &'a TaggedRow> + Clone) -> Vec<&'a TaggedRow> {
+    // The leading bytes settle nearly every comparison without a look at the row.
+    let leading = |path: &Path| u64::from_be_bytes(*path.0.first_chunk().expect("8 of 32"));
+    let mut keyed = Vec::with_capacity(rows.clone().count());
+    rows.for_each(|row| keyed.push((leading(&row.path), row)));
+    keyed.sort_unstable_by_key(|(key, _)| *key);
+    for alike in keyed.chunk_by_mut(|(left, _), (right, _)| left == right) {
+        alike.sort_unstable_by_key(|(_, row)| (row.path, row.sign, row.amount));
+    }
+    keyed.into_iter().map(|(_, row)| row).collect()
+}
+
+/// One row of each entry, and what all of its rows come to.
+fn entries<'a>(
     kind: Kind,
-    first_credit: u32,
-    first_debit: u32,
-}
-
-impl Change {
-    fn of(kind: Kind, rows: &[&TaggedRow]) -> Self {
-        let mut change =
-            Self { net: Net::default(), kind, first_credit: u32::MAX, first_debit: u32::MAX };
-        for row in rows.iter().filter(|row| row.amount != 0) {
-            change.net = change.net.add(row.sign, row.amount);
-            let first = match row.sign {
-                Sign::Plus => &mut change.first_credit,
-                Sign::Minus => &mut change.first_debit,
-            };
-            *first = row.index.min(*first);
-        }
-        change
-    }
-
-    pub fn resolve(&self, old: Amount) -> Result<Amount, Reason> {
-        let base = if self.kind == Kind::Changes { old.0 } else { 0 };
-        self.net.applied_to(base).map(Amount).map_err(|out_of_range| match out_of_range {
-            OutOfRange::Overdraft => Reason::Overdraft { row: self.first_debit },
-            OutOfRange::Overflow => Reason::Overflow { row: self.first_credit },
-        })
-    }
-}
-
-/// A batch's netted entries, a slice at a time.
-pub struct Entries {
-    kind: Kind,
-    slices: Vec<SliceEntries>,
-}
-
-struct SliceEntries {
-    rows_digest: [u8; 32],
-    updates: Vec<Update<Change>>,
-    /// The updates whose asset has no index yet.
-    newcomers: Vec<Newcomer>,
-    /// The lowest row that repeats an entry, and that entry's first row.
-    duplicate: Option<(u32, u32)>,
-}
-
-struct Newcomer {
-    update: usize,
-    asset: Asset,
-    row: u32,
-}
-
-impl SliceEntries {
-    fn new(kind: Kind, sorted: &[&TaggedRow], assets: &AssetList) -> Self {
-        let mut updates = Vec::with_capacity(sorted.len());
-        let (mut newcomers, mut duplicate) = (Vec::new(), None);
-        for rows in sorted.chunk_by(|left, right| left.path == right.path) {
-            if kind == Kind::Balances && rows.len() > 1 {
-                let mut indexes: Vec<_> = rows.iter().map(|row| row.index).collect();
-                indexes.sort_unstable();
-                duplicate = duplicate.into_iter().chain([(indexes[1], indexes[0])]).min();
-            }
-            let (TaggedRow { path, tag, asset, .. }, change) = (rows[0], Change::of(kind, rows));
-            let index = assets.index_of(asset);
-            if index.is_none() {
-                // Nobody holds an unlisted asset, and it is listed only if somebody comes to.
-                if change.resolve(Amount::ZERO) == Ok(Amount::ZERO) {
-                    continue;
-                }
-                let row = change.first_credit.min(change.first_debit);
-                newcomers.push(Newcomer { update: updates.len(), asset: *asset, row });
-            }
-            updates.push(Update { path: *path, tag: *tag, asset: index.unwrap_or(0), change });
-        }
-        Self { rows_digest: digest(sorted), updates, newcomers, duplicate }
-    }
+    sorted: &'a [&'a TaggedRow],
+) -> impl Iterator<Item = (&'a TaggedRow, Change)> {
+    let by_entry = sorted.chunk_by(|left, right| left.path == right.path);
+    by_entry.map(move |rows| (rows[0], Change::of(kind, rows)))
 }
 
 fn digest(sorted: &[&TaggedRow]) -> [u8; 32] {
@@ -197,42 +183,57 @@ fn digest(sorted: &[&TaggedRow]) -> [u8; 32] {
     sha256(&[&joined])
 }
 
-/// Updates that are ready for the tree, and the asset list that they index.
-pub struct Updates {
-    pub assets: Arc<AssetList>,
-    pub by_slice: Vec<Vec<Update<Change>>>,
+/// All that a batch does to one entry.
+pub enum Change {
+    Net {
+        net: Net,
+        kind: Kind,
+        first_credit: u32,
+        first_debit: u32,
+    },
+    /// A batch of balances names it more than once.
+    Repeated {
+        row: u32,
+        first_row: u32,
+    },
 }
 
-impl Entries {
-    /// The same for the same rows in any order. Saved headers depend on it, so it never changes.
-    pub fn rows_digest(&self) -> Digest {
-        let digests: Vec<_> = self.slices.iter().map(|slice| slice.rows_digest).collect();
-        Digest(sha256(&[&[self.kind as u8], digests.as_flattened()]))
+impl Change {
+    fn of(kind: Kind, rows: &[&TaggedRow]) -> Self {
+        if kind == Kind::Balances && rows.len() > 1 {
+            let mut indexes: Vec<_> = rows.iter().map(|row| row.index).collect();
+            indexes.sort_unstable();
+            return Self::Repeated { row: indexes[1], first_row: indexes[0] };
+        }
+        let (mut net, mut first_credit, mut first_debit) = (Net::default(), u32::MAX, u32::MAX);
+        for row in rows.iter().filter(|row| row.amount != 0) {
+            net = net.add(row.sign, row.amount);
+            let first = match row.sign {
+                Sign::Plus => &mut first_credit,
+                Sign::Minus => &mut first_debit,
+            };
+            *first = row.index.min(*first);
+        }
+        Self::Net { net, kind, first_credit, first_debit }
     }
 
-    /// Applies the rules that need no balance, and appends the new assets in byte order.
-    pub fn into_updates(mut self, mut assets: Arc<AssetList>) -> Result<Updates, Reason> {
-        if let Some((row, first_row)) = self.slices.iter().filter_map(|slice| slice.duplicate).min()
-        {
-            return Err(Reason::Duplicate { row, first_row });
+    fn first_row(&self) -> u32 {
+        match *self {
+            Self::Net { first_credit, first_debit, .. } => first_credit.min(first_debit),
+            Self::Repeated { first_row, .. } => first_row,
         }
-        let mut first_rows = BTreeMap::new();
-        for Newcomer { asset, row, .. } in self.slices.iter().flat_map(|slice| &slice.newcomers) {
-            let first = first_rows.entry(*asset).or_insert(*row);
-            *first = *row.min(first);
-        }
-        for (asset, row) in first_rows {
-            let full = |_| Reason::TooManyAssets { row, limit: AssetList::MAX_ASSETS as u32 };
-            Arc::make_mut(&mut assets).insert(asset).map_err(full)?;
-        }
-        for SliceEntries { updates, newcomers, .. } in &mut self.slices {
-            for Newcomer { update, asset, .. } in newcomers {
-                updates[*update].asset = assets.index_of(asset).expect("it was just listed");
+    }
+
+    pub fn resolve(&self, old: Amount) -> Result<Amount, Reason> {
+        match *self {
+            Self::Net { net, kind, first_credit, first_debit } => {
+                let base = if kind == Kind::Changes { old.0 } else { 0 };
+                net.applied_to(base).map(Amount).map_err(|out_of_range| match out_of_range {
+                    OutOfRange::Overdraft => Reason::Overdraft { row: first_debit },
+                    OutOfRange::Overflow => Reason::Overflow { row: first_credit },
+                })
             }
+            Self::Repeated { row, first_row } => Err(Reason::Duplicate { row, first_row }),
         }
-        Ok(Updates {
-            assets,
-            by_slice: self.slices.into_iter().map(|slice| slice.updates).collect(),
-        })
     }
 }

@@ -5,14 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Malformed, Reason};
 use rootbook_host::Workers;
 use rootbook_protocol::{AssetList, Header, Secret, SliceSummary};
 use rootbook_replica::{Replica, StageError, Staged};
 
-use crate::entries::{Change, Tagged, Updates};
+use crate::entries::{Change, Tagged};
 use crate::fences::Rejection;
 use crate::record::Motion;
 use crate::state::State;
@@ -128,16 +127,14 @@ impl Judge<'_> {
             return Err(Failure::Rejected(reason));
         }
         let (previous, assets) = (self.previous, self.replica.staged_assets());
-        let tagged = Tagged::new(self.workers, self.secret, previous.slicing, &request.rows)?;
+        let (workers, secret) = (self.workers, self.secret);
+        let tagged = Tagged::new(workers, secret, previous.slicing, &assets, &request.rows)?;
         (self.reach)(Stage::Tagged);
-        let entries = tagged.net(self.workers, &assets);
-        (self.reach)(Stage::Netted);
-        let rows_mark = self.secret.rows_mark(&previous.ledger, request.id, &entries.rows_digest());
-        let Updates { assets, by_slice } =
-            entries.into_updates(assets).map_err(Failure::Rejected)?;
-        let by_slice: Vec<_> = by_slice.into_iter().map(Mutex::new).collect();
-        let take = |slice: usize| std::mem::take(&mut *by_slice[slice].lock());
-        let staged = self.replica.stage(assets.clone(), self.secret, take, Change::resolve)?;
+        let assets = tagged.list_new_assets(workers, assets).map_err(Failure::Rejected)?;
+        let net = |slice| tagged.net(slice, &assets);
+        let staged = self.replica.stage(assets.clone(), secret, net, Change::resolve)?;
+        let rows_mark =
+            secret.rows_mark(&previous.ledger, request.id, &tagged.rows_digest(workers));
 
         let is_same_list = assets.count() == previous.asset_count;
         let header = Header {
@@ -175,11 +172,12 @@ pub fn check_repeat(
     request: &Request,
     saved: &Header,
 ) -> Result<(), Mismatch> {
-    let digest = match Tagged::new(workers, secret, saved.slicing, &request.rows) {
-        Ok(tagged) => tagged.net(workers, &AssetList::default()).rows_digest(),
-        Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
-        Err(_) => return Err(Mismatch::OtherRows),
-    };
+    let digest =
+        match Tagged::new(workers, secret, saved.slicing, &AssetList::default(), &request.rows) {
+            Ok(tagged) => tagged.rows_digest(workers),
+            Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
+            Err(_) => return Err(Mismatch::OtherRows),
+        };
     let is_same = secret.rows_mark(&saved.ledger, saved.id, &digest) == saved.rows_mark;
     is_same.then_some(()).ok_or(Mismatch::OtherRows)
 }

@@ -21,9 +21,7 @@ pub enum Stage {
     /// The batches before it were computed, and work on it began.
     Started,
     Tagged,
-    /// Sorted by path, with each entry's rows netted.
-    Netted,
-    /// The tree was updated and the header's hash reported.
+    /// The rows were netted, the tree updated and the header's hash reported.
     Computed,
     Agreed,
     /// The seal was seen committed.
