@@ -38,8 +38,8 @@ An uncommitted entry can be truncated, and so can the new term's first entry tha
 back. Undoing each case by hand looked error-prone. The docket only keeps marks, and the stack of unpublished
 versions is cut back to the part that still matches it.
 
-One task judges and publishes in turn. In a backlog a root may therefore wait for the next batch's hashing;
-at the normal cadence nothing is behind it. That was accepted for a loop with no concurrency in it.
+At first one task judged and published in turn, so in a backlog a root could wait for the next batch's hashing.
+It now [publishes meanwhile](commit-latency.md).
 
 ## Making "rejected" final
 

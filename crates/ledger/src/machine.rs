@@ -2,6 +2,7 @@
 //! its seal is committed.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::FutureExt;
 use rootbook_consensus::{Checkpoint, Entry, Event, Events, LogId};
 use rootbook_feed::Batch;
 use rootbook_host::Lane;
-use rootbook_protocol::{Header, HeaderHash};
+use rootbook_protocol::{Header, HeaderHash, Published, SignedHeader, SliceSummary};
 use rootbook_replica::{Reader, Replica};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -45,6 +46,8 @@ struct Machine {
     docket: Docket,
     /// One for each of the docket's first live motions, each built on the one before.
     drafts: VecDeque<Draft>,
+    /// Published, but still staged in the replica, which a compute job may have.
+    unshown: Vec<SignedHeader>,
     view: View,
     committed: LogId,
     may_lead: bool,
@@ -61,7 +64,7 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
         {
             machine.take_in(event).await?;
         }
-        if machine.advance().await? {
+        if machine.advance(&mut events).await? {
             continue;
         }
         tokio::select! {
@@ -103,11 +106,12 @@ impl Machine {
     }
 
     /// Does the next piece of work, and says whether there was any.
-    async fn advance(&mut self) -> Result<bool, Halt> {
+    async fn advance(&mut self, events: &mut Events) -> Result<bool, Halt> {
         self.drop_void_drafts().await;
         match self.docket.decided() {
             Some((position, sealed)) if self.is_tree_ahead() || !self.drafts.is_empty() => {
                 self.enact(position, sealed).await?;
+                self.show_replica().await;
                 return Ok(true);
             }
             None if self.view.settled != self.committed => {
@@ -122,11 +126,16 @@ impl Machine {
         else {
             return Ok(false);
         };
-        self.judge(position, motion).await?;
+        self.judge(position, motion, events).await?;
         Ok(true)
     }
 
-    async fn judge(&mut self, position: LogId, motion: Motion) -> Result<(), Halt> {
+    async fn judge(
+        &mut self,
+        position: LogId,
+        motion: Motion,
+        events: &mut Events,
+    ) -> Result<(), Halt> {
         self.node.timings.reach(position, Stage::Started);
         let state = self.drafts.back().map_or(&self.view.state, |draft| &draft.state).clone();
         let previous = *self.headers().last().expect("there is always the newest published one");
@@ -142,7 +151,26 @@ impl Machine {
             let (replica, state, previous) = (&mut *replica, &*before, &previous);
             Judge { workers, secret, replica, state, previous, saved, reach }.judge(&motion)
         };
-        let judgement = match self.node.host.workers.run(Lane::Compute, job).await {
+        let mut judging = pin!(self.node.host.workers.run(Lane::Compute, job));
+        let (judged, restore) = loop {
+            // In a backlog the seal of the batch before commits meanwhile, and must not wait.
+            while let Some((position, sealed)) = self.decided_draft() {
+                self.enact(position, sealed).await?;
+            }
+            tokio::select! {
+                biased;
+                judged = &mut judging => break (judged, None),
+                Some(event) = events.next(), if self.docket.decided().is_none() => match event {
+                    Event::Restore(_) => break (judging.await, Some(event)),
+                    _ => self.take_in(event).await?,
+                },
+            }
+        };
+        self.show_replica().await;
+        if let Some(restore) = restore {
+            return self.take_in(restore).await;
+        }
+        let judgement = match judged {
             Ok(judgement) => judgement,
             Err(Damaged { slice }) => {
                 tracing::warn!(slice, "a batch met a damaged slice");
@@ -158,6 +186,12 @@ impl Machine {
             state: state.after(position.index, verdict),
         });
         Ok(())
+    }
+
+    /// The oldest motion, if its seal is committed and this node has judged it.
+    fn decided_draft(&self) -> Option<(LogId, Verdict)> {
+        let oldest = self.drafts.front()?;
+        self.docket.decided().filter(|(position, _)| *position == oldest.position)
     }
 
     /// Gives effect to the oldest motion, whose seal is committed.
@@ -197,11 +231,21 @@ impl Machine {
             Some(key) => header.sign(key),
             None => self.node.history.signed_earlier(&header).await?,
         };
-        let published = self.replica.lock().await.publish(signed).published().clone();
+        let published = Arc::new(Published { signed, table: staged.table });
+        assert!(
+            header.table == SliceSummary::table_digest(&published.table) && published.is_coherent()
+        );
         // Followers can read it at once. It is written behind, and until then the log covers it.
         self.node.history.archive.append(Batch::whole(published, assets, staged.open)).await?;
         self.view.newest = signed;
+        self.unshown.push(signed);
         Ok(())
+    }
+
+    /// Brings the replica's readers up to what is published. No root waits for this.
+    async fn show_replica(&mut self) {
+        let mut replica = self.replica.lock().await;
+        self.unshown.drain(..).for_each(|signed| drop(replica.publish(signed)));
     }
 
     /// Holds a batch that came from an archive, not from judging, against its seal.
@@ -266,6 +310,7 @@ impl Machine {
             reader,
             docket,
             drafts,
+            unshown: Vec::new(),
             view,
             committed: applied,
             may_lead: false,

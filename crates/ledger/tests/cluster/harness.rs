@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::books::{Books, Line, SECRET, asset, changes, tag, traffic};
 use crate::network::Wires;
+use crate::slow_hashing::SlowHashing;
 use crate::stuck_disk::StuckDisk;
 
 pub const MAX_ROWS: u32 = 70_000;
@@ -59,6 +60,8 @@ pub struct Cluster {
     pub wires: Wires,
     pub clock: Arc<SetClock>,
     pub archives_are_stuck: Arc<AtomicBool>,
+    /// How long each compute job takes on nodes that boot from now on.
+    pub hashing_time: Duration,
     pub submitter: Submitter,
     pub books: Books,
     /// The newest batch that the books include, and its id.
@@ -114,6 +117,7 @@ impl Cluster {
             wires,
             clock: Arc::default(),
             archives_are_stuck: Arc::default(),
+            hashing_time: Duration::ZERO,
             submitter: Submitter::new(exchange.clone(), SubmitterSettings::default()),
             books: Books::genesis(),
             batch: 0,
@@ -146,7 +150,8 @@ impl Cluster {
         let network = self.wires.host(&machine.name, killed.clone());
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
-        let host = Host { network, clock: self.clock.clone(), ..Host::inline(disk) };
+        let workers = Arc::new(SlowHashing(self.hashing_time));
+        let host = Host { network, workers, clock: self.clock.clone(), ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(1).public(), Vec::new()))).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
         let replica = Replica::new(host.clone(), settings.replica.clone());
@@ -323,6 +328,7 @@ fn small_settings() -> Settings {
     settings.replica.scrub_records_per_s = 0;
     settings.replica.store.fold_cycle_batches = 4;
     settings.consensus.file_bytes = 4096;
+    settings.consensus.ahead_bytes = 100;
     settings.consensus.reserve_bytes = 1 << 20;
     settings.feed.archive.keep_bytes = 0;
     settings.feed.archive.cache_bytes = 0;

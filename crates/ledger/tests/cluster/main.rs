@@ -3,6 +3,7 @@
 mod books;
 mod harness;
 mod network;
+mod slow_hashing;
 mod stuck_disk;
 
 mod disks;

@@ -315,3 +315,18 @@ async fn status_shows_every_stage_and_seal_the_newest_batch() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_root_does_not_wait_for_the_batches_behind_it() {
+    let mut cluster = Cluster::found(3);
+    cluster.hashing_time = Duration::from_millis(100);
+    cluster.start_all().await;
+    cluster.trade(1).await;
+    cluster.expect_all_level().await;
+    let began = tokio::time::Instant::now();
+    let (first, rest) = (cluster.pipeline(1), cluster.pipeline(3));
+    first.await;
+    assert!(began.elapsed() < 2 * cluster.hashing_time, "it took {:?}", began.elapsed());
+    rest.await;
+    cluster.expect_all_level().await;
+}
