@@ -1,0 +1,29 @@
+"""A long link, for kernels without netem. Run it as root in a network namespace of its own.
+
+Whatever is sent to 10.9.0.2 comes back, later, as if from there. So dialling 10.9.0.2 reaches this
+same machine over the link. Usage: far_link.py ROUND_TRIP_MS MBIT_S
+"""
+
+import collections, fcntl, os, select, struct, subprocess, sys, time
+
+TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+QUEUE_S = 0.05
+
+delay_s, bytes_per_s = float(sys.argv[1]) / 2000, float(sys.argv[2]) * 1e6 / 8
+tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"far", IFF_TUN_NO_PI))
+subprocess.run("ip address add 10.9.0.1/24 dev far".split(), check=True)
+subprocess.run("ip link set far txqueuelen 10000 up".split(), check=True)
+
+in_flight, free_at = collections.deque(), 0.0
+while True:
+    wait_s = max(in_flight[0][0] - time.monotonic(), 0) if in_flight else None
+    if select.select([tun], [], [], wait_s)[0]:
+        packet, now = os.read(tun, 2048), time.monotonic()
+        if packet[0] >> 4 == 4 and free_at - now < QUEUE_S:
+            free_at = max(free_at, now) + len(packet) / bytes_per_s
+            # Swapping the two addresses leaves every checksum right.
+            back = packet[:12] + packet[16:20] + packet[12:16] + packet[20:]
+            in_flight.append((free_at + delay_s, back))
+    while in_flight and in_flight[0][0] <= time.monotonic():
+        os.write(tun, in_flight.popleft()[1])

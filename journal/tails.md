@@ -1,0 +1,56 @@
+# Tails
+
+The machine and the short runs are those of [commit-latency.md](commit-latency.md).
+
+## Hashing in proof latency
+
+A proof needs a core on its server, and on a majority of ledger nodes for its [freshness](freshness.md) round. All of
+them hash on every core for some 5% of the time, so the 99th percentile is simply what a proof takes during
+hashing. A thread that wakes then may have to wait out the other's turn, about 3 ms, at each step.
+
+Each figure is the p99 of one second, at 20,000 proofs a second on a server with only 4 cores. There are 15 for each row.
+
+| Variant | Median | Range |
+|---|---|---|
+| `baseline` | 8.0 ms | 4.4 to 41.9 |
+| Control: shorter hashing alone | 5.9 | 4.3 to 8.3 |
+| Compute threads at niceness 5, with turns of 20 ms | 5.9 | 3.6 to 7.2 |
+| Network and disk threads ask for turns of 0.2 ms | 5.0 | 2.7 to 6.5 |
+| **That, with compute threads pinned** | 5.6 | 4.9 to 7.7 |
+
+Short turns change who goes first and not who gets how much, so a flood of proofs cannot starve replay, as it
+could if hashing ran in the idle class. The gain is small beside the spread, and pinning gives some of it back, since hashing
+then really has every core. Roots matter more, so both stay. **The target of 5 ms is not met here.** Not yet
+tried: a server with 8 cores, and leaving one core of each node free of hashing.
+
+The first second of a run was the worst in all three runs of `baseline` (42, 13 and 14 ms). In the control it is
+like any other (6.2, 5.9 and 5.7). I did not find which change did that.
+
+## What a proof server spends
+
+In a profile at 40,000 proofs a second, the kernel had 36% of the time, hashing about 14%, the allocator 7% and the
+walk down the tree 7%. Nothing else had more than 3%. With no one cost to remove, nothing was changed, and the
+200,000 a second that the target asks of one server has not been shown.
+
+## A far auditor
+
+`bench/cluster/far_bursts.py` sends 3.2 MB, a blind delta, every 500 ms over an emulated link of 100 ms and
+500 Mbit/s with no random loss. The floor is 101 ms: half the round trip, and the bytes. These are the medians of
+three runs of 100 bursts, on a busy machine.
+
+| The sender | Milliseconds |
+|---|---|
+| CUBIC, as most systems come | 196, 202, 190 |
+| CUBIC, and a byte every 100 ms so that it is never idle | 152, 152, 140 |
+| CUBIC, `net.ipv4.tcp_slow_start_after_idle = 0` | 116, 123, 135 |
+| BBR | 119, 111, 110 |
+
+Restarting slowly costs one round trip, not the several that I feared, because a pause this short only halves the
+window. A process without privileges may usually not choose BBR, and chatter wins back only half. So the code is
+unchanged, and [the feed's manual](../docs/feed.md) gives the setting. The whole path to a cosignature over such a
+link, which `FAR="100 500" bench/cluster/pinned.sh` runs, has not been timed on a quiet machine.
+
+## Not solved
+
+The seal's sync still queues behind other processes' writes to the same disk. With only six nodes on the disk its
+median was 1 to 3 ms. Give a ledger node a disk of its own.
