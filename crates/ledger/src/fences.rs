@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use rootbook_client::submit::Reason;
 use rootbook_client::submit::request::Request;
+use rootbook_protocol::sha256;
 use serde::{Deserialize, Serialize};
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
@@ -31,14 +32,15 @@ struct Fence {
 pub struct Rejection {
     pub reason: Reason,
     ticket: u64,
-    /// Enough of the rows' digest to tell two submits apart. It only picks the message.
-    rows: u32,
+    /// Enough of a digest of what was asked to tell two submits apart. It only picks the message.
+    asked: u32,
 }
 
 impl Rejection {
     pub fn of(request: &Request, reason: Reason) -> Self {
-        let [a, b, c, d, ..] = request.rows.digest();
-        Self { reason, ticket: request.attempt.ticket, rows: u32::from_be_bytes([a, b, c, d]) }
+        let after = request.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
+        let [a, b, c, d, ..] = sha256(&[&request.rows.digest(), &after]);
+        Self { reason, ticket: request.attempt.ticket, asked: u32::from_be_bytes([a, b, c, d]) }
     }
 }
 
