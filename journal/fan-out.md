@@ -2,7 +2,7 @@
 
 ## The problem
 
-A batch is 2.5 MB open and 3.2 MB blind. The design's measurements on small cloud machines put one copy at
+A batch is 2.5 MB open and 3.2 MB blind. Measurements on small cloud machines, made before any code, put one copy at
 12 ms and thirty at 436 ms, which is most of the interval. So the ledger must not feed auditors, no follower
 may slow another, and none may believe the relay that stands between it and the ledger.
 

@@ -2,7 +2,7 @@
 
 A replica could already hold a run of slices, and a cosignature already named one. But a proof server with a
 range refused most users, and nothing made such nodes. The machine for every figure here had 32 cores and a load
-average of 180 to 500 from other work, so CPU time, memory and bytes are the figures to believe.
+average of 180 to 500, so CPU time, memory and bytes are the figures to believe.
 
 ## Who routes
 

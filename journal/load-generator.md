@@ -19,7 +19,7 @@ four bytes say everything, and a credit is simply the difference between two suc
 a map of the words that it replaced, and a lookup walks back through those. An entry's amounts differ from
 batch to batch, so a proof from the wrong version does not match by luck.
 
-Measured on a Zen 5 machine that was busy with other work:
+Measured on a busy Zen 5 machine:
 
 | | 20M entries | 300M entries |
 |---|---|---|

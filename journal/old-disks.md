@@ -3,7 +3,7 @@
 ## The problem
 
 Raft trusts its disk. Restore one node of three from a backup and it forgets what it acknowledged, and can elect a
-node that never had it. For a ledger that is a published root taken back. The design's answer is a roll call at
+node that never had it. For a ledger that is a published root taken back. The first plan was a roll call at
 every start, which had been through a random search but not an exhaustive one, and without the direct copy.
 
 ## The model
@@ -39,7 +39,7 @@ The one-round rule needs three faults in a row to fail, which is why the first r
 
 ## Choices
 
-**Always copy directly.** The design copies from the leader when there is one, which needs a Raft that follows
+**Always copy directly.** The first plan copied from the leader when there is one, which needs a Raft that follows
 but neither votes nor campaigns, and openraft has no such switch. The direct copy was needed anyway, for after a power
 cut. Using it always leaves one path, and no Raft to filter until the node may vote. To find where two logs part, the
 copy steps back by doubling. Starting from the checkpoint would be simpler, but a deposed leader would then fetch

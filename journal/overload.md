@@ -3,8 +3,8 @@
 Every queue and body had a stated limit, and each limit had a test. The question was whether the
 limits hold against callers who are rude as well as many. Several did not.
 
-All figures are from development builds on a 32-core machine whose load average was 130 to 890 from
-other work. Memory figures are sound; times show only that batches went on.
+All figures are from development builds on a 32-core machine whose load average was 130 to 890.
+Memory figures are sound; times show only that batches went on.
 
 ## A limit must end with its job, not with its caller
 

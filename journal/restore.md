@@ -4,7 +4,7 @@
 
 A tree has to be rebuilt in five situations: a restart, a new follower, a ledger node that has fallen
 behind, a damaged slice, and an auditor whose replay differs. Five code paths would mean four that hardly
-ever run, and rows 9 and 14 of the known failures are both bugs in such paths.
+ever run, and other stores have shipped bugs in just such paths.
 
 ## One procedure
 
@@ -31,7 +31,7 @@ These were argued, not built.
 
 The fast replay only says that a slice differs. It names no rule. The auditor then builds the evidence from
 its own tree, encodes it, decodes it, and runs it through the protocol crate's checker, which shares no code
-with the engine. That one step is the design's check of the touched paths against the signed pre-root, its
+with the engine. That one step is three planned checks in one: the touched paths against the signed pre-root, a
 second replay, and the third party's check. If it shows no fault, the damage is ours. So neither a flipped
 bit nor a bug in the engine can halt an auditor: at worst it repairs for ever and cosigns nothing.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator runs the nodes' code, but one task at a time, without TLS, and it checks with the nodes' own hashing.
-Something had to run the shipped command and judge it from outside. The promises were listed from the design and
+Something had to run the shipped command and judge it from outside. The promises were listed from the requirements and
 the manual, and the checker was written from the spec, before any ledger, store or proof server logic was read.
 
 ## Choices
