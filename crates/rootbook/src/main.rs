@@ -149,7 +149,7 @@ fn main() -> ExitCode {
     rootbook_cluster::raise_file_limit();
     let output = Output { json };
     command.run(output).unwrap_or_else(|error| {
-        let message = format!("{error:#}");
+        let message = output::with_causes(&error);
         output.error_in_json(&message);
         output::note(format_args!("error: {message}"));
         ExitCode::FAILURE

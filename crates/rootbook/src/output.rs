@@ -53,3 +53,12 @@ pub fn harmless(text: &str) -> String {
     };
     text.chars().map(escaped).collect()
 }
+
+/// An error and its causes on one line. Some errors quote their cause, which is then not repeated.
+pub fn with_causes(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(|cause| format!(": {cause}"));
+    causes.fold(
+        error.to_string(),
+        |line, cause| if line.ends_with(&cause) { line } else { line + &cause },
+    )
+}

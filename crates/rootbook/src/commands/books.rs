@@ -34,6 +34,7 @@ pub struct Init {
 impl Init {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        let needs_genesis = self.plan.no_data;
         let (path, plan) = (self.path.clone(), Plan { secret, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
         let init =
@@ -43,9 +44,13 @@ impl Init {
 
         let urls = Cluster::open(&self.path)?.proof_urls()?.into_iter().map(|(_, url)| url);
         let (urls, path): (Vec<_>, _) = (urls.collect(), self.path.display());
+        let next = if needs_genesis {
+            format!("Next, on each ledger node's machine: rootbook genesis {path}/ledger-N FILE")
+        } else {
+            format!("Start it with: rootbook up {path}")
+        };
         let text = format!(
-            "Wrote {path}, with {} as batch {batch}.\n  root    {root}\n  proofs  {}\n\
-             Start it with: rootbook up {path}",
+            "Wrote {path}, with {} as batch {batch}.\n  root    {root}\n  proofs  {}\n{next}",
             counted(entries, "entry", "entries"),
             if urls.is_empty() { "no servers".to_owned() } else { urls.join(" ") },
         );

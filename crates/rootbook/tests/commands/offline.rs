@@ -174,3 +174,21 @@ fn explain_says_who_is_wrong() {
     }
     shell.run("explain books.csv --trust c/trust.json").fails_with("not evidence");
 }
+
+#[test]
+fn init_without_data_names_genesis_as_the_next_step() {
+    let said =
+        Shell::new().run(&format!("init c --genesis books.csv --no-data {SMALL}")).succeeds();
+    assert!(said.contains("rootbook genesis c/ledger-") && !said.contains("rootbook up"), "{said}");
+}
+
+#[test]
+fn a_port_that_is_taken_is_named_once() {
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port();
+    let shell = Shell::with_cluster(&format!("{SMALL} --base-port {port}"));
+    let refused = shell.run("node c/ledger-1");
+    refused.fails_with("cannot listen");
+    let message = refused.stderr.lines().last().unwrap();
+    assert_eq!(message.matches(&format!("127.0.0.1:{port}")).count(), 1, "{message}");
+}
