@@ -1,4 +1,4 @@
-//! Rows 14 and 15 of the known failures: a power cut or an error at every write and sync.
+//! A power cut or an error at every write and sync.
 
 use std::io::ErrorKind;
 use std::time::Duration;

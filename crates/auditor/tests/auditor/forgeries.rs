@@ -1,5 +1,4 @@
 //! Whatever wrong thing the ledger signs halts every auditor that can see it, with evidence.
-//! These are rows 3, 10, 12 and 17 of the known failures.
 
 use rootbook_protocol::*;
 use rootbook_replica::{Replica, RestoreError};
