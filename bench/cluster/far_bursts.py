@@ -3,7 +3,10 @@
 Usage: far_bursts.py CONGESTION_CONTROL [trickle]
 """
 
-import socket, sys, threading, time
+import socket
+import sys
+import threading
+import time
 
 BURST_BYTES, BURSTS, WARM_UP = 3_200_000, 120, 20
 TRICKLE_BYTES = 4 if "trickle" in sys.argv else 0
@@ -16,7 +19,7 @@ sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 due = [time.monotonic() + burst / 2 for burst in range(BURSTS)]
 
 
-def send():
+def send() -> None:
     for time_due in due:
         time.sleep(max(time_due - time.monotonic(), 0))
         sender.sendall(bytes(BURST_BYTES))

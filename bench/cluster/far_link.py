@@ -4,7 +4,14 @@ Whatever is sent to 10.9.0.2 comes back, later, as if from there. So dialling 10
 same machine over the link. Usage: far_link.py ROUND_TRIP_MS MBIT_S
 """
 
-import collections, fcntl, os, select, struct, subprocess, sys, time
+import collections
+import fcntl
+import os
+import select
+import struct
+import subprocess
+import sys
+import time
 
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 QUEUE_S = 0.05
@@ -12,10 +19,11 @@ QUEUE_S = 0.05
 delay_s, bytes_per_s = float(sys.argv[1]) / 2000, float(sys.argv[2]) * 1e6 / 8
 tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
 fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"far", IFF_TUN_NO_PI))
-subprocess.run("ip address add 10.9.0.1/24 dev far".split(), check=True)
-subprocess.run("ip link set far txqueuelen 10000 up".split(), check=True)
+subprocess.run(["ip", "address", "add", "10.9.0.1/24", "dev", "far"], check=True)
+subprocess.run(["ip", "link", "set", "far", "txqueuelen", "10000", "up"], check=True)
 
-in_flight, free_at = collections.deque(), 0.0
+in_flight: collections.deque[tuple[float, bytes]] = collections.deque()
+free_at = 0.0
 while True:
     wait_s = max(in_flight[0][0] - time.monotonic(), 0) if in_flight else None
     if select.select([tun], [], [], wait_s)[0]:

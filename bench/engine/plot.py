@@ -10,7 +10,9 @@ RUNS = {run["name"]: run for run in map(json.loads, (HERE / "results.jsonl").ope
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "engine"})
 
 
-def draw(file, x_label, points, limit_ms, limit_label):
+def draw(
+    file: str, x_label: str, points: list[tuple[int, str, str]], limit_ms: int, limit_label: str
+) -> None:
     """Each point is a place on the x axis, its label and the name of a run."""
     figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
     places, labels, names = zip(*points)

@@ -33,7 +33,7 @@ SIGNED_ROOT = slice(2 * 124, 2 * 156)
 
 def rootbook(*arguments, text=None):
     command = [os.environ["ROOTBOOK"], "--json", *map(str, arguments)]
-    ran = subprocess.run(command, input=text, stdout=subprocess.PIPE, text=True)
+    ran = subprocess.run(command, input=text, stdout=subprocess.PIPE, text=True, check=False)
     if ran.returncode:
         sys.exit(f"{' '.join(command)} failed: {ran.stdout}")
     return json.loads(ran.stdout)

@@ -105,7 +105,7 @@ ELSEWHERE = [
 def failures(source, *flags):
     command = [os.environ["ROOTBOOK"], "conform", "--json", *flags, "--"]
     command += [CLIENT / ".venv/bin/python", "-m", "rootbook", "conform"]
-    ran = subprocess.run(command, cwd=source, capture_output=True, text=True)
+    ran = subprocess.run(command, cwd=source, capture_output=True, text=True, check=False)
     summary = json.loads(ran.stdout)
     if "--no-vectors" not in flags and not summary["passed"]:
         sys.exit(f"the client does not even run:\n{ran.stderr[-1000:]}")
@@ -135,7 +135,7 @@ def main():
     if unplanted := failures(CLIENT / "src", "--changes", "0"):
         sys.exit(f"the client fails with no mistake in it: {unplanted}")
     mistakes, escaped = IN_THE_TREE + ELSEWHERE, 0
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", 2))) as pool:
+    with ThreadPoolExecutor(int(os.environ.get("JOBS", "2"))) as pool:
         for is_caught, row in pool.map(try_out, mistakes):
             print("caught " if is_caught else "ESCAPED", row, flush=True)
             escaped += not is_caught

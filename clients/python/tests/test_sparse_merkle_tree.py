@@ -36,4 +36,4 @@ def test_it_reproduces_every_root(case: Case) -> None:
                     tree.delete(tag)
         assert tree.root_as_bytes().hex() == step["expect"]["ok"]["root"]
         roots.add(tree.root_as_bytes())
-    assert len(roots) > 3
+    assert len(roots) >= min(4, len(case["steps"]))

@@ -7,7 +7,7 @@ use clap::value_parser;
 
 use crate::traffic::{Traffic, percent};
 
-/// The defaults are Kestrel's rates.
+/// The defaults are the rates that Rootbook is built for.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Load {
     /// How long batches close and proofs are asked for
