@@ -89,5 +89,8 @@ The clusters ran under `eatmydata`, since the disk was shared too. Small and lar
 | A cluster with all three, blind and open | 10,000 batches, 9,352,330 rows, down to the empty tree 191 times | 0; all 6 cosigned every batch |
 | The same | 200 batches of 50,000 rows on a million entries | 0; all 6 cosigned all 212 batches |
 
+Both cluster runs were repeated at `7737bd8`, after the store's tuning, as one cluster with real syncs: the 10,000
+small batches took 296 s and the 200 large ones 284 s. All six auditors cosigned all 10,212 headers.
+
 Against the lying relay each of the three passes all 103 cases, and `explain` upholds all 47 pieces of evidence
 from each. Blind auditors go on past a wrong total or asset list, which they cannot see.

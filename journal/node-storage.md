@@ -3,7 +3,7 @@
 ## The problem
 
 A batch of 50,000 changes replaces about 300,000 nodes, and the last 100 versions must stay provable.
-The design's survey showed the two ways that this goes wrong. Stores that write nodes to disk wrote 76 to
+A survey of other stores showed the two ways that this goes wrong. Stores that write nodes to disk wrote 76 to
 629 MB a batch and missed the 500 ms cadence. A throwaway engine that kept them in memory needed 29 to
 36 MB a version in a slab, and was twice as slow with `Arc`s. A hundred such versions are 3 GB, before the
 tree itself, against a cap of 8 GiB for everything.
