@@ -41,6 +41,40 @@ The faults themselves broke no promise. 69 seeds of 45 or 100 s had 1,489 faults
 1,604,927 proofs, with no violation. Nodes stopped with an error 134 times. The machine's load average was 70 to
 750, and the slowest recovery took 51 of the 60 s allowed. Only the last few seeds had the strict rule for `outcome`.
 
+## At the full rates
+
+No separate machines were to be had, so this ran on one: a 32-core AMD EPYC with 125 GiB and one disk, which held every
+node's data. The load average was 23 to 228, with a median of 128. Other tests shared the machine at first, and the short seeds below
+later. The commit was `b4d80dc`, the parameters were chosen beforehand, and it ran once.
+
+```sh
+rootbook torture --seed 100 --ledgers 5 --auditors 30 --entries 6000000 --changes 50000 --period-ms 500 \
+    --proof-rate 20000 --seconds 840 --recovery-seconds 180
+```
+
+The seed gave no relays, 64 slices and default settings. Ten million entries were estimated not to fit in 60 GB of free
+disk. That was too cautious: six million took about 20 GB.
+
+| What | Measured |
+|---|---|
+| Violations | 0 |
+| Faults | 107. Six each of `kill`, `pause`, `kill-all`, `power-cut-all`, `isolate`, `one-way`, `flaky`, `wipe`, `roll-back`, `corrupt`, `full-disk`, `slow-disk` and `failing-disk`; five each of `stop`, `power-cut`, `split`, `clock-jump` and `amnesia`; four of `lose-files` |
+| Batches | 1,424, with 70,550,000 rows |
+| Proofs | 6,614,614 verified, of which 761,202 said `stale` |
+| Requests with no proof | 8,288,723 got 503, 560,213 silence, 156,349 got 410 and 11,783 got 404 |
+| Cosignatures verified | 34,059 |
+| Nodes that stopped with an error | 4 times, all one ledger node on I/O errors |
+| Longest gap | 46.7 s between roots, 76.1 s between proofs |
+| Recovery at the end | 18.8 s |
+
+The aim was 200 faults, and it was missed. Half of the rounds first wait up to 20 s for the cluster to be whole, which at this
+size it often was not. The five longest gaps of each sort all began with a `kill-all` or `power-cut-all`, after which 37 nodes
+rebuild their trees on the same cores. Proof servers were `joining` for 49% of the run, which matches the 503s. So the run
+shows right answers under faults, and says little of the time that a fault would cost on separate machines.
+
+Seeds 101 to 116 and 121 to 128, of 40 s at the default size, had 359 faults, 18,403 batches, 404,768 proofs and no
+violation. The longest gaps were 8.0 s and 7.4 s, and the slowest recovery took 4.9 s.
+
 ## Planted bugs
 
 All ten are caught; `docs/guarantees.md` has the table. Three were instructive:
@@ -55,3 +89,14 @@ All ten are caught; `docs/guarantees.md` has the table. Three were instructive:
 
 Key changes, `move`, `--absent`, followers of a key range, damage to memory, and a majority of old disks. The checker
 does not see auditors' deltas, and does not judge how long `status` takes; it only reports it.
+
+Reading the rules against the promises showed that these are checked in part, or not at all:
+
+- **A rejection's reason is true.** `not_after`, `after_rejected`, `fenced` and `disk_full` are always accepted. The
+  simulator checks that the first two fit the submit, and accepts the others too.
+- **The latest 100 roots are provable, and a server in touch does not say `stale`.** During faults any 503 or `stale`
+  passes. Both are required only at the end.
+- **A node catches up before it votes, and `saved` is durable on a majority.** The rules see no votes or disks, only a
+  fork, loss or halt that follows. The rule on catching up judges only proof servers.
+- **The proof API's** `stale` on a named batch, `catch_up=true` and `/readyz` have no rule.
+- **Totals, slice digests, receipts, and the batch from which a cosignature claims replay** have no rule.
