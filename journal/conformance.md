@@ -91,6 +91,8 @@ The clusters ran under `eatmydata`, since the disk was shared too. Small and lar
 
 Both cluster runs were repeated at `7737bd8`, after the store's tuning, as one cluster with real syncs: the 10,000
 small batches took 296 s and the 200 large ones 284 s. All six auditors cosigned all 10,212 headers.
+The differential run was repeated at `08ebdd7` with a limit of 400 s. Python, TypeScript and seven of the eight Rust
+tunings (87,651,209 changes) finished with no divergence, and the limit cut off the eighth.
 
 Against the lying relay each of the three passes all 103 cases, and `explain` upholds all 47 pieces of evidence
 from each. Blind auditors go on past a wrong total or asset list, which they cannot see.

@@ -29,6 +29,11 @@ own validation, at 6%. So 100,000 seeds are some 15 core-hours.
 
 Seed numbers hold for the commit before each fix, since any change to the code changes a run.
 
+## How far it has run
+
+At `e81c9cc`, about 14,900 seeds had the one failure in the table's last row. At `71f942f`, with every fix in, seeds 0 to
+25,999 all pass: 590,263 faults, 930,720 batches and 3,518,816 proofs. A run of 100,000 has not been made.
+
 ## Wrong guesses
 
 - *The checker was strict.* It passed 1,000 of 1,000 seeds with fences switched off altogether. Its exchange asked
