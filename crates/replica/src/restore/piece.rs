@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
-use rootbook_feed::{Chunks, FeedClient, FeedError};
+use rootbook_feed::{Chunks, FeedClient, FeedError, Piece};
 use rootbook_protocol::{Encoded, Form, SliceHead};
 
 /// About a MiB.
@@ -28,7 +28,11 @@ impl PieceReader {
         slice: usize,
         attempt: usize,
     ) -> Result<Self, FeedError> {
-        let rootbook_feed::Piece { source, chunks } = feed.piece(form, slice, attempt).await?;
+        Self::open(feed.piece(form, slice, attempt).await?, form, slice).await
+    }
+
+    pub async fn open(piece: Piece, form: Form, slice: usize) -> Result<Self, FeedError> {
+        let Piece { source, chunks } = piece;
         let mut arriving = Arriving { source, chunks, unread: BytesMut::new() };
         let head = SliceHead::decode(&arriving.take(form.head_bytes()).await?).ok();
         let head = head.filter(|head| (head.form(), head.slice) == (form, slice));

@@ -1,0 +1,131 @@
+//! What a proof server says about its pinned batches, and how to ask it.
+//!
+//! ```text
+//! GET  /v1/pins        a catalog, in JSON
+//! POST /v1/pins        takes an order, in JSON, from the exchange
+//! GET  /v1/pins/N      the front of pinned batch N
+//! GET  /v1/pins/N/S    its slice S, as an open piece whose blinder is zeros
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rootbook_protocol::{AssetList, Cosignature, DecodeError, Encoded, Published, Reader};
+use rootbook_protocol::{Root, SliceRange};
+use rootbook_wire::{CallError, Peer, Role, Transport};
+use serde::{Deserialize, Serialize};
+
+const PATH: &str = "/v1/pins";
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// Above the longest table and asset list, with a cosignature for every part of 500 auditors.
+const FRONT_LIMIT_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Oldest first.
+    pub pins: Vec<Listed>,
+    /// The latest order for each batch that has had one.
+    pub orders: Vec<Order>,
+}
+
+/// One pinned batch on one server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    pub batch: u64,
+    pub id: u64,
+    pub time_ms: u64,
+    pub root: Root,
+    /// How many auditors cover every slice.
+    pub cosigners: usize,
+    /// The earliest time at which it may go.
+    pub until_ms: u64,
+    /// Those that are on this server's disk, with no damage found.
+    pub slices: Vec<SliceRange>,
+    pub bytes: u64,
+    /// Why some slices of the server's key range are still missing.
+    pub trouble: Option<String>,
+}
+
+impl Listed {
+    pub fn holds(&self, slice: usize) -> bool {
+        self.slices.iter().any(|range| range.contains(slice))
+    }
+}
+
+/// The exchange's word to keep a batch, whatever the schedule says.
+///
+/// Servers copy orders from one another. For each batch the greatest wins, so all come to agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub batch: u64,
+    /// Counts up with each order for the batch.
+    pub revision: u64,
+    /// 0 withdraws the earlier orders.
+    pub until_ms: u64,
+}
+
+impl Order {
+    /// Once this returns, the order is on the server's disk.
+    pub async fn give(&self, server: &Peer) -> Result<(), CallError> {
+        server.post_json(PATH, self).repeatable().timeout(TIMEOUT).send().await.map(drop)
+    }
+}
+
+impl Catalog {
+    /// The catalog of every other proof server, or why it gave none.
+    pub async fn of_each(transport: &Transport) -> Vec<(Peer, Result<Self, CallError>)> {
+        let mut servers = transport.peers(Role::Prover);
+        servers.retain(|server| server.name() != transport.name());
+        let ask = |server: Peer| async move {
+            let catalog = server.get(PATH).timeout(TIMEOUT).json().await;
+            (server, catalog)
+        };
+        join_all(servers.into_iter().map(ask)).await
+    }
+
+    pub fn pin(&self, batch: u64) -> Option<&Listed> {
+        self.pins.iter().find(|pin| pin.batch == batch)
+    }
+}
+
+/// All of a pinned batch but its entries.
+#[derive(Clone, Debug)]
+pub struct Front {
+    pub published: Arc<Published>,
+    pub assets: Arc<AssetList>,
+    pub cosignatures: Vec<Cosignature>,
+}
+
+impl Front {
+    /// Its table and assets are the ones that its header names. No signature has been checked.
+    pub(crate) async fn fetch(server: &Peer, batch: u64) -> Result<Self, CallError> {
+        let call = server.get(&format!("{PATH}/{batch}")).timeout(TIMEOUT);
+        let front = Self::decode(&call.bytes(FRONT_LIMIT_BYTES).await?);
+        front.map_err(|error| CallError::Malformed(error.to_string()))
+    }
+}
+
+impl Encoded for Front {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.published.write(out);
+        self.assets.write(out);
+        out.extend((self.cosignatures.len() as u32).to_be_bytes());
+        self.cosignatures.iter().for_each(|cosignature| cosignature.write(out));
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (published, assets) = (Published::read(reader)?, AssetList::read(reader)?);
+        if assets.digest() != published.header().assets {
+            return Err(DecodeError::Invalid("the asset list is not the header's"));
+        }
+        let cosignatures =
+            (0..reader.u32()?).map(|_| Cosignature::read(reader)).collect::<Result<_, _>>()?;
+        Ok(Self { published: Arc::new(published), assets: Arc::new(assets), cosignatures })
+    }
+}
+
+pub(crate) fn slice_path(batch: u64, slice: usize) -> String {
+    format!("{PATH}/{batch}/{slice}")
+}

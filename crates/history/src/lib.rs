@@ -1,0 +1,12 @@
+//! The ledger's past: batches that have left the window of recent roots.
+//!
+//! A slice at any batch is an earlier copy of it, the *base*, with the deltas since laid over it.
+//! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
+
+mod catalog;
+mod past;
+mod rebuild;
+
+pub use catalog::{Catalog, Front, Listed, Order};
+pub use past::{Past, PastError};
+pub use rebuild::{Entry, Rebuild, Sink};

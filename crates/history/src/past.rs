@@ -1,0 +1,168 @@
+//! Finding a past batch: its header, its slice table and its assets.
+
+use std::io;
+use std::sync::Arc;
+
+use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
+use rootbook_host::{Host, MemoryDisk, Workers};
+use rootbook_protocol::{Header, SignedHeader};
+use rootbook_wire::{Peer, Transport};
+
+use crate::{Catalog, Front, Rebuild};
+
+#[derive(Debug, thiserror::Error)]
+pub enum PastError {
+    /// Wait, or ask for another.
+    #[error("batch {batch} has not been published")]
+    NotYet { batch: u64 },
+    /// Ask for another.
+    #[error("no batch {0}")]
+    NoSuchBatch(String),
+    /// Final, unless a relay or proof server that is down holds more.
+    #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
+    Gone { batch: u64 },
+    /// Final, unless a proof server that is down holds an earlier pin.
+    #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
+    NoBase { batch: u64, slice: usize },
+    /// Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Keep what the auditors report, and stop believing the ledger.
+    #[error("the ledger has signed a contradiction")]
+    Contradicted,
+    /// The caller's own [`Sink`](crate::Sink) failed.
+    #[error(transparent)]
+    Sink(#[from] io::Error),
+}
+
+impl PastError {
+    /// What `error` means to somebody who wants `batch`.
+    pub(crate) fn of(batch: u64, error: FeedError) -> Self {
+        match error {
+            FeedError::NotYet => Self::NotYet { batch },
+            FeedError::Gone => Self::Gone { batch },
+            FeedError::Unavailable(_) => Self::Unavailable(error.to_string()),
+            FeedError::Contradiction(_) => Self::Contradicted,
+        }
+    }
+}
+
+/// A member's way to the archive and the pinned batches. It needs the right to read open deltas.
+#[derive(Clone)]
+pub struct Past {
+    pub(crate) workers: Arc<dyn Workers>,
+    pub(crate) transport: Transport,
+    pub(crate) feed: FeedClient,
+}
+
+impl Past {
+    pub fn new(workers: Arc<dyn Workers>, transport: Transport, trust: LiveTrust) -> Self {
+        let host = Host { workers, ..Host::inline(MemoryDisk::default()) };
+        Self::on(&host, transport, trust, ClientSettings::default())
+    }
+
+    pub(crate) fn on(
+        host: &Host,
+        transport: Transport,
+        trust: LiveTrust,
+        settings: ClientSettings,
+    ) -> Self {
+        let sources = Sources::RelaysThenLedgers;
+        let feed = FeedClient::new(host, transport.clone(), trust, sources, settings);
+        Self { workers: host.workers.clone(), transport, feed }
+    }
+
+    pub async fn newest(&self) -> Result<Header, PastError> {
+        Ok(*self.feed.head().await.map_err(|error| PastError::of(0, error))?.header())
+    }
+
+    /// Every header is kept for ever.
+    pub async fn header(&self, batch: u64) -> Result<SignedHeader, PastError> {
+        Ok(self.feed.headers(batch, 1).await.map_err(|error| PastError::of(batch, error))?[0])
+    }
+
+    /// The batch that the exchange gave this id.
+    pub async fn with_id(&self, id: u64) -> Result<Header, PastError> {
+        let found = self.last_where(0, self.newest().await?, |header| header.id <= id).await?;
+        let found = found.filter(|header| header.id == id);
+        found.ok_or_else(|| PastError::NoSuchBatch(format!("has the id {id}")))
+    }
+
+    /// The batch that was in force at an instant: the last that closed before it.
+    pub async fn before(&self, time_ms: u64) -> Result<Header, PastError> {
+        let is_before = |header: &Header| header.time_ms < time_ms;
+        let found = self.last_where(0, self.newest().await?, is_before).await?;
+        found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))
+    }
+
+    /// The last header from `first` to `last` that `holds`, which is true up to some batch only.
+    pub(crate) async fn last_where(
+        &self,
+        mut first: u64,
+        last: Header,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Result<Option<Header>, PastError> {
+        if holds(&last) {
+            return Ok(Some(last));
+        }
+        let (mut found, mut end) = (None, last.batch);
+        while first < end {
+            let middle = self.header(first.midpoint(end)).await?.header;
+            if holds(&middle) {
+                (found, first) = (Some(middle), middle.batch + 1);
+            } else {
+                end = middle.batch;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Gets ready to rebuild a recent, pinned or archived batch.
+    pub async fn rebuild(&self, batch: u64) -> Result<Rebuild, PastError> {
+        let catalogs = self.catalogs().await;
+        let front = self.front(batch, &catalogs).await?;
+        Ok(Rebuild::new(self.clone(), front, catalogs, Vec::new()))
+    }
+
+    /// Of the proof servers that answer.
+    pub(crate) async fn catalogs(&self) -> Vec<(Peer, Catalog)> {
+        let answers = Catalog::of_each(&self.transport).await.into_iter();
+        answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?))).collect()
+    }
+
+    /// A signed and coherent front, with no cosignatures: from the archive, or else from a pin.
+    pub(crate) async fn front(
+        &self,
+        batch: u64,
+        catalogs: &[(Peer, Catalog)],
+    ) -> Result<Front, PastError> {
+        let front = match self.archived_front(batch).await {
+            Ok(front) => front,
+            Err(error) => self.pinned_front(batch, catalogs).await?.ok_or(error)?,
+        };
+        front.published.is_coherent().then_some(front).ok_or(PastError::Contradicted)
+    }
+
+    async fn archived_front(&self, batch: u64) -> Result<Front, PastError> {
+        let explain = |error| PastError::of(batch, error);
+        let published = self.feed.published(batch).await.map_err(explain)?;
+        let assets = self.feed.assets(published.header()).await.map_err(explain)?;
+        Ok(Front { published, assets, cosignatures: Vec::new() })
+    }
+
+    async fn pinned_front(
+        &self,
+        batch: u64,
+        catalogs: &[(Peer, Catalog)],
+    ) -> Result<Option<Front>, PastError> {
+        for (server, catalog) in catalogs {
+            if catalog.pin(batch).is_some()
+                && let Ok(front) = Front::fetch(server, batch).await
+                && front.published.signed == self.header(batch).await?
+            {
+                return Ok(Some(Front { cosignatures: Vec::new(), ..front }));
+            }
+        }
+        Ok(None)
+    }
+}

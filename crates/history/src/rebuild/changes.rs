@@ -1,0 +1,91 @@
+//! The net effect of a run of deltas: each changed entry's last value.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootbook_feed::Batch;
+use rootbook_host::Lane;
+use rootbook_lanes::{Hashable, Lanes};
+use rootbook_protocol::{Form, OpenRecord, SliceRange, decode_slice};
+use tokio::time::timeout;
+
+use super::Entry;
+use crate::{Past, PastError};
+
+/// The feed's client waits for ever for a source to come back, which a rebuild must not.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Below this many, sorting would cost more time than it saves memory.
+const LEAST_TO_SETTLE: usize = 1 << 16;
+
+/// One slice's changes after batch `after`, in path order, deletes included.
+///
+/// Deltas hold new values and not differences, so these also bring a *later* base up to date.
+#[derive(Clone)]
+pub struct Changes {
+    pub after: u64,
+    pub entries: Arc<Vec<Entry>>,
+}
+
+/// The changes of each slice in `range`, from one pass over the deltas up to batch `last`.
+pub async fn fetch(
+    past: &Past,
+    range: SliceRange,
+    after: u64,
+    last: u64,
+) -> Result<Vec<Changes>, PastError> {
+    let mut piles: Vec<_> = range.slices().map(|_| Pile::default()).collect();
+    if after < last {
+        let mut deltas = past.feed.follow(past.header(after).await?, Form::Open, Some(range));
+        for batch in after + 1..=last {
+            let stalled = |_| PastError::Unavailable(format!("no source sends batch {batch}"));
+            let delta = timeout(PATIENCE, deltas.next()).await.map_err(stalled)?;
+            let delta = delta.map_err(|error| PastError::of(last, error))?;
+            let add = move || add_delta(&mut piles, &delta).map(|()| piles);
+            piles = past.workers.run(Lane::Compute, add).await?;
+        }
+    }
+    let finish = move |mut pile: Pile| {
+        pile.settle();
+        Changes { after, entries: Arc::new(pile.entries) }
+    };
+    Ok(past.workers.run(Lane::Compute, move || piles.into_iter().map(finish).collect()).await)
+}
+
+fn add_delta(piles: &mut [Pile], delta: &Batch) -> Result<(), PastError> {
+    for (pile, bytes) in piles.iter_mut().zip(&delta.slices) {
+        // The bytes have the signed digest, so if they are malformed the ledger made them so.
+        let (_, records) = decode_slice(bytes).map_err(|_| PastError::Contradicted)?;
+        pile.add(&records.collect::<Vec<_>>());
+    }
+    Ok(())
+}
+
+/// Changes in the order that they came. It never holds much over twice the distinct entries.
+#[derive(Default)]
+struct Pile {
+    entries: Vec<Entry>,
+    settled: usize,
+}
+
+impl Pile {
+    fn add(&mut self, records: &[OpenRecord]) {
+        let paths = OpenRecord::paths(Lanes::fastest(), records);
+        self.entries.extend(paths.into_iter().zip(records.iter().copied()));
+        if self.entries.len() >= LEAST_TO_SETTLE.max(2 * self.settled) {
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        // Stable, so the last of each path's run is its newest.
+        self.entries.sort_by_key(|(path, _)| *path);
+        self.entries.dedup_by(|newer, older| {
+            let is_same_entry = newer.0 == older.0;
+            if is_same_entry {
+                *older = *newer;
+            }
+            is_same_entry
+        });
+        self.settled = self.entries.len();
+    }
+}

@@ -1,0 +1,239 @@
+//! The entries of a past batch, slice by slice, each checked against the batch's header.
+
+mod base;
+mod changes;
+mod merge;
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use rootbook_host::Lane;
+use rootbook_protocol::{AssetList, OpenRecord, Path, Published, SliceRange};
+use rootbook_wire::Peer;
+
+pub(crate) use self::base::Stored;
+use self::base::{Base, Reading};
+use self::changes::Changes;
+use self::merge::{Merge, MergeError};
+use crate::{Catalog, Front, Past, PastError};
+
+/// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
+/// rebuild keeps in memory, at 96 bytes each.
+const GROUP_ENTRIES: u64 = 4_000_000;
+/// The ledger's nodes fold at their own pace, so a second try may find an earlier piece.
+const SNAPSHOT_ATTEMPTS: usize = 2;
+/// With a base this near, the ledger's nodes are not troubled for a piece, which is about as old.
+const NEAR_BATCHES: u64 = 1_000;
+
+pub type Entry = (Path, OpenRecord);
+
+/// Where one slice's entries go. They are known to be right only once the sink is handed back.
+pub trait Sink: Send + 'static {
+    /// Takes the next entries, in path order. It may block.
+    fn push(&mut self, entries: &[Entry]) -> io::Result<()>;
+}
+
+impl Sink for Vec<Entry> {
+    fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
+        self.extend_from_slice(entries);
+        Ok(())
+    }
+}
+
+/// Keeps nothing, for a rebuild that is only a check.
+impl Sink for () {
+    fn push(&mut self, _: &[Entry]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Rebuild {
+    past: Past,
+    front: Front,
+    catalogs: Arc<[(Peer, Catalog)]>,
+    stored: Arc<[Arc<dyn Stored>]>,
+    at_once: usize,
+}
+
+/// One slice, and what to make it from.
+struct Plan {
+    slice: usize,
+    /// The best first.
+    bases: Vec<Base>,
+    changes: Changes,
+}
+
+impl Rebuild {
+    pub(crate) fn new(
+        past: Past,
+        front: Front,
+        catalogs: Vec<(Peer, Catalog)>,
+        stored: Vec<Arc<dyn Stored>>,
+    ) -> Self {
+        let at_once = past.workers.compute_threads().min(8);
+        Self { past, front, catalogs: catalogs.into(), stored: stored.into(), at_once }
+    }
+
+    pub fn published(&self) -> &Arc<Published> {
+        &self.front.published
+    }
+
+    pub fn assets(&self) -> &Arc<AssetList> {
+        &self.front.assets
+    }
+
+    /// One slice, in memory.
+    pub async fn entries(&self, slice: usize) -> Result<Vec<Entry>, PastError> {
+        let mut rebuilt = self.slices(vec![slice], |_| Vec::new());
+        Ok(rebuilt.next().await.expect("there is a result for each slice")?.1)
+    }
+
+    /// Each of `slices`, which rise, in a sink of its own. `start` is called again for a slice
+    /// whose base turns out to be bad.
+    pub fn slices<S: Sink>(
+        &self,
+        slices: Vec<usize>,
+        start: impl Fn(usize) -> S + Clone + Send + Sync + 'static,
+    ) -> BoxStream<'static, Result<(usize, S), PastError>> {
+        let this = self.clone();
+        let rebuild_group = move |group| {
+            let (this, start) = (this.clone(), start.clone());
+            async move {
+                let (plans, at_once) = (this.plan(group).await?, this.at_once);
+                let carry_out = move |plan| this.clone().carry_out(plan, start.clone());
+                Ok::<_, PastError>(stream::iter(plans).map(carry_out).buffered(at_once))
+            }
+        };
+        stream::iter(self.groups(slices)).then(rebuild_group).try_flatten().boxed()
+    }
+
+    fn batch(&self) -> u64 {
+        self.published().batch()
+    }
+
+    fn groups(&self, slices: Vec<usize>) -> Vec<Vec<usize>> {
+        let entries = |first: usize, last: usize| -> u64 {
+            self.published().table[first..=last].iter().map(|slice| slice.subtree.count).sum()
+        };
+        let mut groups = Vec::<Vec<usize>>::new();
+        for slice in slices {
+            match groups.last_mut() {
+                Some(group) if entries(group[0], slice) <= GROUP_ENTRIES => group.push(slice),
+                _ => groups.push(vec![slice]),
+            }
+        }
+        groups
+    }
+
+    async fn plan(&self, group: Vec<usize>) -> Result<Vec<Plan>, PastError> {
+        let range = range_of(group[0], group[group.len() - 1]);
+        let found = stream::iter(group.clone()).map(|slice| self.bases(slice));
+        let bases: Vec<_> = found.buffered(self.at_once).try_collect().await?;
+        let after = bases.iter().map(|bases| bases[0].batch()).min().expect("it has a slice");
+        let changes = changes::fetch(&self.past, range, after, self.batch()).await?;
+        let plan =
+            |(slice, bases)| Plan { slice, bases, changes: changes[slice - range.first()].clone() };
+        Ok(group.into_iter().zip(bases).map(plan).collect())
+    }
+
+    /// At least one. The newest comes first, since it leaves the least to replay.
+    async fn bases(&self, slice: usize) -> Result<Vec<Base>, PastError> {
+        let stored = self.stored.iter().filter(|stored| stored.slice() == slice);
+        let mut bases: Vec<_> = stored.cloned().map(Base::Stored).collect();
+        for (server, catalog) in self.catalogs.iter() {
+            let pins = catalog.pins.iter().filter(|pin| pin.holds(slice));
+            bases.extend(pins.map(|pin| Base::Pinned { server: server.clone(), batch: pin.batch }));
+        }
+        bases.retain(|base| base.batch() <= self.batch());
+        if bases.iter().all(|base| base.batch() + NEAR_BATCHES < self.batch()) {
+            bases.extend(self.snapshots(slice).await);
+        }
+        bases.sort_by_key(|base| Reverse(base.batch()));
+        let none = PastError::NoBase { batch: self.batch(), slice };
+        if bases.is_empty() { Err(none) } else { Ok(bases) }
+    }
+
+    /// The ledger's piece, if it has not moved past the batch.
+    async fn snapshots(&self, slice: usize) -> Vec<Base> {
+        let seen = Base::Snapshot { attempt: 0, batch: 0 }.open(&self.past, slice).await;
+        let batch = seen.ok().map(|piece| piece.batch()).filter(|&batch| batch <= self.batch());
+        let attempts =
+            |batch| (0..SNAPSHOT_ATTEMPTS).map(move |attempt| Base::Snapshot { attempt, batch });
+        batch.into_iter().flat_map(attempts).collect()
+    }
+
+    async fn carry_out<S: Sink>(
+        self,
+        Plan { slice, bases, mut changes }: Plan,
+        start: impl Fn(usize) -> S,
+    ) -> Result<(usize, S), PastError> {
+        let mut first_failure = None;
+        for base in bases {
+            match self.try_base(slice, &base, &mut changes, start(slice)).await {
+                Ok(sink) => return Ok((slice, sink)),
+                Err(error @ PastError::Unavailable(_)) => _ = first_failure.get_or_insert(error),
+                // The other bases are older still, so their deltas are gone too.
+                Err(gone @ PastError::Gone { .. }) => return Err(first_failure.unwrap_or(gone)),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(first_failure.expect("a plan has a base"))
+    }
+
+    async fn try_base<S: Sink>(
+        &self,
+        slice: usize,
+        base: &Base,
+        changes: &mut Changes,
+        sink: S,
+    ) -> Result<S, PastError> {
+        let unusable = |cause: &dyn std::fmt::Display| {
+            PastError::Unavailable(format!("cannot rebuild slice {slice}: {cause}"))
+        };
+        let mut reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
+        if reading.batch() < changes.after {
+            // A download that is left unread for this long would be cut off.
+            let after = { reading }.batch();
+            let range = range_of(slice, slice);
+            *changes = changes::fetch(&self.past, range, after, self.batch()).await?.remove(0);
+            reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
+        }
+        let from = reading.batch();
+        let merge = Merge::new(&self.front, slice, changes.entries.clone(), sink);
+        match self.pour(reading, merge).await.map_err(|error| unusable(&error))? {
+            Ok(sink) => Ok(sink),
+            Err(MergeError::Sink(error)) => Err(PastError::Sink(error)),
+            Err(MergeError::Differs) => Err(unusable(&format_args!(
+                "its copy at batch {from} does not lead to what the ledger signed"
+            ))),
+        }
+    }
+
+    /// The outer error is the base's.
+    async fn pour<S: Sink>(
+        &self,
+        mut reading: Reading,
+        mut merge: Merge<S>,
+    ) -> io::Result<Result<S, MergeError>> {
+        let workers = &self.past.workers;
+        let mut next = reading.next(&self.past).await?;
+        while let Some(records) = next {
+            let merging = workers.run(Lane::Compute, move || merge.push(&records));
+            next = reading.next(&self.past).await?;
+            merge = match merging.await {
+                Ok(merge) => merge,
+                Err(error) => return Ok(Err(error)),
+            };
+        }
+        Ok(workers.run(Lane::Compute, move || merge.finish()).await)
+    }
+}
+
+fn range_of(first: usize, last: usize) -> SliceRange {
+    SliceRange::new(first as u8, last as u8).expect("slices rise")
+}
