@@ -6,6 +6,7 @@ use crate::{Cause, Error, Input};
 
 pub struct BatchFile {
     pub rows: Rows,
+    pub is_json_lines: bool,
     lines: Vec<u64>,
 }
 
@@ -23,7 +24,7 @@ pub fn read_batch(input: Input, max_rows: u32) -> Result<BatchFile, Error> {
             Ok(())
         })?;
     }
-    Ok(BatchFile { rows: rows.finish(), lines })
+    Ok(BatchFile { rows: rows.finish(), is_json_lines: layout.is_json_lines(), lines })
 }
 
 impl BatchFile {

@@ -3,14 +3,16 @@
 //! [`read_batch`] turns a file into rows to submit. [`Sorted`] takes a [`Dump`] of any size to the
 //! tree's path order in bounded memory, for genesis and for [`root`]. `docs/files.md` has the rules.
 
+mod accounts;
 mod batch;
 mod bulk;
 mod error;
 mod find;
 mod read;
 
+pub use accounts::{Accounts, Holder};
 pub use batch::{BatchFile, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
-pub use find::{Found, find};
+pub use find::{Found, find, scan};
 pub use read::{DecimalMark, Input};

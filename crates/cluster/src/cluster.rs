@@ -139,16 +139,18 @@ impl Cluster {
         self.proof_urls()?.into_iter().map(server).collect()
     }
 
-    /// An account's proof key and certificate, under the newest signing key that users trust.
+    /// An account's proof key and certificate.
     pub fn issue_key(&self, account: Account) -> Result<Credential> {
+        let (ledger, key) = (self.trust()?.ledger, self.certifying_key()?);
+        Ok(Credential::issue(ledger, &self.secret()?, account, &key))
+    }
+
+    /// The newest signing key that users trust.
+    pub fn certifying_key(&self) -> Result<SigningKey> {
         let (trust, keys) = (self.trust()?, self.folder(EXCHANGE).signing_keys()?);
         let is_trusted =
             |key: &SigningKey| trust.ledger_keys.iter().any(|known| known.key == key.public());
-        let key = keys
-            .into_iter()
-            .rfind(is_trusted)
-            .context("trust.json lists none of the signing keys")?;
-        Ok(Credential::issue(trust.ledger, &self.secret()?, account, &key))
+        keys.into_iter().rfind(is_trusted).context("trust.json lists none of the signing keys")
     }
 
     /// The members that have a folder here.

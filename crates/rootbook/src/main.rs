@@ -1,6 +1,7 @@
 //! The `rootbook` command. `docs/commands.md` is its manual.
 
 mod commands;
+mod listing;
 mod output;
 
 use std::process::ExitCode;
@@ -10,6 +11,7 @@ use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
 use commands::{auditor, books, check, explain, prove, prover, run, signing_key, status, submit};
+use commands::{issue, spool};
 use output::Output;
 
 #[global_allocator]
@@ -44,10 +46,15 @@ enum Command {
     Submit(submit::Submit),
     /// Say for certain what became of a batch
     Outcome(submit::Ask),
+    /// Keep batches in a folder, and submit them from it through any outage
+    #[command(subcommand)]
+    Spool(spool::Spool),
     /// Show every node's position
     Status(status::Status),
     /// Issue an account's proof key and certificate
-    Key(prove::Key),
+    Key(issue::Key),
+    /// Make the link at which a user checks their balances in a browser
+    Link(issue::Link),
     /// Fetch and check a proof, and print its receipt
     Prove(prove::Prove),
     /// Check a receipt offline
@@ -95,8 +102,10 @@ impl Command {
             Self::Node(node) => node.run(output),
             Self::Submit(submit) => on_this_thread(submit.run(output)),
             Self::Outcome(ask) => on_this_thread(ask.run(output)),
+            Self::Spool(spool) => on_this_thread(spool.run(output)),
             Self::Status(status) => on_this_thread(status.run(output)),
             Self::Key(key) => key.run(output),
+            Self::Link(link) => link.run(output),
             Self::Prove(prove) => on_this_thread(prove.run(output)),
             Self::Verify(verify) => verify.run(output),
             Self::Root(root) => root.run(output),

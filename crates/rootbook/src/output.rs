@@ -33,6 +33,13 @@ pub fn note(text: impl Display) {
     let _nowhere_to_complain = writeln!(io::stderr(), "{text}");
 }
 
+/// Shows the faults that the exchange's library carries on after, which it only logs.
+pub fn note_exchange_warnings() {
+    let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    let _already_shown =
+        logs.with_env_filter("rootbook_exchange=warn").with_writer(io::stderr).try_init();
+}
+
 /// Such as `1 entry` or `20,000 entries`.
 pub fn counted(count: u64, one: &str, many: &str) -> String {
     format!("{} {}", indicatif::HumanCount(count), if count == 1 { one } else { many })

@@ -27,12 +27,21 @@ impl<'a> Runs<'a> {
         Self { piles: piles.into_iter().rev().map(|pile| (8, pile)).collect(), sorted, bar }
     }
 
-    fn next_run(&mut self) -> Result<Option<Run>, Error> {
+    /// The same runs, each with the line of the file that each of its entries is on.
+    pub fn with_lines(mut self) -> impl Iterator<Item = Result<(Run, Vec<u64>), Error>> + use<'a> {
+        std::iter::from_fn(move || {
+            let mut lines = Vec::new();
+            let run = self.next_run(|line| lines.push(line)).transpose()?;
+            Some(run.map(|run| (run, lines)))
+        })
+    }
+
+    fn next_run(&mut self, note_line: impl FnMut(u64)) -> Result<Option<Run>, Error> {
         while let Some((depth, pile)) = self.piles.pop() {
             self.sorted.loading.go_on()?;
             if pile.rows() <= self.run_rows() as u64 {
                 self.bar.inc(pile.rows());
-                return self.sort(pile).map(Some);
+                return self.sort(pile, note_line).map(Some);
             }
             self.split(depth, &pile)?;
         }
@@ -43,7 +52,7 @@ impl<'a> Runs<'a> {
         self.sorted.loading.run_rows.max(2)
     }
 
-    fn sort(&self, pile: Pile) -> Result<Run, Error> {
+    fn sort(&self, pile: Pile, mut note_line: impl FnMut(u64)) -> Result<Run, Error> {
         let (rows, paths) = self.read(&pile, 0)?;
         drop(pile);
         let held = path_order(&rows, &paths)?.filter(|&index| rows[index].amount() != 0);
@@ -51,6 +60,7 @@ impl<'a> Runs<'a> {
         run.extend(held.map(|index| {
             let (tag, amount) = (Tag(rows[index].tag()), Amount(rows[index].amount()));
             let asset = self.sorted.asset_indexes[usize::from(rows[index].asset_id())];
+            note_line(rows[index].line());
             (Path(paths[index]), OpenRecord { tag, asset, amount })
         }));
         Ok(run)
@@ -87,7 +97,7 @@ impl Iterator for Runs<'_> {
     type Item = Result<Run, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.next_run().transpose()
+        self.next_run(drop).transpose()
     }
 }
 

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::blocks::split_line;
-use super::{Kind, RawRow, amount_column, kind_with};
+use super::{Kind, RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
 /// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.
@@ -26,7 +26,7 @@ struct Object<'a> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
-    fn parse(line: &'a str) -> Result<(Self, Kind), Cause> {
+    fn parse(line: &'a str, wanted: Wanted) -> Result<(Self, Kind), Cause> {
         if !line.trim_start().starts_with('{') {
             return Err(Cause::NotJson("it does not start with `{`".to_owned()));
         }
@@ -34,7 +34,7 @@ impl<'a> Object<'a> {
             // The parser sees one line at a time, so its own line number would mislead.
             Cause::NotJson(error.to_string().replace(" at line 1 column ", " at column "))
         })?;
-        let kind = kind_with(object.balance.is_some(), object.change.is_some())?;
+        let kind = wanted.kind_with(object.balance.is_some(), object.change.is_some())?;
         Ok((object, kind))
     }
 }
@@ -55,7 +55,7 @@ fn lines(mut text: &str, first_line: u64) -> impl Iterator<Item = (u64, &str)> {
 }
 
 /// The kind of the first row, and its line, if `text` is JSON Lines.
-pub fn recognise(text: &str) -> Result<Option<(Kind, u64)>, Error> {
+pub fn recognise(text: &str, wanted: Wanted) -> Result<Option<(Kind, u64)>, Error> {
     let Some((line, first)) = lines(text, 1).next() else { return Err(Cause::Empty.at(1)) };
     let first = first.trim();
     if first.strip_prefix('[').is_some_and(|rest| rest.is_empty() || rest.trim().starts_with('{')) {
@@ -64,23 +64,30 @@ pub fn recognise(text: &str) -> Result<Option<(Kind, u64)>, Error> {
     if !first.starts_with('{') {
         return Ok(None);
     }
-    Object::parse(first).map(|(_, kind)| Some((kind, line))).map_err(|cause| cause.at(line))
+    Object::parse(first, wanted).map(|(_, kind)| Some((kind, line))).map_err(|cause| cause.at(line))
 }
 
 pub fn rows(
     text: &str,
     first_line: u64,
     kind: Kind,
+    wanted: Wanted,
     mut take: impl FnMut(RawRow) -> Result<(), Cause>,
 ) -> Result<(), Error> {
     let mut read = |line, text| {
-        let (object, row_kind) = Object::parse(text)?;
+        let (object, row_kind) = Object::parse(text, wanted)?;
         if row_kind != kind {
             return Err(Cause::BalancesAndChanges);
         }
         let account = string("account", object.account)?;
-        let asset = string("asset", object.asset)?;
-        let amount = string(amount_column(kind), object.balance.or(object.change))?;
+        let (asset, amount) = match (wanted, object.asset) {
+            (Wanted::Accounts, None) => Default::default(),
+            (Wanted::Accounts, asset) => (string("asset", asset)?, Cow::default()),
+            (Wanted::Amounts, asset) => (
+                string("asset", asset)?,
+                string(amount_column(kind), object.balance.or(object.change))?,
+            ),
+        };
         take(RawRow { line, account: &account, asset: &asset, amount: &amount })
     };
     lines(text, first_line)

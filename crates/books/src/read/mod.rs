@@ -50,25 +50,51 @@ impl Input {
 
     /// Reads up to the first row.
     pub(crate) fn start(self) -> Result<(Layout, Blocks), Error> {
+        self.start_for(Wanted::Amounts)
+    }
+
+    pub(crate) fn start_for(self, wanted: Wanted) -> Result<(Layout, Blocks), Error> {
         let mut blocks = Blocks::new(self.stream);
         let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
         let text = first.text()?.trim_start_matches('\u{feff}');
-        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text)? {
+        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text, wanted)?
+        {
             Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
             None => {
-                let (table, line, below) = Table::find(text)?;
+                let (table, line, below) = Table::find(text, wanted)?;
                 let kind = table.kind;
                 (Format::Table(table), kind, line, below, line + 1)
             }
         };
         blocks.quotes_join_lines = matches!(format, Format::Table(_));
         blocks.put_back(first_line, rows.as_bytes());
-        let mut layout = Layout { format, kind, kind_line, notation: Notation::Unknown };
+        let mut layout = Layout { format, wanted, kind, kind_line, notation: Notation::Unknown };
         layout.notation = match self.decimal_mark {
             Some(mark) => Notation::Stated(mark),
             None => layout.notation_of(rows),
         };
         Ok((layout, blocks))
+    }
+}
+
+/// What a file must say in each row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    /// An account, an asset and an amount.
+    Amounts,
+    /// An account, and perhaps an asset.
+    Accounts,
+}
+
+impl Wanted {
+    fn kind_with(self, has_balance: bool, has_change: bool) -> Result<Kind, Cause> {
+        match (has_balance, has_change) {
+            _ if self == Self::Accounts => Ok(Kind::Balances),
+            (true, false) => Ok(Kind::Balances),
+            (false, true) => Ok(Kind::Changes),
+            (true, true) => Err(Cause::BalancesAndChanges),
+            (false, false) => Err(Cause::NoAmounts),
+        }
     }
 }
 
@@ -79,6 +105,7 @@ enum Format {
 
 pub(crate) struct Layout {
     format: Format,
+    wanted: Wanted,
     pub kind: Kind,
     /// The header, or the first row if there is none.
     pub kind_line: u64,
@@ -86,6 +113,10 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    pub fn is_json_lines(&self) -> bool {
+        matches!(self.format, Format::JsonLines)
+    }
+
     /// Hands over each row of `block` with its line, up to the first fault.
     pub fn rows(
         &self,
@@ -93,6 +124,19 @@ impl Layout {
         mut take: impl FnMut(u64, Row) -> Result<(), Cause>,
     ) -> Result<(), Error> {
         self.raw_rows(block.text()?, block.first_line, |raw| take(raw.line, self.check(&raw)?))
+    }
+
+    /// The same, for a file of which only the accounts and any assets are wanted.
+    pub fn accounts(
+        &self,
+        block: &Block,
+        mut take: impl FnMut(&str, Option<Asset>),
+    ) -> Result<(), Error> {
+        self.raw_rows(block.text()?, block.first_line, |raw| {
+            let asset = (!raw.asset.trim().is_empty()).then(|| raw.asset());
+            take(raw.account()?, asset.transpose()?);
+            Ok(())
+        })
     }
 
     fn raw_rows(
@@ -103,17 +147,12 @@ impl Layout {
     ) -> Result<(), Error> {
         match &self.format {
             Format::Table(table) => table.rows(text, first_line, take),
-            Format::JsonLines => json_lines::rows(text, first_line, self.kind, take),
+            Format::JsonLines => json_lines::rows(text, first_line, self.kind, self.wanted, take),
         }
     }
 
     fn check<'a>(&self, raw: &RawRow<'a>) -> Result<Row<'a>, Cause> {
-        let account = match raw.account.len() {
-            0 => return Err(Cause::MissingValue("account")),
-            1..=Account::MAX_BYTES => raw.account,
-            length => return Err(Cause::Account(length)),
-        };
-        let asset = raw.asset()?;
+        let (account, asset) = (raw.account()?, raw.asset()?);
         let text = raw.amount.trim();
         if text.is_empty() {
             return Err(Cause::MissingValue(amount_column(self.kind)));
@@ -153,21 +192,20 @@ struct RawRow<'a> {
     amount: &'a str,
 }
 
-impl RawRow<'_> {
+impl<'a> RawRow<'a> {
+    fn account(&self) -> Result<&'a str, Cause> {
+        match self.account.len() {
+            0 => Err(Cause::MissingValue("account")),
+            1..=Account::MAX_BYTES => Ok(self.account),
+            length => Err(Cause::Account(length)),
+        }
+    }
+
     fn asset(&self) -> Result<Asset, Cause> {
         match self.asset.trim() {
             "" => Err(Cause::MissingValue("asset")),
             name => name.parse().map_err(|_| Cause::Asset(name.to_owned())),
         }
-    }
-}
-
-fn kind_with(has_balance: bool, has_change: bool) -> Result<Kind, Cause> {
-    match (has_balance, has_change) {
-        (true, false) => Ok(Kind::Balances),
-        (false, true) => Ok(Kind::Changes),
-        (true, true) => Err(Cause::BalancesAndChanges),
-        (false, false) => Err(Cause::NoAmounts),
     }
 }
 

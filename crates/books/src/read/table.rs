@@ -3,7 +3,7 @@
 use super::blocks::split_line;
 use super::cells::{Cell, Cells};
 use super::number::DecimalMark;
-use super::{Kind, RawRow, amount_column, kind_with};
+use super::{Kind, RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -15,8 +15,9 @@ pub struct Table {
     pub separator: u8,
     spaced: bool,
     account: usize,
-    asset: usize,
-    amount: usize,
+    /// Only a list of accounts may lack these two.
+    asset: Option<usize>,
+    amount: Option<usize>,
     columns: usize,
     /// Columns up to the last one with a name.
     named_columns: usize,
@@ -24,13 +25,13 @@ pub struct Table {
 
 impl Table {
     /// Skips any title. Returns the table, the header's line, and the text below the header.
-    pub fn find(text: &str) -> Result<(Self, u64, &str), Error> {
+    pub fn find(text: &str, wanted: Wanted) -> Result<(Self, u64, &str), Error> {
         let mut rest = text;
         let mut nearest_miss = None;
         for line in 1..=MOST_TITLE_LINES + 1 {
             let (header, below) = split_line(rest);
             for separator in SEPARATORS {
-                match Self::from_header(header, separator) {
+                match Self::from_header(header, separator, wanted) {
                     Some(Ok(table)) => {
                         table.check_title(&text[..text.len() - rest.len()], line)?;
                         return Ok((table, line, below));
@@ -41,19 +42,21 @@ impl Table {
             }
             rest = below;
         }
-        Err(nearest_miss.unwrap_or(Cause::NoHeader.at(1)))
+        Err(nearest_miss.unwrap_or(match wanted {
+            Wanted::Amounts => Cause::NoHeader.at(1),
+            Wanted::Accounts => Cause::MissingColumn("account").at(1),
+        }))
     }
 
     /// `None` if the line looks nothing like our header.
-    fn from_header(header: &str, separator: u8) -> Option<Result<Self, Cause>> {
+    fn from_header(header: &str, separator: u8, wanted: Wanted) -> Option<Result<Self, Cause>> {
         let spaced = header.as_bytes().windows(2).any(|pair| pair == [separator, b' ']);
         let mut cells = Cells::new(header, 1, separator, spaced);
         let names = cells.next_row()?.1.ok()?.iter().map(|cell| cell.text.trim().to_lowercase());
         let names: Vec<String> = names.collect();
         let has = |name: &str| names.iter().any(|found| found == name);
-        if ["account", "asset", "balance", "change"].into_iter().filter(|name| has(name)).count()
-            < 2
-        {
+        let ours = ["account", "asset", "balance", "change"].into_iter().filter(|name| has(name));
+        if ours.count() < 2 && !(wanted == Wanted::Accounts && has("account")) {
             return None;
         }
         let column = |name: &'static str| {
@@ -64,14 +67,18 @@ impl Table {
                 (None, _) => Err(Cause::MissingColumn(name)),
             }
         };
-        Some(kind_with(has("balance"), has("change")).and_then(|kind| {
+        let detail = |name| match wanted {
+            Wanted::Accounts if !has(name) => Ok(None),
+            _ => column(name).map(Some),
+        };
+        Some(wanted.kind_with(has("balance"), has("change")).and_then(|kind| {
             Ok(Self {
                 kind,
                 separator,
                 spaced,
                 account: column("account")?,
-                asset: column("asset")?,
-                amount: column(amount_column(kind))?,
+                asset: detail("asset")?,
+                amount: detail(amount_column(kind))?,
                 columns: names.len(),
                 named_columns: names
                     .iter()
@@ -87,7 +94,8 @@ impl Table {
             let (text, rest) = split_line(title);
             let mut is_row = false;
             let _not_a_row = self.rows(text, line, |row| {
-                is_row = DecimalMark::reads(row.amount.trim()) && row.asset().is_ok();
+                is_row = (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
+                    && (self.asset.is_none() || row.asset().is_ok());
                 Ok(())
             });
             if is_row {
@@ -116,13 +124,13 @@ impl Table {
     }
 
     fn pick<'a>(&self, line: u64, row: &'a [Cell]) -> Result<RawRow<'a>, Cause> {
-        let needed = self.account.max(self.asset).max(self.amount) + 1;
+        let needed = self.account.max(self.asset.max(self.amount).unwrap_or(0)) + 1;
         // An unquoted `1,5` pushes its second half into the next column, so a row that runs long
         // is trusted only if its spare cells are empty and could not have been pushed there.
         let runs_long =
             row.iter().skip(self.named_columns.max(needed)).any(|cell| !cell.is_blank());
         let spills =
-            runs_long && (row.len() > self.columns || self.amount + 1 == self.named_columns);
+            runs_long && (row.len() > self.columns || self.amount == Some(self.named_columns - 1));
         let shifted = row.len() > self.columns && self.named_columns > needed;
         if row.len() < needed || spills || shifted {
             return Err(Cause::CellCount { found: row.len(), expected: self.named_columns });
@@ -132,6 +140,7 @@ impl Table {
             return Err(Cause::UnquotedSpaces);
         }
         let account = if account.quoted { &account.text } else { account.text.trim_ascii() };
-        Ok(RawRow { line, account, asset: &row[self.asset].text, amount: &row[self.amount].text })
+        let text = |column: Option<usize>| column.map_or("", |column| &row[column].text);
+        Ok(RawRow { line, account, asset: text(self.asset), amount: text(self.amount) })
     }
 }

@@ -5,10 +5,12 @@ pub mod books;
 pub mod check;
 pub mod explain;
 mod heads;
+pub mod issue;
 pub mod prove;
 pub mod prover;
 pub mod run;
 pub mod signing_key;
+pub mod spool;
 pub mod status;
 pub mod submit;
 
@@ -48,12 +50,15 @@ enum Mark {
 }
 
 impl NotationFlag {
-    fn open(&self, path: &Path) -> Result<Input> {
-        let mark = self.decimal_mark.map(|mark| match mark {
+    fn mark(&self) -> Option<DecimalMark> {
+        self.decimal_mark.map(|mark| match mark {
             Mark::Point => DecimalMark::Point,
             Mark::Comma => DecimalMark::Comma,
-        });
-        Ok(Input::open(path).with_context(|| name_of(path))?.with_decimal_mark(mark))
+        })
+    }
+
+    fn open(&self, path: &Path) -> Result<Input> {
+        Ok(Input::open(path).with_context(|| name_of(path))?.with_decimal_mark(self.mark()))
     }
 }
 

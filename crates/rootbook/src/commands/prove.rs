@@ -1,4 +1,4 @@
-//! A user's way to a checked balance: `key`, `prove` and `verify`.
+//! A user's way to a checked balance: `prove` and `verify`.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -12,24 +12,8 @@ use rootbook_host::Tcp;
 use rootbook_protocol::{Account, Asset, Credential, JointReceipt, Receipt, Statement};
 use serde_json::{Value, json};
 
-use super::{ClusterFlag, name_of, read_whole};
+use super::{name_of, read_whole};
 use crate::output::{Output, counted, harmless, note, time};
-
-#[derive(Args)]
-pub struct Key {
-    #[command(flatten)]
-    cluster: ClusterFlag,
-    #[arg(allow_negative_numbers = true)]
-    account: Account,
-}
-
-impl Key {
-    pub fn run(self, output: Output) -> Result<ExitCode> {
-        let credential = self.cluster.open()?.issue_key(self.account)?;
-        let fields = json!({ "account": credential.account(), "proof_key": credential });
-        output.print(fields, &credential)
-    }
-}
 
 #[derive(Args)]
 pub struct Prove {

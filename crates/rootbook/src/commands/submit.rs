@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_books::{BatchFile, read_batch};
-use rootbook_client::submit::{Batch, Outcome, Reason, Submitter, SubmitterSettings};
+use rootbook_client::submit::{Batch, Outcome, Reason, SubmitterSettings};
+use rootbook_exchange::Exchange;
 use rootbook_protocol::Root;
 use serde_json::json;
 
 use super::{ClusterFlag, NotationFlag, name_of};
-use crate::output::{Output, note};
+use crate::output::{Output, note, note_exchange_warnings};
 
 #[derive(Args)]
 pub struct Ask {
@@ -29,35 +30,16 @@ pub struct Ask {
 impl Ask {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         // Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
-        let verdict = match self.submitter() {
-            Ok(submitter) => {
-                let outcome = submitter.outcome(self.id).await;
-                self.keep_seen(&submitter);
-                Verdict::of(outcome, Reason::to_string)
-            }
+        let verdict = match self.exchange() {
+            Ok(exchange) => Verdict::of(exchange.outcome(self.id).await, Reason::to_string),
             Err(error) => Verdict::Unknown(format!("{error:#}")),
         };
         Ok(verdict.print(self.id, output))
     }
 
-    fn submitter(&self) -> Result<Submitter> {
-        let patience = Duration::from_secs(self.timeout.into());
-        let settings = SubmitterSettings { patience, ..SubmitterSettings::default() };
-        let cluster = self.cluster.open()?;
-        let submitter = Submitter::new(cluster.transport()?, settings);
-        if let Some(seen) = cluster.seen() {
-            submitter.remember(seen);
-        }
-        Ok(submitter)
-    }
-
-    /// Lets the next command be a witness. The outcome stands even if this fails.
-    fn keep_seen(&self, submitter: &Submitter) {
-        if let Some(seen) = submitter.newest_header()
-            && let Err(error) = self.cluster.open().and_then(|cluster| cluster.keep_seen(seen))
-        {
-            note(format_args!("{error:#}"));
-        }
+    fn exchange(&self) -> Result<Exchange> {
+        note_exchange_warnings();
+        Exchange::with_patience(&self.cluster.path, Duration::from_secs(self.timeout.into()))
     }
 }
 
@@ -77,11 +59,9 @@ pub struct Submit {
 impl Submit {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let verdict = match self.prepare() {
-            Ok((submitter, file)) => {
+            Ok((exchange, file)) => {
                 let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-                let outcome = submitter.submit(batch).await;
-                self.ask.keep_seen(&submitter);
-                Verdict::of(outcome, |reason| match reason.row() {
+                Verdict::of(exchange.submit(batch).await, |reason| match reason.row() {
                     Some(_) => format!("{}: {}", name_of(&self.file), file.explain(reason)),
                     None => reason.to_string(),
                 })
@@ -91,10 +71,10 @@ impl Submit {
         Ok(verdict.print(self.ask.id, output))
     }
 
-    fn prepare(&self) -> Result<(Submitter, BatchFile)> {
+    fn prepare(&self) -> Result<(Exchange, BatchFile)> {
         let max_rows = self.ask.cluster.open()?.max_rows()?;
         let file = read_batch(self.notation.open(&self.file)?, max_rows);
-        Ok((self.ask.submitter()?, file.with_context(|| name_of(&self.file))?))
+        Ok((self.ask.exchange()?, file.with_context(|| name_of(&self.file))?))
     }
 }
 

@@ -1,0 +1,47 @@
+//! Proof keys and links for users.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rootbook_cluster::Cluster;
+use rootbook_protocol::{Account, Asset, Credential, LedgerId, Secret, SigningKey};
+
+/// Issues proof keys with no network and no disk, from any number of threads.
+///
+/// An account always gets the same key, so there is nothing to store: issue it when the user asks.
+pub struct Issuer {
+    ledger: LedgerId,
+    secret: Secret,
+    signing_key: SigningKey,
+}
+
+impl Issuer {
+    /// `folder` needs only `trust.json`, `exchange/secret` and `exchange/signing-key-N.pem`.
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
+        Self::of(&Cluster::open(folder.as_ref())?)
+    }
+
+    pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
+        let (ledger, signing_key) = (cluster.trust()?.ledger, cluster.certifying_key()?);
+        Ok(Self { ledger, secret: cluster.secret()?, signing_key })
+    }
+
+    /// The account's proof key with its certificate. Its holder can see all of the account's balances.
+    pub fn key(&self, account: &Account) -> Credential {
+        Credential::issue(self.ledger, &self.secret, account.clone(), &self.signing_key)
+    }
+
+    /// The address at which the proof server at `server_url` shows the account these assets.
+    ///
+    /// The key is in the fragment, which a browser never sends.
+    pub fn link(&self, server_url: &str, account: &Account, assets: &[Asset]) -> String {
+        let mut link = format!("{}/#account=", server_url.trim_end_matches('/'));
+        link.extend(form_urlencoded::byte_serialize(account.as_bytes()));
+        link.extend(["&key=", &self.key(account).to_string()]);
+        // No character of an asset needs escaping.
+        for (place, asset) in assets.iter().enumerate() {
+            link.extend([if place == 0 { "&assets=" } else { "," }, asset.as_str()]);
+        }
+        link
+    }
+}

@@ -1,0 +1,22 @@
+//! What an exchange's back end needs. `docs/exchange.md` is the manual.
+//!
+//! | To | Use |
+//! |---|---|
+//! | Submit batches, with safe retries | [`Exchange`], with [`Changes`] or [`Balances`] |
+//! | Give users their proof keys and links | [`Issuer`] |
+//! | Keep trading while the ledger is loading or down | [`spool`] |
+//!
+//! ```no_run
+#![doc = include_str!("../examples/back_end.rs")]
+//! ```
+
+mod exchange;
+mod issuer;
+mod rows;
+pub mod spool;
+
+pub use exchange::Exchange;
+pub use issuer::Issuer;
+pub use rootbook_client::submit::{Batch, Outcome, Reason, Rows};
+pub use rootbook_protocol::{Account, Amount, Asset, Credential};
+pub use rows::{Balances, Changes};

@@ -1,0 +1,304 @@
+//! Submits a spool's batches in order, several at a time, through any outage.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::Cursor;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::FutureExt;
+use futures::future::{BoxFuture, select_ok};
+use rootbook_books::{BatchFile, DecimalMark, Input, read_batch};
+use rootbook_client::submit::{Batch, Outcome, Reason};
+use rootbook_protocol::{Encoded, Root, SignedHeader};
+use rootbook_wire::Role;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::folder::Stamp;
+use super::{Name, Spool, Stop};
+use crate::Exchange;
+
+/// Twice what a ledger works on at once, so that its next batch has always arrived.
+const PIPELINE_DEPTH: usize = 8;
+/// Looking is one system call on a folder that is nearly empty. Unlike notifications, it works on NFS.
+const POLL: Duration = Duration::from_millis(5);
+const STOPPED_POLL: Duration = Duration::from_millis(200);
+/// How long a file may stay unfinished and unchanged before that is reported.
+const WRITER_GRACE: Duration = Duration::from_secs(3);
+/// Some stops end with no change to the folder, as when the ledger's disk has room again.
+const STOPPED_RETRY: Duration = Duration::from_secs(10);
+/// How long an outage lasts before it is reported, and between reports.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// Return when the folder is empty, or at a [`Stop`].
+    Empty,
+    /// Wait for more files, and for each [`Stop`] to be mended.
+    Forever,
+}
+
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// The ledger has it. After a crash this may be said twice of one batch.
+    Saved { file: &'a Name, batch: u64, root: Root },
+    /// It was put away unsent, because the dump that the ledger began with includes it.
+    InGenesis { file: &'a Name },
+    /// The ledger is out of reach. Nobody need act on the spool.
+    Outage { cause: &'a str },
+    /// Repeated every 10 s, until it is mended.
+    Stopped(&'a Stop),
+    /// A file whose name is not a batch's. Said once.
+    Ignored { file: &'a str },
+}
+
+pub struct Drain {
+    /// The cluster folder.
+    pub cluster: PathBuf,
+    pub spool: Spool,
+    pub until: Until,
+    /// Delete each saved batch, where it would otherwise stay in `saved/`.
+    pub delete: bool,
+    pub decimal_mark: Option<DecimalMark>,
+}
+
+impl Drain {
+    /// Returns the stop that ended it, if one did. It may be dropped or killed at any instant.
+    pub async fn run(self, mut tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
+        let _only_submitter = self.spool.lock()?;
+        let exchange = Exchange::with_patience(&self.cluster, PATIENCE)?;
+        let mut run = Run {
+            max_rows: exchange.cluster.max_rows()?,
+            drain: &self,
+            exchange,
+            tell: &mut tell,
+            genesis_id: None,
+            ignored: BTreeSet::new(),
+            may_be_flagged: true,
+        };
+        loop {
+            match run.pipeline().await? {
+                Break::Empty => return Ok(None),
+                Break::StartAgain => sleep(POLL).await,
+                Break::Stopped(stop, stamp) => {
+                    if run.is_lasting(&stop, stamp).await? {
+                        self.spool.flag(Some(&stop));
+                        run.may_be_flagged = true;
+                        if self.until == Until::Empty {
+                            return Ok(Some(stop));
+                        }
+                        (run.tell)(Event::Stopped(&stop));
+                        run.changes_within(STOPPED_RETRY, STOPPED_POLL, &stop, stamp).await?;
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Why a pipeline ended. Whatever was still in it is abandoned, and sent again by the next.
+enum Break {
+    Empty,
+    StartAgain,
+    /// With the file as it was before it was read.
+    Stopped(Stop, Stamp),
+}
+
+struct Sent {
+    name: Name,
+    stamp: Stamp,
+    file: BatchFile,
+    outcome: BoxFuture<'static, Outcome>,
+}
+
+struct Run<'a> {
+    drain: &'a Drain,
+    exchange: Exchange,
+    tell: &'a mut (dyn FnMut(Event) + Send),
+    max_rows: u32,
+    /// Asked for only once the ledger calls a file too old.
+    genesis_id: Option<u64>,
+    ignored: BTreeSet<String>,
+    may_be_flagged: bool,
+}
+
+impl Run<'_> {
+    /// Each batch names the one before it, so if one fails, the ledger rejects all that are behind.
+    async fn pipeline(&mut self) -> Result<Break> {
+        let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
+        loop {
+            if waiting.is_empty() {
+                waiting = self.list()?;
+                waiting.retain(|name| sent.back().is_none_or(|last| name.id > last.name.id));
+            }
+            while sent.len() < PIPELINE_DEPTH
+                && let Some(name) = waiting.first().cloned()
+                && sent.back().is_none_or(|last| last.name.id == name.after)
+            {
+                let stamp = self.drain.spool.stamp(&name);
+                if self.genesis_id.is_some_and(|genesis_id| name.id <= genesis_id) {
+                    self.put_away(&name)?;
+                    (self.tell)(Event::InGenesis { file: &name });
+                } else {
+                    match self.send(&name, stamp, waiting.iter().nth(1)).await? {
+                        Ok(batch) => sent.push_back(batch),
+                        Err(stop) if sent.is_empty() => return Ok(Break::Stopped(stop, stamp)),
+                        Err(_comes_up_again_in_its_turn) => break,
+                    }
+                }
+                waiting.pop_first();
+            }
+
+            let Some(oldest) = sent.front_mut() else {
+                self.lower_flag();
+                if self.drain.until == Until::Empty && self.list()?.is_empty() {
+                    return Ok(Break::Empty);
+                }
+                sleep(POLL).await;
+                continue;
+            };
+            let outcome = match waiting.is_empty() {
+                true => timeout(POLL, &mut oldest.outcome).await.ok(),
+                false => Some((&mut oldest.outcome).await),
+            };
+            if let Some(outcome) = outcome
+                && let Some(end) =
+                    self.settle(sent.pop_front().expect("the oldest"), outcome).await?
+            {
+                return Ok(end);
+            }
+        }
+    }
+
+    async fn send(
+        &mut self,
+        name: &Name,
+        stamp: Stamp,
+        next: Option<&Name>,
+    ) -> Result<Result<Sent, Stop>> {
+        if let Some(other) = next.filter(|next| next.id == name.id) {
+            return Ok(Err(Stop::SameId { file: name.clone(), other: other.clone() }));
+        }
+        let (spool, mark) = (self.drain.spool.clone(), self.drain.decimal_mark);
+        let (file, max_rows) = (name.clone(), self.max_rows);
+        let read = spawn_blocking(move || {
+            let input = Input::from_stream(Cursor::new(spool.read(&file)?));
+            let batch = read_batch(input.with_decimal_mark(mark), max_rows);
+            batch.map_err(|error| Stop::Rejected { file, reason: error.to_string() })
+        });
+        Ok(read.await?.map(|file| {
+            let batch = Batch { id: name.id, after: Some(name.after), rows: file.rows.clone() };
+            Sent { name: name.clone(), stamp, file, outcome: self.exchange.submit(batch).boxed() }
+        }))
+    }
+
+    /// `None` if the pipeline goes on.
+    async fn settle(&mut self, sent: Sent, outcome: Outcome) -> Result<Option<Break>> {
+        let file = sent.name;
+        let stop = match outcome {
+            // It stays, so that the ledger compares what it holds now with what was saved.
+            Outcome::Saved { .. } if self.drain.spool.stamp(&file) != sent.stamp => None,
+            Outcome::Saved { batch, root } => {
+                self.put_away(&file)?;
+                self.lower_flag();
+                (self.tell)(Event::Saved { file: &file, batch, root });
+                return Ok(None);
+            }
+            Outcome::Unknown { cause } => {
+                (self.tell)(Event::Outage { cause: &cause });
+                // The outage may have come with new certificates.
+                if let Ok(reopened) = Exchange::with_patience(&self.drain.cluster, PATIENCE) {
+                    self.exchange = reopened;
+                }
+                None
+            }
+            // These are about an attempt, perhaps one of an earlier run, and not about the batch.
+            Outcome::Rejected(Reason::Fenced | Reason::AfterRejected { .. }) => None,
+            Outcome::Rejected(
+                Reason::IdTooLow { .. } | Reason::SavedWithOtherRows { batch: 0 },
+            ) if self.genesis_id.is_none() => {
+                self.learn_genesis_id().await;
+                None
+            }
+            Outcome::Rejected(Reason::NotAfter { after, last_id }) => Some(match after > last_id {
+                true => Stop::Missing { file, last_id },
+                false => Stop::Overtaken { file, last_id },
+            }),
+            Outcome::Rejected(reason) => {
+                Some(Stop::Rejected { file, reason: sent.file.explain(&reason) })
+            }
+        };
+        Ok(Some(stop.map_or(Break::StartAgain, |stop| Break::Stopped(stop, sent.stamp))))
+    }
+
+    async fn learn_genesis_id(&mut self) {
+        let ask = |node: rootbook_wire::Peer| async move {
+            let header = node.get("/v1/headers?from=0&count=1").bytes(SignedHeader::BYTES).await?;
+            anyhow::Ok(SignedHeader::decode(&header)?.header.id)
+        };
+        let nodes = self.exchange.transport.peers(Role::Ledger);
+        match select_ok(nodes.into_iter().map(ask).map(FutureExt::boxed)).await {
+            Ok((id, _)) => self.genesis_id = Some(id),
+            Err(error) => {
+                (self.tell)(Event::Outage { cause: &error.to_string() });
+                sleep(STOPPED_RETRY).await;
+            }
+        }
+    }
+
+    /// A file may be unfinished because it is being written, or missing because it arrived during
+    /// the listing. Neither is worth an alarm.
+    async fn is_lasting(&mut self, stop: &Stop, stamp: Stamp) -> Result<bool> {
+        let is_unfinished = matches!(stop, Stop::Unfinished { .. });
+        let grace = if is_unfinished { WRITER_GRACE } else { Duration::ZERO };
+        Ok(!self.changes_within(grace, POLL, stop, stamp).await?)
+    }
+
+    /// Whether the stopped file changes, or stops being the next.
+    async fn changes_within(
+        &mut self,
+        time: Duration,
+        poll: Duration,
+        stop: &Stop,
+        stamp: Stamp,
+    ) -> Result<bool> {
+        let deadline = Instant::now() + time;
+        loop {
+            let began = Instant::now();
+            let batches = self.list()?;
+            if batches.first() != Some(stop.file())
+                || self.drain.spool.stamp(stop.file()) != stamp
+                || matches!(stop, Stop::SameId { other, .. } if !batches.contains(other))
+            {
+                return Ok(true);
+            } else if began >= deadline {
+                return Ok(false);
+            }
+            // A long stop makes a long listing, which must not take a whole core.
+            sleep(poll.max(10 * began.elapsed())).await;
+        }
+    }
+
+    fn list(&mut self) -> Result<BTreeSet<Name>> {
+        let listing = self.drain.spool.list()?;
+        for file in listing.strays {
+            if !self.ignored.contains(&file) {
+                (self.tell)(Event::Ignored { file: &file });
+                self.ignored.insert(file);
+            }
+        }
+        Ok(listing.batches)
+    }
+
+    fn put_away(&self, name: &Name) -> Result<()> {
+        self.drain.spool.put_away(name)?;
+        if self.drain.delete { self.drain.spool.delete(name) } else { Ok(()) }
+    }
+
+    fn lower_flag(&mut self) {
+        if std::mem::take(&mut self.may_be_flagged) {
+            self.drain.spool.flag(None);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Why a spool's submitter cannot go on until somebody acts.
+
+use super::Name;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    /// Its writer may still be at work.
+    #[error("{file} is not whole: {why}")]
+    Unfinished { file: Name, why: &'static str },
+    #[error(
+        "{file} follows id {}, but the last saved id is {last_id}, so a file is missing. Add it; \
+         or, if no id lies between, name this one {}.after-{last_id}.csv or .jsonl",
+        file.after, file.id
+    )]
+    Missing { file: Name, last_id: u64 },
+    #[error(
+        "{file} follows id {}, but id {last_id} has been saved since. Name it {}.after-{last_id}.csv \
+         or .jsonl if it belongs next",
+        file.after, file.id
+    )]
+    Overtaken { file: Name, last_id: u64 },
+    #[error("{file} and {other} have the same id. Remove one")]
+    SameId { file: Name, other: Name },
+    /// The file cannot be read as a batch, or the ledger rejected it.
+    #[error("{file}: {reason}")]
+    Rejected { file: Name, reason: String },
+}
+
+impl Stop {
+    /// The batch that is next, and that all the others wait for.
+    pub fn file(&self) -> &Name {
+        match self {
+            Self::Unfinished { file, .. }
+            | Self::Missing { file, .. }
+            | Self::Overtaken { file, .. }
+            | Self::SameId { file, .. }
+            | Self::Rejected { file, .. } => file,
+        }
+    }
+}

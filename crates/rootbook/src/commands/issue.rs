@@ -1,0 +1,151 @@
+//! `key` and `link`: what the exchange hands to one user, or to all of them.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use rayon::prelude::*;
+use rootbook_books::{Accounts, Holder, Input};
+use rootbook_exchange::Issuer;
+use rootbook_protocol::{Account, Asset};
+use serde_json::json;
+
+use super::{ClusterFlag, name_of};
+use crate::listing::{Cell, ListingFlags, Row};
+use crate::output::{Output, counted};
+
+/// The most that one proof covers.
+const MOST_ASSETS: usize = rootbook_protocol::ProofRequest::MAX_TAGS;
+const ACCOUNTS_IN_TASK: usize = 256;
+
+#[derive(Args)]
+pub struct Key {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    #[arg(allow_negative_numbers = true, required_unless_present = "accounts")]
+    #[arg(conflicts_with_all = ["accounts", "out", "format"])]
+    account: Option<Account>,
+    /// List a key for each account in a CSV or JSON Lines file, such as a dump; - for standard input
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    #[command(flatten)]
+    listing: ListingFlags,
+}
+
+impl Key {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let issuer = Issuer::open(&self.cluster.path)?;
+        let issue = |holder: &Holder| Ok(issuer.key(&holder.account).to_string());
+        let issuing = Issuing { column: "proof_key", issue: &issue, output };
+        match (self.account, &self.accounts) {
+            (Some(account), _) => issuing.one(Holder { account, assets: Vec::new() }),
+            (None, file) => issuing.all(file.as_ref().expect("one is required"), &self.listing),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Link {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    #[arg(allow_negative_numbers = true, required_unless_present = "accounts")]
+    #[arg(conflicts_with_all = ["accounts", "out", "format"])]
+    account: Option<Account>,
+    /// The assets that the page checks [default: the page asks the user]
+    #[arg(value_name = "ASSET")]
+    named_assets: Vec<Asset>,
+    /// List a link for each account in a CSV or JSON Lines file, with the assets in its rows; - for
+    /// standard input
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    /// Assets for every link
+    #[arg(long, value_name = "ASSET,...", value_delimiter = ',')]
+    assets: Vec<Asset>,
+    /// Where users reach a proof server [default: the first one's address]
+    #[arg(long, value_parser = server_url)]
+    url: Option<String>,
+    #[command(flatten)]
+    listing: ListingFlags,
+}
+
+impl Link {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let issuer = Issuer::open(&self.cluster.path)?;
+        let url = match self.url {
+            Some(url) => url,
+            None => {
+                let first = self.cluster.open()?.proof_urls()?.into_iter().next();
+                first.context("the cluster has no proof server, so give --url")?.1
+            }
+        };
+        let issue = |holder: &Holder| {
+            let mut assets = Vec::new();
+            for asset in holder.assets.iter().chain(&self.assets) {
+                assets.extend((!assets.contains(asset)).then_some(*asset));
+                ensure!(assets.len() <= MOST_ASSETS, "a link names at most {MOST_ASSETS} assets");
+            }
+            Ok(issuer.link(&url, &holder.account, &assets))
+        };
+        let issuing = Issuing { column: "link", issue: &issue, output };
+        match (self.account, &self.accounts) {
+            (Some(account), _) => issuing.one(Holder { account, assets: self.named_assets }),
+            (None, file) => issuing.all(file.as_ref().expect("one is required"), &self.listing),
+        }
+    }
+}
+
+fn server_url(text: &str) -> Result<String> {
+    let is_plain = !text.contains(|char: char| "#?".contains(char) || char.is_whitespace());
+    let is_web = text.starts_with("https://") || text.starts_with("http://");
+    ensure!(is_plain && is_web, "give an address such as https://proofs.example, with no # or ?");
+    Ok(text.to_owned())
+}
+
+struct Issuing<'a> {
+    column: &'static str,
+    issue: &'a (dyn Fn(&Holder) -> Result<String> + Sync),
+    output: Output,
+}
+
+impl Issuing<'_> {
+    fn one(&self, holder: Holder) -> Result<ExitCode> {
+        let issued = (self.issue)(&holder)?;
+        self.output.print(json!({ "account": holder.account, self.column: issued }), &issued)
+    }
+
+    /// Signs on every core, and writes in the file's order.
+    fn all(&self, file: &Path, flags: &ListingFlags) -> Result<ExitCode> {
+        ensure!(
+            flags.out.is_some() || !self.output.json,
+            "--json prints one object, so give --out for the list, or use --format jsonl instead"
+        );
+        let accounts = Input::open(file).and_then(Accounts::read).with_context(|| name_of(file))?;
+        let columns = ["account", self.column];
+        let (mut listing, mut count) = (flags.start(&columns)?, 0);
+        let format = listing.format;
+        let encode = |holders: &[Holder]| {
+            let mut lines = Vec::new();
+            for holder in holders {
+                let cells =
+                    [Cell::Text(holder.account.as_str()), Cell::Ours((self.issue)(holder)?)];
+                format.encode(Row { columns: &columns, cells: &cells }, &mut lines);
+            }
+            Ok(lines)
+        };
+        let mut unwritten: Vec<Vec<u8>> = Vec::new();
+        for holders in accounts.chain([Ok(Vec::new())]) {
+            let holders = holders.with_context(|| name_of(file))?;
+            let (written, encoded) = rayon::join(
+                || unwritten.iter().try_for_each(|lines| listing.write(lines)),
+                || holders.par_chunks(ACCOUNTS_IN_TASK).map(encode).collect::<Result<_>>(),
+            );
+            unwritten = written.and(encoded)?;
+            count += holders.len() as u64;
+        }
+        listing.finish()?;
+        let Some(out) = &flags.out else { return Ok(ExitCode::SUCCESS) };
+        let text = format!("Wrote {} to {}.", counted(count, "account", "accounts"), out.display());
+        self.output.print(json!({ "accounts": count }), text)
+    }
+}

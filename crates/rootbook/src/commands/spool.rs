@@ -1,0 +1,129 @@
+//! `spool add`, `spool drain` and `spool follow`.
+
+use std::io::Cursor;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use rootbook_books::{Input, read_batch};
+use rootbook_cluster::stop_signal;
+use rootbook_exchange::spool::{self, Drain, Event, Format, Name, Until};
+use serde_json::json;
+
+use super::{ClusterFlag, NotationFlag, name_of, read_whole};
+use crate::output::{Output, counted, harmless, note, note_exchange_warnings};
+
+#[derive(Subcommand)]
+pub enum Spool {
+    /// Check a batch file, and put it in a spool folder with its checksum. Needs no cluster
+    Add(Add),
+    /// Submit a spool's batches in order, until it is empty. Exits 1 if one cannot be saved
+    Drain(Submitter),
+    /// Submit a spool's batches in order, and each new one as it comes, until Ctrl-C
+    Follow(Submitter),
+}
+
+impl Spool {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Add(add) => add.run(output),
+            Self::Drain(submitter) => submitter.run(Until::Empty, output).await,
+            Self::Follow(submitter) => submitter.run(Until::Forever, output).await,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Add {
+    /// The spool folder, which is made if it is missing
+    spool: PathBuf,
+    /// Credits and debits, or new balances, as CSV or JSON Lines; - for standard input
+    file: PathBuf,
+    /// The exchange's own increasing number for the batch
+    #[arg(long, value_name = "N")]
+    id: u64,
+    /// The id of the batch before it [default: N - 1]
+    #[arg(long, value_name = "M")]
+    after: Option<u64>,
+    /// Take the place of a batch that is already spooled, to mend it
+    #[arg(long)]
+    replace: bool,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Add {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        let contents = read_whole(&self.file, spool::MOST_BATCH_MIB)?;
+        let input = Input::from_stream(Cursor::new(contents.clone()));
+        let batch = read_batch(input.with_decimal_mark(self.notation.mark()), u32::MAX);
+        let batch = batch.with_context(|| name_of(&self.file))?;
+
+        let format = if batch.is_json_lines { Format::JsonLines } else { Format::Csv };
+        let after = self.after.unwrap_or(self.id.saturating_sub(1));
+        let name = Name::new(self.id, after, format).context("--id must be above --after")?;
+        let spool = spool::Spool::create(&self.spool)?;
+        if self.replace { spool.replace(&name, &contents) } else { spool.add(&name, &contents) }?;
+
+        let rows = batch.rows.count();
+        let fields =
+            json!({ "file": name.to_string(), "id": self.id, "after": after, "rows": rows });
+        output.print(fields, format!("spooled: {name}, {}", counted(rows.into(), "row", "rows")))
+    }
+}
+
+#[derive(Args)]
+pub struct Submitter {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// The spool folder
+    spool: PathBuf,
+    /// Delete each batch once it is saved [default: move it to saved/ in the spool]
+    #[arg(long)]
+    delete: bool,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Submitter {
+    async fn run(self, until: Until, output: Output) -> Result<ExitCode> {
+        note_exchange_warnings();
+        let drain = Drain {
+            cluster: self.cluster.path,
+            spool: spool::Spool::open(&self.spool)?,
+            until,
+            delete: self.delete,
+            decimal_mark: self.notation.mark(),
+        };
+        let (mut saved, mut newest) = (0, None);
+        let say = |line: String| _ = (!output.json).then(|| output.print((), line));
+        let tell = |event: Event| match event {
+            Event::Saved { file, batch, root } => {
+                (saved, newest) = (saved + 1, Some((file.id, batch, root)));
+                say(format!("saved: id {} is batch {batch}, root {root}", file.id));
+            }
+            Event::InGenesis { file } => say(format!("passed: id {} is in genesis", file.id)),
+            Event::Outage { cause } => note(format_args!("waiting for the ledger: {cause}")),
+            Event::Stopped(stop) => note(format_args!("STOPPED: {stop}")),
+            Event::Ignored { file } => note(format_args!(
+                "ignored: {} is not named as a batch, such as 42.csv or 57.after-42.jsonl",
+                harmless(file)
+            )),
+        };
+        let signal = stop_signal()?;
+        let stop = tokio::select! {
+            stop = drain.run(tell) => stop?.map(|stop| stop.to_string()),
+            () = signal => (until == Until::Empty).then(|| "interrupted".to_owned()),
+        };
+        if let Some(stop) = &stop {
+            note(format_args!("STOPPED: {stop}"));
+        }
+        let (id, batch, root) = newest
+            .map_or(Default::default(), |(id, batch, root)| (Some(id), Some(batch), Some(root)));
+        let fields =
+            json!({ "saved": saved, "id": id, "batch": batch, "root": root, "stopped": stop });
+        output.print(fields, format!("Saved {}.", counted(saved, "batch", "batches")))?;
+        Ok(if stop.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    }
+}
