@@ -4,8 +4,9 @@ import { Identity } from "../src/auditor/identity.js";
 import { encodeBlindSlice, openChanges, type OpenChange } from "../src/auditor/slice.js";
 import { adjustTotals, commitTotals, type Totals } from "../src/auditor/totals.js";
 import { find, hashOf, update, type Tree } from "../src/auditor/tree.js";
-import { concat, hash, preamble, toHex, uint, ZEROS } from "../src/verifier/bytes.js";
+import { concat, preamble, toHex, uint, ZEROS } from "../src/verifier/bytes.js";
 import { innerHash } from "../src/verifier/commitment.js";
+import { run } from "../src/verifier/noble.js";
 import { keyIdOf } from "../src/verifier/signature.js";
 import { parseTrust, type Form } from "../src/verifier/trust.js";
 
@@ -30,6 +31,10 @@ interface ModelSlice {
   totals: Totals;
 }
 
+function hash(bytes: Uint8Array): Uint8Array {
+  return fromBinary(digest(bytes));
+}
+
 function toChanges(amounts: [entry: number, amount: number][]): OpenChange[] {
   const records = Buffer.alloc(amounts.length * 50);
   for (const [index, [entry, amount]] of amounts.entries()) {
@@ -47,7 +52,9 @@ function entriesOf(tree: Tree): OpenChange[] {
 
 function rootOf(hashes: Uint8Array[]): Uint8Array {
   const half = hashes.length / 2;
-  return half < 1 ? (hashes[0] as Uint8Array) : innerHash(rootOf(hashes.slice(0, half)), rootOf(hashes.slice(half)));
+  return half < 1
+    ? (hashes[0] as Uint8Array)
+    : run(innerHash(rootOf(hashes.slice(0, half)), rootOf(hashes.slice(half))));
 }
 
 /** Publishes whatever it is told to, no-ops included. Every slice must keep at least one entry. */
@@ -97,7 +104,7 @@ export class ModelLedger {
         this.previous.root,
       ],
       ...[root, uint(1, this.sliceBits), hash(table), uint(4, ASSETS.length), hash(ASSET_LIST), ZEROS],
-      ...[keyIdOf(KEY.publicKey), KEY.publicKey],
+      ...[run(keyIdOf(KEY.publicKey)), KEY.publicKey],
     ]);
     this.previous = { hash: hash(header), root };
     this.batches.push({ published: concat([header, KEY.sign(header), table]), slices });

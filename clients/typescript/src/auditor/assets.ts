@@ -1,9 +1,9 @@
 import { concat, preamble, uint } from "../verifier/bytes.js";
 import { isAsset } from "../verifier/commitment.js";
-import type { SignedHeader } from "../verifier/header.js";
 import { decode, type Reader } from "../verifier/reader.js";
 import { demand, unlessRefused } from "../verifier/refusal.js";
 import { digest, fromBinary, toBinary } from "./digest.js";
+import type { SignedHeader } from "./header.js";
 
 export type Assets = readonly string[];
 

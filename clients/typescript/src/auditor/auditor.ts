@@ -1,13 +1,13 @@
 import { concat, preamble, sized, uint } from "../verifier/bytes.js";
-import { follows, type SignedHeader } from "../verifier/header.js";
-import type { Keyring } from "../verifier/keyring.js";
 import { demand, unlessRefused } from "../verifier/refusal.js";
 import type { Form } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
 import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
 import { badSliceEvidence, Halt, haltFor } from "./evidence.js";
+import { follows, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { judgeEvidence } from "./judge.js";
+import type { Keyring } from "./keyring.js";
 import type { Piece } from "./piece.js";
 import { isCoherent, rowOf, type Published } from "./published.js";
 import { applyDelta, decodeDelta } from "./replay.js";

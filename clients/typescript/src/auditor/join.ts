@@ -1,12 +1,12 @@
 import { equal } from "../verifier/bytes.js";
-import { follows, readSignedHeader, type SignedHeader } from "../verifier/header.js";
-import { Keyring } from "../verifier/keyring.js";
 import { decode, decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import type { Form, Trust } from "../verifier/trust.js";
 import { assetsOf, type Assets } from "./assets.js";
 import { Auditor } from "./auditor.js";
 import { haltFor } from "./evidence.js";
+import { follows, readSignedHeader, type SignedHeader } from "./header.js";
+import { Keyring } from "./keyring.js";
 import { loadPiece, type Piece } from "./piece.js";
 import { readPublished, type Published } from "./published.js";
 import { FeedError, hasStatus, type Relay } from "./relay.js";

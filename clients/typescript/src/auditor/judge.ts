@@ -1,12 +1,12 @@
 import { equal, ZEROS } from "../verifier/bytes.js";
 import { readCertificate } from "../verifier/certificate.js";
-import { follows, readSignedHeader, type SignedHeader } from "../verifier/header.js";
-import type { Keyring } from "../verifier/keyring.js";
 import { decode, type Reader } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import { assetsAfter, assetsOf, encodeAssets, readAssets } from "./assets.js";
 import { asBuffer, digest } from "./digest.js";
 import { EVIDENCE, type Fault } from "./evidence.js";
+import { follows, readSignedHeader, type SignedHeader } from "./header.js";
+import type { Keyring } from "./keyring.js";
 import { isCoherent, readPublished, rowOf } from "./published.js";
 import { applyDelta, decodeDelta, hasNoOp, replacedLeaves, type Rule } from "./replay.js";
 import { OPEN_RECORD_BYTES, openChanges } from "./slice.js";

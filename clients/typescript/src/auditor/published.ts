@@ -1,7 +1,7 @@
-import { readSignedHeader, type SignedHeader } from "../verifier/header.js";
 import type { Reader } from "../verifier/reader.js";
 import { demand } from "../verifier/refusal.js";
 import { digest, digestPair, toBinary, ZERO_DIGEST, type Binary } from "./digest.js";
+import { readSignedHeader, type SignedHeader } from "./header.js";
 
 interface Subtree {
   hash: Binary;

@@ -1,13 +1,13 @@
 import { setMaxListeners } from "node:events";
 import { setImmediate as yieldToOthers, setTimeout as sleep } from "node:timers/promises";
 import { equal, toHex } from "../verifier/bytes.js";
-import { readSignedHeader } from "../verifier/header.js";
 import { formatJson } from "../verifier/json.js";
 import { decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import type { Form, Trust } from "../verifier/trust.js";
 import { OwnDamage, type Auditor } from "./auditor.js";
 import { Halt } from "./evidence.js";
+import { readSignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { Join } from "./join.js";
 import { Outbox } from "./outbox.js";

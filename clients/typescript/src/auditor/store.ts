@@ -10,7 +10,7 @@ import {
   writeFileSync,
 } from "node:fs";
 import { dirname, join } from "node:path";
-import { readSignedHeader, type SignedHeader } from "../verifier/header.js";
+import { readSignedHeader, type SignedHeader } from "./header.js";
 import { decode } from "../verifier/reader.js";
 import { Halt } from "./evidence.js";
 

@@ -1,4 +1,5 @@
 import { concat, preamble } from "../verifier/bytes.js";
+import { run } from "../verifier/noble.js";
 import { decodeProofTree, NODE, type ProofNode } from "../verifier/proof.js";
 import { fromBinary, toBinary, type Binary } from "./digest.js";
 import { goesRight, type Change, type Tree } from "./tree.js";
@@ -48,5 +49,5 @@ export function decodeWitness(
     }
   };
   const turns = Array.from({ length: sliceBits }, (_, depth) => (slice >> (sliceBits - 1 - depth)) & 1);
-  return convert(decodeProofTree(bytes, turns));
+  return convert(run(decodeProofTree(bytes, turns)));
 }

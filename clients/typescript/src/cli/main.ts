@@ -4,14 +4,17 @@ import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { parseArgs } from "node:util";
 import { Identity, runAuditor } from "../auditor/index.js";
-import { parseTrust, Refusal, verifyReceipt } from "../verifier/index.js";
+import { parseTrust, Refusal } from "../verifier/index.js";
 import { formatJson } from "../verifier/json.js";
+import { run } from "../verifier/noble.js";
+import { verifyReceipt } from "../verifier/receipt.js";
+import { summary } from "../verifier/summary.js";
 import { asForm } from "../verifier/trust.js";
 import { Conformance } from "./conform.js";
 
 const USAGE = `Usage:
   rootbook-ts verify --trust FILE RECEIPT
-      Check a receipt (- for standard input). Exits 0 if it holds, 1 if not, 2 for any other error.
+      Check a receipt or a joint receipt (- for standard input). Exits 0 if it holds, 1 if not, 2 for any other error.
   rootbook-ts audit --relay HOST:PORT [--relay ...] --ca FILE --trust FILE --key FILE --form open|blind --data DIR
       Audit a live cluster until interrupted. The key is Ed25519, as PKCS#8 PEM.
   rootbook-ts conform
@@ -34,7 +37,7 @@ async function verify(args: string[]): Promise<void> {
   const trust = parseTrust(readOption(values.trust, "--trust"));
   const receipt = positionals[0] === "-" ? await text(process.stdin) : readOption(positionals[0], "RECEIPT");
   try {
-    console.log(formatJson(verifyReceipt(trust, receipt)));
+    console.log(formatJson(summary(run(verifyReceipt(trust, receipt)))));
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;
     console.error(`refused: ${error.message}`);

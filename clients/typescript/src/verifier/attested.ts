@@ -1,38 +1,58 @@
-import { equal } from "./bytes.js";
+import { equal, toHex } from "./bytes.js";
 import { readCosignature, type Cosignature } from "./cosignature.js";
-import { readSignedHeader, type SignedHeader } from "./header.js";
+import { readHeader, withHash, type SignedHeader } from "./header.js";
 import { asBytes, asList } from "./json.js";
-import { Keyring } from "./keyring.js";
+import { LedgerKeys } from "./keyring.js";
 import { decode } from "./reader.js";
-import { demand } from "./refusal.js";
+import { demand, Refusal } from "./refusal.js";
 import { verifySignature } from "./signature.js";
+import { inTurn, type Steps } from "./steps.js";
 import { coversBatch, type Requirement, type Trust, type TrustedAuditor } from "./trust.js";
 
-export interface Attested {
-  header: SignedHeader;
-  /** The keyring after the handovers. */
-  keyring: Keyring;
-  cosigners: number;
-}
-
-interface Vote {
+export interface Vote {
   auditor: TrustedAuditor;
   cosignature: Cosignature;
 }
 
-function checkCosignature(cosignature: Cosignature, header: SignedHeader): void {
-  const { batch, headerHash, lastSlice, key, message, signature } = cosignature;
-  demand(batch === header.batch && equal(headerHash, header.hash), "a cosignature is for another header");
-  demand(lastSlice < 1 << header.sliceBits, "a cosignature names a slice that does not exist");
-  demand(verifySignature(key, message, signature), "a cosignature's signature is wrong");
+/** How many names count for a requirement, on the slice that has the fewest. */
+export interface Tally extends Requirement {
+  names: number;
 }
 
-function countsFor({ open, group }: Requirement, { auditor, cosignature }: Vote): boolean {
+export interface Attested {
+  header: SignedHeader;
+  /** The keyring after the handovers. */
+  keyring: LedgerKeys;
+  cosigners: number;
+  votes: Vote[];
+  tallies: Tally[];
+}
+
+/** Everything that was signed is sound, so more cosignatures may yet mend it. */
+export class TooFewCosigners extends Refusal {
+  constructor(
+    unmet: Tally,
+    readonly tallies: Tally[],
+  ) {
+    super(`a requirement has ${unmet.names} of its ${unmet.atLeast} cosigners`, "too few cosigners");
+  }
+}
+
+function* checkedCosignature(value: unknown, header: SignedHeader): Steps<Cosignature> {
+  const cosignature = decode(asBytes(value, "a cosignature"), readCosignature);
+  const { batch, headerHash, lastSlice, key, message, signature } = cosignature;
+  demand(batch === header.batch && equal(headerHash, header.hash), "a cosignature is for another header", "false");
+  demand(lastSlice < 1 << header.sliceBits, "a cosignature names a slice that does not exist");
+  demand(yield* verifySignature(key, message, signature), "a cosignature's signature is wrong", "false");
+  return cosignature;
+}
+
+export function countsFor({ open, group }: Omit<Requirement, "atLeast">, { auditor, cosignature }: Vote): boolean {
   if (group !== null && !auditor.groups.includes(group)) return false;
   return !open || (cosignature.open && auditor.form === "open");
 }
 
-function fewestNamesOnAnySlice(votes: Vote[], sliceBits: number): number {
+export function fewestNamesOnAnySlice(votes: Vote[], sliceBits: number): number {
   const counts = Array.from({ length: 1 << sliceBits }, (_, slice) => {
     const covering = votes.filter(
       ({ cosignature }) => cosignature.firstSlice <= slice && slice <= cosignature.lastSlice,
@@ -43,22 +63,24 @@ function fewestNamesOnAnySlice(votes: Vote[], sliceBits: number): number {
 }
 
 /** Checks the `header`, `handovers` and `cosignatures` fields of a JSON object. */
-export function verifyAttestedHeader(trust: Trust, fields: Record<string, unknown>): Attested {
-  const asHeader = (value: unknown) => decode(asBytes(value, "a header"), readSignedHeader);
-  const header = asHeader(fields.header);
-  const keyring = Keyring.of(trust).withHandovers(asList(fields.handovers, "handovers").map(asHeader));
-  keyring.checkHeader(header);
+export function* verifyAttestedHeader(trust: Trust, fields: Record<string, unknown>): Steps<Attested> {
+  const asHeader = (value: unknown) => decode(asBytes(value, "a header"), readHeader);
+  const header = yield* withHash(asHeader(fields.header));
+  demand(equal(header.ledger, trust.ledger), "the header is of another ledger", "other ledger");
+  const keyring = yield* LedgerKeys.of(trust).withHandovers(asList(fields.handovers, "handovers").map(asHeader));
+  demand(yield* keyring.trustsHeader(header), `the header of batch ${header.batch} is not trusted`, "untrusted");
 
-  const votes = asList(fields.cosignatures, "cosignatures").flatMap((value) => {
-    const cosignature = decode(asBytes(value, "a cosignature"), readCosignature);
-    checkCosignature(cosignature, header);
-    const auditor = trust.auditors.find(({ key }) => equal(key, cosignature.key));
+  const auditors = new Map(trust.auditors.map((auditor) => [toHex(auditor.key), auditor]));
+  const listed = asList(fields.cosignatures, "cosignatures");
+  const votes = (yield* inTurn(listed, (value) => checkedCosignature(value, header))).flatMap((cosignature) => {
+    const auditor = auditors.get(toHex(cosignature.key));
     return auditor && coversBatch(auditor, header.batch) ? [{ auditor, cosignature }] : [];
   });
-  for (const requirement of trust.require) {
+  const tallies = trust.require.map((requirement) => {
     const counted = votes.filter((vote) => countsFor(requirement, vote));
-    const names = fewestNamesOnAnySlice(counted, header.sliceBits);
-    demand(names >= requirement.atLeast, `a requirement has ${names} of its ${requirement.atLeast} cosigners`);
-  }
-  return { header, keyring, cosigners: fewestNamesOnAnySlice(votes, header.sliceBits) };
+    return { ...requirement, names: fewestNamesOnAnySlice(counted, header.sliceBits) };
+  });
+  const unmet = tallies.find(({ names, atLeast }) => names < atLeast);
+  if (unmet) throw new TooFewCosigners(unmet, tallies);
+  return { header, keyring, cosigners: fewestNamesOnAnySlice(votes, header.sliceBits), votes, tallies };
 }

@@ -1,17 +1,21 @@
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { demand, Refusal } from "./refusal.js";
-
-export { bytesToHex as toHex, utf8ToBytes as utf8 };
+import { demand } from "./refusal.js";
 
 export const ZEROS: Uint8Array = new Uint8Array(32);
 
+const HEX_OF_BYTE = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+const ENCODER = new TextEncoder();
+
+export function toHex(bytes: Uint8Array): string {
+  return bytes.reduce((text, byte) => text + (HEX_OF_BYTE[byte] as string), "");
+}
+
 export function fromHex(text: string): Uint8Array {
-  try {
-    return hexToBytes(text);
-  } catch {
-    throw new Refusal("text is not hex");
-  }
+  demand(text.length % 2 === 0 && !/[^0-9a-fA-F]/.test(text), "text is not hex");
+  return new Uint8Array(text.length / 2).map((_, index) => parseInt(text.slice(2 * index, 2 * index + 2), 16));
+}
+
+export function utf8(text: string): Uint8Array {
+  return ENCODER.encode(text);
 }
 
 /** Takes a list rather than arguments, since a list can be longer than the call stack allows. */
@@ -25,10 +29,6 @@ export function concat(parts: readonly Uint8Array[]): Uint8Array {
   return joined;
 }
 
-export function hash(...parts: Uint8Array[]): Uint8Array {
-  return sha256(concat(parts));
-}
-
 export function equal(a: Uint8Array, b: Uint8Array): boolean {
   return a.length === b.length && a.every((byte, index) => byte === b[index]);
 }
@@ -37,7 +37,7 @@ export function equal(a: Uint8Array, b: Uint8Array): boolean {
 export function uint(width: number, value: bigint | number): Uint8Array {
   const digits = value.toString(16).padStart(width * 2, "0");
   demand(value >= 0 && digits.length === width * 2, `${value} does not fit in ${width} bytes`);
-  return hexToBytes(digits);
+  return fromHex(digits);
 }
 
 export function sized(bytes: Uint8Array): Uint8Array {
@@ -45,5 +45,5 @@ export function sized(bytes: Uint8Array): Uint8Array {
 }
 
 export function preamble(kind: string): Uint8Array {
-  return utf8ToBytes(`RB${kind}\x01`);
+  return utf8(`RB${kind}\x01`);
 }

@@ -2,6 +2,7 @@ import type { Reader } from "./reader.js";
 import { demand, Refusal } from "./refusal.js";
 
 export type Certificate = ReturnType<typeof readCertificate>;
+export type Credential = ReturnType<typeof readCredential>;
 
 function readAccount(reader: Reader): string {
   const bytes = reader.bytes(reader.number(1));
@@ -12,6 +13,14 @@ function readAccount(reader: Reader): string {
   } catch {
     throw new Refusal("the account is not valid UTF-8");
   }
+}
+
+/** What a user is given: the proof key, then its certificate. */
+export function readCredential(reader: Reader) {
+  reader.preamble("U");
+  const proofKey = reader.bytes(32);
+  const start = reader.offset;
+  return { proofKey, certificate: readCertificate(reader), certificateBytes: reader.bytesSince(start) };
 }
 
 export function readCertificate(reader: Reader) {

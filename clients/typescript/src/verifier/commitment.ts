@@ -1,7 +1,6 @@
-import { hmac } from "@noble/hashes/hmac.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { concat, hash, uint, utf8 } from "./bytes.js";
+import { concat, uint, utf8 } from "./bytes.js";
 import { demand } from "./refusal.js";
+import { hash, type Steps } from "./steps.js";
 
 export function accountBytes(account: string): Uint8Array {
   // Encoding would silently turn a lone surrogate into U+FFFD, which is another account.
@@ -22,28 +21,24 @@ export function parseAsset(text: string): string {
   return asset;
 }
 
-export function proofKeyOf(secret: Uint8Array, account: string): Uint8Array {
-  return hmac(sha256, secret, accountBytes(account));
+export function nonceOf(proofKey: Uint8Array, asset: string): Steps<Uint8Array> {
+  return hash(Uint8Array.of(2), proofKey, utf8(asset.padEnd(20, "\0")));
 }
 
-export function nonceOf(proofKey: Uint8Array, asset: string): Uint8Array {
-  return hash(uint(1, 2), proofKey, utf8(asset.padEnd(20, "\0")));
-}
-
-export function tagOf(nonce: Uint8Array, asset: string, account: string): Uint8Array {
-  return hash(uint(1, 3), nonce, uint(1, asset.length), utf8(asset), accountBytes(account));
+export function tagOf(nonce: Uint8Array, asset: string, account: string): Steps<Uint8Array> {
+  return hash(Uint8Array.of(3), nonce, uint(1, asset.length), utf8(asset), accountBytes(account));
 }
 
 export function valueOf(tag: Uint8Array, amount: bigint, asset: string): Uint8Array {
   return concat([tag.subarray(0, 16), uint(16, amount), utf8(asset)]);
 }
 
-export function leafHash(path: Uint8Array, valueHash: Uint8Array): Uint8Array {
-  return hash(uint(1, 0), path, valueHash);
+export function leafHash(path: Uint8Array, valueHash: Uint8Array): Steps<Uint8Array> {
+  return hash(Uint8Array.of(0), path, valueHash);
 }
 
-export function innerHash(left: Uint8Array, right: Uint8Array): Uint8Array {
-  return hash(uint(1, 1), left, right);
+export function innerHash(left: Uint8Array, right: Uint8Array): Steps<Uint8Array> {
+  return hash(Uint8Array.of(1), left, right);
 }
 
 export function bitOf(path: Uint8Array, depth: number): number {

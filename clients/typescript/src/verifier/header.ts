@@ -1,11 +1,14 @@
-import { equal, hash } from "./bytes.js";
+import { equal } from "./bytes.js";
 import type { Reader } from "./reader.js";
 import { demand } from "./refusal.js";
 import { keyIdOf } from "./signature.js";
+import { hash, type Steps } from "./steps.js";
 
-export type SignedHeader = ReturnType<typeof readSignedHeader>;
+/** A signed header as it is read, before any hashing. */
+export type Header = ReturnType<typeof readHeader>;
+export type SignedHeader = Header & { hash: Uint8Array };
 
-export function readSignedHeader(reader: Reader) {
+export function readHeader(reader: Reader) {
   const start = reader.offset;
   reader.preamble("H");
   const fields = {
@@ -27,23 +30,13 @@ export function readSignedHeader(reader: Reader) {
   demand(fields.sliceBits <= 8, "slice_bits is above 8");
   const message = reader.bytesSince(start);
   const signature = reader.bytes(64);
-  return { ...fields, message, signature, hash: hash(message), bytes: reader.bytesSince(start) };
+  return { ...fields, message, signature, bytes: reader.bytesSince(start) };
 }
 
-export function follows(b: SignedHeader, a: SignedHeader): boolean {
-  return (
-    equal(b.ledger, a.ledger) &&
-    b.batch === a.batch + 1n &&
-    equal(b.previous, a.hash) &&
-    equal(b.preRoot, a.postRoot) &&
-    equal(b.keyId, keyIdOf(a.nextKey)) &&
-    b.sliceBits === a.sliceBits &&
-    b.id > a.id &&
-    b.timeMs >= a.timeMs &&
-    (b.assetCount > a.assetCount || (b.assetCount === a.assetCount && equal(b.assets, a.assets)))
-  );
+export function* withHash(header: Header): Steps<SignedHeader> {
+  return { ...header, hash: yield* hash(header.message) };
 }
 
-export function isHandover(header: SignedHeader): boolean {
-  return !equal(keyIdOf(header.nextKey), header.keyId);
+export function* isHandover(header: Header): Steps<boolean> {
+  return !equal(yield* keyIdOf(header.nextKey), header.keyId);
 }

@@ -23,7 +23,7 @@ export function parseJson(text: string): unknown {
   }
 }
 
-/** One line of JSON for a flat object, with bigints as exact numbers. */
+/** One line of JSON for an object, with the bigints among its own fields as exact numbers. */
 export function formatJson(fields: object): string {
   const members = Object.entries(fields).map(
     ([name, value]) => `${JSON.stringify(name)}:${typeof value === "bigint" ? value : JSON.stringify(value)}`,

@@ -44,6 +44,10 @@ export class Reader {
     return this.bytes(this.number(4));
   }
 
+  end(): void {
+    demand(this.remaining === 0, "there are bytes after the end");
+  }
+
   /** A `u32` count, then that many items. Grows as it reads, so a false count allocates nothing. */
   list<T>(read: (reader: Reader) => T): T[] {
     const items: T[] = [];
@@ -56,7 +60,7 @@ export class Reader {
 export function decode<T>(bytes: Uint8Array, read: (reader: Reader) => T): T {
   const reader = new Reader(bytes);
   const value = read(reader);
-  demand(reader.remaining === 0, "there are bytes after the end");
+  reader.end();
   return value;
 }
 

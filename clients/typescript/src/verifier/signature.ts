@@ -1,32 +1,34 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { sha512 } from "@noble/hashes/sha2.js";
-import { concat, equal, hash } from "./bytes.js";
+import { toHex } from "./bytes.js";
+import { equationHolds, hash, type Steps } from "./steps.js";
 
-const { Point } = ed25519;
-const GROUP_ORDER = Point.Fn.ORDER;
+const FIELD_PRIME = (1n << 255n) - 19n;
+const GROUP_ORDER = (1n << 252n) + 27742317777372353535851937790883648493n;
+const Y_OF_ORDER_8 = 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n;
+/** The eight points of order 1, 2, 4 and 8 have only these five `y` between them. */
+const SMALL_ORDER_YS = [1n, FIELD_PRIME - 1n, 0n, Y_OF_ORDER_8, FIELD_PRIME - Y_OF_ORDER_8];
 
-function acceptablePoint(bytes: Uint8Array): typeof Point.BASE | null {
-  try {
-    const point = Point.fromBytes(bytes);
-    return equal(point.toBytes(), bytes) && !point.isSmallOrder() ? point : null;
-  } catch {
-    return null;
-  }
+function littleEndian(bytes: Uint8Array): bigint {
+  return BigInt(`0x${toHex(Uint8Array.from(bytes).reverse())}`);
 }
 
-/** The library's own `verify` multiplies the equation by 8, which the protocol forbids. */
-export function verifySignature(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  if (key.length !== 32 || signature.length !== 64) return false;
-  const encodedR = signature.subarray(0, 32);
-  const a = acceptablePoint(key);
-  const r = acceptablePoint(encodedR);
-  const s = bytesToNumberLE(signature.subarray(32));
-  if (a === null || r === null || s >= GROUP_ORDER) return false;
-  const k = bytesToNumberLE(sha512(concat([encodedR, key, message]))) % GROUP_ORDER;
-  return Point.BASE.multiplyUnsafe(s).equals(r.add(a.multiplyUnsafe(k)));
+/** A point has a second encoding only if `y` is not reduced, or if `x` is 0, and then its order is small. */
+function isCanonicalOfLargeOrder(point: Uint8Array): boolean {
+  const y = BigInt.asUintN(255, littleEndian(point));
+  return y < FIELD_PRIME && !SMALL_ORDER_YS.includes(y);
 }
 
-export function keyIdOf(key: Uint8Array): Uint8Array {
-  return hash(key).subarray(0, 8);
+/** Libraries and browsers differ on odd inputs, so the spec's first three rules are settled here, on the bytes. */
+export function* verifySignature(key: Uint8Array, message: Uint8Array, signature: Uint8Array): Steps<boolean> {
+  return (
+    key.length === 32 &&
+    signature.length === 64 &&
+    isCanonicalOfLargeOrder(key) &&
+    isCanonicalOfLargeOrder(signature.subarray(0, 32)) &&
+    littleEndian(signature.subarray(32)) < GROUP_ORDER &&
+    (yield* equationHolds(key, message, signature))
+  );
+}
+
+export function* keyIdOf(key: Uint8Array): Steps<Uint8Array> {
+  return (yield* hash(key)).subarray(0, 8);
 }

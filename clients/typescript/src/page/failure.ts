@@ -1,0 +1,133 @@
+import type { RefusalKind } from "../verifier/refusal.js";
+
+export interface Explanation {
+  title: string;
+  meaning: string;
+  next: string;
+  /** Nothing suggests a lie, and the same check may well pass later. */
+  isPassing?: true;
+}
+
+export const EXPLANATIONS = {
+  "insecure context": {
+    title: "This page needs a secure address",
+    meaning:
+      "It was opened over plain HTTP. There, others can alter it, and browsers switch off the cryptography that it needs.",
+    next: "Open it with https:// at the start, or use a copy saved on your device. Tell the exchange if its link began with http://.",
+  },
+  "no ed25519": {
+    title: "This browser cannot check the signatures",
+    meaning: "It lacks Ed25519, or does not apply it strictly enough. That says nothing about your balances.",
+    next: "Update the browser and open your link again: Chrome and Edge have Ed25519 from version 137, Firefox from 129 and Safari from 17. The rootbook prove command makes the same check.",
+  },
+  "bad link": {
+    title: "This link is incomplete",
+    meaning:
+      "Part of it is missing or changed, which often happens when a link is copied from a message. Nothing was sent.",
+    next: "Copy the whole link, or get a new one from the exchange.",
+  },
+  "insecure server": {
+    title: "This link is not private",
+    meaning:
+      "It names a server that uses plain HTTP, so others on the network could read your balances. Nothing was sent.",
+    next: "Ask the exchange for a link that starts with https://.",
+  },
+  "bad assets": {
+    title: "These are not asset codes",
+    meaning: "A code has up to 20 letters, digits, dots, dashes or underscores, and one check takes up to 1,000 codes.",
+    next: "Type the codes that the exchange uses, such as BTC, USDT.",
+  },
+  unreachable: {
+    title: "The proof server did not answer",
+    meaning: "It may be down or busy, or you may be offline. That says nothing about your balances.",
+    next: "Check your connection and try again. If it lasts, ask the exchange for a link to another proof server.",
+    isPassing: true,
+  },
+  "batch to come": {
+    title: "That batch is not here yet",
+    meaning: "This proof server has not received the batch that the link names.",
+    next: "Try again in a moment, or check the newest batch that it has.",
+    isPassing: true,
+  },
+  "batch gone": {
+    title: "That batch is too old to ask about",
+    meaning: "Proof servers keep only recent batches and pinned ones. Receipts that you saved for it still hold.",
+    next: "Check the newest batch instead.",
+  },
+  "bad answer": {
+    title: "The server's answer makes no sense",
+    meaning: "It is not an answer to what this page asked. The server may be faulty, or may not be a proof server.",
+    next: "Try again. If it lasts, tell the exchange, and treat your balances as unconfirmed.",
+    isPassing: true,
+  },
+  "false answer": {
+    title: "The server's answer is false",
+    meaning:
+      "What it said about your balances does not match the signed books. It was damaged on the way, or the server is faulty or lying.",
+    next: "Do not rely on it. Try again, and if it lasts, tell the exchange and one of its auditors.",
+  },
+  "bad file": {
+    title: "This is not a receipt",
+    meaning: "The file is something else, or was cut short or damaged.",
+    next: "Choose the .json file just as it was saved, or open your link to get a new receipt.",
+  },
+  "bad trust file": {
+    title: "This trust file cannot be used",
+    meaning: "It is something else, or has a mistake in it. Nothing is checked until there is a sound one.",
+    next: "Mend what the detail below names, or get a new copy from an auditor or regulator, and choose it again.",
+  },
+  "false receipt": {
+    title: "This receipt is false",
+    meaning: "What it claims does not match the signed books. It has been altered or damaged since it was made.",
+    next: "Do not rely on it. Ask whoever gave it to you for the original.",
+  },
+  "other ledger": {
+    title: "The trust file is for another ledger",
+    meaning: "It describes another exchange's books, so it can say nothing about these.",
+    next: "Choose the trust file for this exchange. If you are sure that you did, the link or receipt is not from that exchange.",
+  },
+  untrusted: {
+    title: "The exchange's signature is not trusted",
+    meaning:
+      "No key that the trust file accepts signed this batch. Either it is forged, or the trust file is out of date.",
+    next: "Do not rely on it. Get the current trust file from an auditor or regulator, and check again.",
+  },
+  uncertified: {
+    title: "The exchange has not vouched for this proof key",
+    meaning:
+      "No key that the trust file accepts certified it, so an empty result proves nothing: any made-up key finds no balance.",
+    next: "Get a new link from the exchange. If that fails too, get the current trust file from an auditor or regulator.",
+  },
+  "too few cosigners": {
+    title: "Too few auditors have cosigned",
+    meaning:
+      "The exchange signed this batch, but not all the auditors that the trust file demands have. They may be late or offline, or may have refused.",
+    next: "Treat the balances as unconfirmed, and try again with your link in a minute. If it lasts, ask the auditors why.",
+    isPassing: true,
+  },
+  unexpected: {
+    title: "This page ran into a fault of its own",
+    meaning: "The check did not finish. That says nothing about your balances.",
+    next: "Try another browser or the rootbook prove command, and report the detail below.",
+  },
+} satisfies Record<string, Explanation>;
+
+export type Cause = keyof typeof EXPLANATIONS;
+
+export class Failure extends Error {
+  override name = "Failure";
+
+  constructor(
+    readonly kind: Cause,
+    detail = "",
+  ) {
+    super(detail);
+  }
+}
+
+/** The same refusal means one thing of a server's answer, and another of a file. */
+export function causeOf(kind: RefusalKind, source: "server" | "file"): Cause {
+  if (kind === "malformed") return source === "server" ? "bad answer" : "bad file";
+  if (kind === "false") return source === "server" ? "false answer" : "false receipt";
+  return kind;
+}

@@ -1,0 +1,52 @@
+import { equal, fromHex } from "../verifier/bytes.js";
+import { readCredential, type Credential } from "../verifier/certificate.js";
+import { parseAsset } from "../verifier/commitment.js";
+import { decode } from "../verifier/reader.js";
+import { demand, Refusal } from "../verifier/refusal.js";
+import { hash, type Steps } from "../verifier/steps.js";
+import { Failure } from "./failure.js";
+
+const MOST_ASSETS = 1_000;
+
+export interface Link {
+  /** The proof server's base address. It has no fragment, so it is safe to request. */
+  server: URL;
+  account: string;
+  credential: Credential;
+  /** Empty if the user has yet to name them. */
+  assets: string[];
+  batch: bigint | null;
+}
+
+export function parseAssets(text: string): string[] {
+  const names = text.split(/[\s,;]+/).filter((name) => name !== "");
+  const assets = [...new Set(names.map(parseAsset))];
+  demand(assets.length <= MOST_ASSETS, `there are ${assets.length} assets, and the most is ${MOST_ASSETS}`);
+  return assets;
+}
+
+export function serverOf(address: string): URL {
+  const server = new URL(".", address);
+  const isLoopback = ["127.0.0.1", "localhost", "[::1]"].includes(server.hostname) || server.origin === location.origin;
+  if (server.protocol !== "https:" && !isLoopback) throw new Failure("insecure server");
+  return server;
+}
+
+/** Reads `SERVER/#account=A&key=K&assets=BTC,USDT&batch=N`. No reason that it gives quotes the link. */
+export function* parseLink(address: string): Steps<Link> {
+  try {
+    demand(/^https?:\/\//i.test(address) && URL.canParse(address), "it does not start with a proof server's address");
+    const fields = new URLSearchParams(new URL(address).hash.slice(1));
+    const [key, batch] = [fields.get("key"), fields.get("batch")];
+    demand(key !== null, "it has no key");
+    const credential = decode(fromHex(key), readCredential);
+    const { account, proofKeyHash } = credential.certificate;
+    demand(equal(proofKeyHash, yield* hash(credential.proofKey)), "its key does not match its certificate");
+    demand(fields.get("account") === account, "its key is for another account");
+    demand(batch === null || (/^\d{1,20}$/.test(batch) && BigInt(batch) < 1n << 64n), "its batch is not a number");
+    const assets = parseAssets(fields.get("assets") ?? "");
+    return { server: serverOf(address), account, credential, assets, batch: batch === null ? null : BigInt(batch) };
+  } catch (error) {
+    throw error instanceof Refusal ? new Failure("bad link", error.message) : error;
+  }
+}

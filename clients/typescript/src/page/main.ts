@@ -1,0 +1,91 @@
+import { Checker, type State } from "./checker.js";
+import { byId, download, html } from "./dom.js";
+import { trustView } from "./trust-file.js";
+
+const home = location.protocol === "file:" ? null : new URL(".", location.href);
+const outcome = byId("outcome", HTMLElement);
+const assets = byId("assets", HTMLInputElement);
+const saveTrust = byId("save-trust", HTMLButtonElement);
+const checker = new Checker(home, show);
+
+function show(view: HTMLElement, { subject, trustFile }: State): void {
+  const link = typeof subject === "object" ? subject : null;
+  const file = trustFile === "faulty" ? null : trustFile;
+  outcome.replaceChildren(view);
+  byId("trust-in-use", HTMLElement).replaceChildren(html("div", { class: "prose" }, ...trustView(file, home !== null)));
+  byId("assets-form", HTMLElement).hidden = link === null;
+  // What the user typed stays, so that a slip can be mended.
+  if (link && assets.value === "") assets.value = link.assets.join(", ");
+  saveTrust.hidden = file === null || file.isOwn;
+  saveTrust.onclick = () => {
+    if (file) download("trust.json", file.text);
+  };
+  // Moving the focus is what tells a screen reader of the outcome.
+  if (subject !== null || view.id === "failure") view.querySelector("h1")?.focus();
+}
+
+function openLink(address: string): void {
+  assets.value = "";
+  checker.openLink(address);
+}
+
+/** The key leaves the address bar and the tab's history before anything else happens. */
+function takeLinkFromAddressBar(): void {
+  const { href, hash, pathname, search } = location;
+  history.replaceState(null, "", pathname + search);
+  if (hash === "") checker.update();
+  else openLink(href);
+}
+
+function onSubmit(id: string, act: () => void): void {
+  byId(id, HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    act();
+  });
+}
+
+function onChoose(id: string, act: (file: File) => void): void {
+  const input = byId(id, HTMLInputElement);
+  input.addEventListener("change", () => {
+    const file = input.files?.[0];
+    // Otherwise choosing the same file again, once mended, would be no change.
+    input.value = "";
+    if (file) act(file);
+  });
+}
+
+onSubmit("assets-form", () => {
+  checker.askAbout(assets.value);
+});
+onSubmit("link-form", () => {
+  const input = byId("link", HTMLInputElement);
+  openLink(input.value);
+  input.value = "";
+});
+onChoose("receipt-file", (file) => {
+  checker.openFiles([file]);
+});
+onChoose("trust-file", (file) => {
+  checker.useTrustFile(file);
+});
+
+addEventListener("dragover", (event) => {
+  if (!event.dataTransfer?.types.includes("Files")) return;
+  event.preventDefault();
+  document.body.classList.add("dropping");
+});
+addEventListener("dragleave", () => {
+  document.body.classList.remove("dropping");
+});
+addEventListener("drop", (event) => {
+  document.body.classList.remove("dropping");
+  const files = Array.from(event.dataTransfer?.files ?? []);
+  if (files.length === 0) return;
+  event.preventDefault();
+  checker.openFiles(files);
+});
+
+byId("independence", HTMLElement).hidden = home === null;
+byId("provenance", HTMLElement).textContent = home ? `Served by ${home.host}` : "Your saved copy";
+addEventListener("hashchange", takeLinkFromAddressBar);
+takeLinkFromAddressBar();

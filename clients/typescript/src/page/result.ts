@@ -1,0 +1,160 @@
+import { toHex } from "../verifier/bytes.js";
+import { formatJson } from "../verifier/json.js";
+import type { Proven, ProvenEntry } from "../verifier/receipt.js";
+import { auditorsCard } from "./auditors.js";
+import { button, card, download, html, note, quoted, verdict, type Child } from "./dom.js";
+import { pathCard } from "./path.js";
+import { balancesOnly, type Receipt } from "./receipts.js";
+import { demandsNoAuditor, type TrustFile } from "./trust-file.js";
+import { amount, count, duration, moment } from "./words.js";
+
+/** Well past any honest delay or clock error, on an exchange that closes batches all day. */
+const SUSPECT_AGE_MS = 10 * 60_000;
+const FEW_ROWS = 12;
+
+export interface Result {
+  proven: Proven;
+  receipt: Receipt;
+  trustFile: TrustFile;
+  /** What was checked: the newest batch, one that the link names, or a saved receipt. */
+  subject: "newest" | "named" | "file";
+}
+
+function balanceRow({ asset, balance }: ProvenEntry): HTMLElement {
+  const value = balance === null ? html("span", { class: "none" }, "No balance") : amount(balance);
+  return html("tr", {}, html("th", { scope: "row" }, asset), html("td", {}, value));
+}
+
+function balanceTable({ entries }: Proven): Child[] {
+  const table = (rows: ProvenEntry[]) =>
+    html("table", { class: "balances", "aria-label": "Balances" }, html("tbody", {}, ...rows.map(balanceRow)));
+  const sorted = [...entries].sort((a, b) => Number(a.balance === null) - Number(b.balance === null));
+  const rest = sorted.slice(FEW_ROWS);
+  if (rest.length === 0) return [table(sorted)];
+  const held = count(rest.filter(({ balance }) => balance !== null).length, "has a balance", "have a balance");
+  return [
+    table(sorted.slice(0, FEW_ROWS)),
+    html("details", {}, html("summary", {}, `${count(rest.length, "more asset")}, of which ${held}`), table(rest)),
+  ];
+}
+
+/** A server can lie about `stale`, but not about the signed time, so that is held against this device's clock. */
+function freshness({ proven, subject }: Result): { text: string; isDoubtful: boolean } {
+  const ageMs = Date.now() - Number(proven.header.timeMs);
+  const doubt = (text: string) => ({ text, isDoubtful: true });
+  const calm = (text: string) => ({ text, isDoubtful: false });
+  if (ageMs < -SUSPECT_AGE_MS)
+    return doubt(
+      `This batch is dated ${duration(-ageMs)} in the future. Either this device's clock is wrong, or the exchange's is.`,
+    );
+  const age = `${duration(Math.max(0, ageMs))} old`;
+  if (subject === "file")
+    return calm(
+      `This receipt is ${age}, and says nothing of later changes.${proven.stale ? " The server was stale when it was made, so newer batches may already have existed." : ""}`,
+    );
+  if (subject === "named")
+    return calm(`The link asked for this batch, which was ${age} when checked. There may be newer ones.`);
+  if (proven.stale)
+    return doubt(
+      `This answer is stale: the server could not confirm that its batch, ${age}, is the newest. Recent trades may be missing, so check again in a minute.`,
+    );
+  if (ageMs > SUSPECT_AGE_MS)
+    return doubt(
+      `The server calls this batch current, but it is ${age}. If you have traded since, ask the exchange why its books are behind.`,
+    );
+  return calm(`Up to date, says the server. It was ${age} when checked.`);
+}
+
+function summaryCard(result: Result): HTMLElement {
+  const { proven, trustFile, subject } = result;
+  const { account, entries, header, cosigners } = proven;
+  const held = entries.filter(({ balance }) => balance !== null).length;
+  const { text, isDoubtful } = freshness(result);
+  const isUnaudited = demandsNoAuditor(trustFile.trust);
+  const finding =
+    held === 0
+      ? "The books show no balance"
+      : held === 1
+        ? "Your balance is in the books"
+        : "Your balances are in the books";
+  const title = (subject === "file" ? "This receipt holds" : finding) + (isDoubtful ? ", but may be out of date" : "");
+  const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
+  return html(
+    "section",
+    { id: "summary", class: "card" },
+    verdict(
+      isDoubtful || isUnaudited ? "caution" : held === 0 ? "quiet" : "good",
+      title,
+      `Signed by the exchange, cosigned by ${count(cosigners, "auditor")}, and checked on this device against ${trustFile.isOwn ? "your own" : "the exchange's"} trust file.`,
+    ),
+    isDoubtful ? note("caution", text) : null,
+    isUnaudited
+      ? note("caution", "The trust file demands no auditor, so the exchange's word alone is enough to pass.")
+      : null,
+    html("p", { class: "account" }, "Account ", html("b", {}, quoted(account))),
+    ...balanceTable(proven),
+    html(
+      "p",
+      { class: "aside" },
+      subject === "file"
+        ? "Make sure that this is the account you expected. It may hold other assets too."
+        : "Only you can tell whether this is what you are owed. If it is not, save the receipt and take it to the exchange or its regulator.",
+    ),
+    html(
+      "dl",
+      {},
+      fact("Batch", `${header.batch}, of ${moment(header.timeMs)}`),
+      isDoubtful ? null : fact("Freshness", text),
+      fact("Root", html("code", {}, toHex(header.postRoot))),
+    ),
+  );
+}
+
+function receiptCard({ proven, receipt }: Result): HTMLElement {
+  const { entries, header } = proven;
+  const absences = entries.filter(({ balance }) => balance === null).length;
+  const saver = (suffix: string, make: () => Receipt) => () => {
+    download(`receipt-${header.batch}${suffix}.json`, `${formatJson(make())}\n`);
+  };
+  const hasBalances = absences < entries.length;
+  const saveBalances = button(
+    "Save receipt",
+    "primary",
+    saver("", () => balancesOnly(proven, receipt)),
+  );
+  const saveWhole = button(
+    "Save receipt with proof key",
+    hasBalances ? "plain" : "primary",
+    saver("-with-key", () => receipt),
+  );
+  return card(
+    "receipt",
+    "Keep the proof",
+    html(
+      "p",
+      {},
+      "A receipt and the trust file prove this to anyone, offline and for ever.",
+      hasBalances ? " Whoever you show it to can also follow these balances from now on." : null,
+    ),
+    hasBalances ? saveBalances : null,
+    ...(absences === 0
+      ? []
+      : [
+          note(
+            "caution",
+            "To prove “No balance”, a receipt must carry your proof key. Whoever gets that file can see all your balances, now and later.",
+          ),
+          saveWhole,
+        ]),
+  );
+}
+
+export function resultView(result: Result): HTMLElement {
+  const { proven, trustFile, subject } = result;
+  return html(
+    "div",
+    { class: "result" },
+    html("div", { class: "stack" }, summaryCard(result), subject === "file" ? null : receiptCard(result)),
+    html("div", { class: "stack" }, auditorsCard(proven, trustFile.trust), pathCard(proven)),
+  );
+}

@@ -1,0 +1,118 @@
+import { TooFewCosigners, verifyAttestedHeader } from "../verifier/attested.js";
+import { equal, toHex } from "../verifier/bytes.js";
+import { nonceOf, tagOf } from "../verifier/commitment.js";
+import { asList, asObject, asU64, formatJson, parseJson } from "../verifier/json.js";
+import { demand } from "../verifier/refusal.js";
+import { inTurn } from "../verifier/steps.js";
+import type { Trust } from "../verifier/trust.js";
+import { runInBrowser } from "../verifier/webcrypto.js";
+import { Failure, type Cause } from "./failure.js";
+import type { Link } from "./link.js";
+import { entryFields, MOST_JSON_BYTES, type Receipt } from "./receipts.js";
+
+const TIMEOUT_MS = 20_000;
+const COSIGNATURE_WAIT_MS = 5_000;
+const COSIGNATURE_POLL_MS = 250;
+
+type Refusals = Partial<Record<number, Cause>>;
+const OF_A_BATCH: Refusals = { 404: "batch to come", 410: "batch gone" };
+
+function readBounded(response: Response): Promise<string> {
+  let bytes = 0;
+  const meter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, stream) {
+      bytes += chunk.length;
+      if (bytes > MOST_JSON_BYTES) stream.error(new Error("the answer is too large"));
+      else stream.enqueue(chunk);
+    },
+  });
+  return new Response(response.body?.pipeThrough(meter)).text();
+}
+
+/** The page's only use of the network. */
+async function ask(url: URL, refusals: Refusals, body?: string): Promise<string> {
+  let response: Response, text: string;
+  try {
+    response = await fetch(url, {
+      // With no content type of its own, a request from a saved page needs no preflight.
+      ...(body === undefined ? {} : { method: "POST", body }),
+      cache: "no-store",
+      credentials: "omit",
+      redirect: "error",
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    text = await readBounded(response);
+  } catch (error) {
+    throw new Failure("unreachable", `${url.host}: ${String(error)}`);
+  }
+  if (response.ok) return text;
+  const cause =
+    refusals[response.status] ?? (response.status >= 500 || response.status === 429 ? "unreachable" : "bad answer");
+  throw new Failure(cause, `${url.host} answered ${response.status}: ${text}`);
+}
+
+export function fetchTrustFile(server: URL): Promise<string> {
+  return ask(new URL("v1/trust", server), {});
+}
+
+/** The server counts cosigners by its own trust file and knows no groups, so its wait is only a first guess. */
+async function fetchAttestedHeader(server: URL, batch: bigint, trust: Trust): Promise<Record<string, unknown>> {
+  const deadline = performance.now() + COSIGNATURE_WAIT_MS;
+  const wanted = Math.min(trust.auditors.length, Math.max(0, ...trust.require.map(({ atLeast }) => Number(atLeast))));
+  const url = new URL(`v1/roots/${batch}?cosigners=${wanted}&wait_ms=${COSIGNATURE_WAIT_MS}`, server);
+  for (;;) {
+    const { header, handovers, cosignatures } = asObject(parseJson(await ask(url, OF_A_BATCH)), "the answer");
+    const attested = { header, handovers, cosignatures };
+    try {
+      await runInBrowser(verifyAttestedHeader(trust, attested));
+      return attested;
+    } catch (error) {
+      if (!(error instanceof TooFewCosigners) || performance.now() > deadline) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, COSIGNATURE_POLL_MS));
+  }
+}
+
+/** Gives a receipt that is still to be verified. Only tags are sent, and the proof key cannot be found from them. */
+export async function fetchReceipt(link: Link, trust: Trust): Promise<Receipt> {
+  const { server, account, credential } = link;
+  demand(equal(credential.certificate.ledger, trust.ledger), "the link's key is for another ledger", "other ledger");
+  const asked = await runInBrowser(
+    inTurn(link.assets, function* (asset) {
+      const nonce = yield* nonceOf(credential.proofKey, asset);
+      return { asset, nonce: toHex(nonce), tag: toHex(yield* tagOf(nonce, asset, account)) };
+    }),
+  );
+  const tags = asked.map(({ tag }) => tag);
+  const text = await (link.batch === null
+    ? ask(new URL("v1/proofs?catch_up=true", server), {}, formatJson({ tags }))
+    : ask(new URL("v1/proofs", server), OF_A_BATCH, formatJson({ tags, batch: link.batch })));
+
+  const answer = asObject(parseJson(text), "the answer");
+  const batch = asU64(answer.batch, "batch");
+  const balances = asList(answer.balances, "balances");
+  demand(batch === (link.batch ?? batch), "the answer is for another batch");
+  demand(balances.length === asked.length, "the answer has the wrong number of balances");
+  demand(
+    balances.every((balance) => typeof balance === "string"),
+    "a balance is not a string",
+  );
+  const entries = asked.map(({ asset, nonce }, index) => ({
+    asset,
+    balance: balances[index] === "0" ? null : balances[index],
+    nonce,
+  }));
+  const hasAbsence = entries.some(({ balance }) => balance === null);
+  return {
+    version: 1,
+    account,
+    ...entryFields(entries),
+    batch,
+    root: answer.root,
+    stale: answer.stale,
+    reveals_proof_key: hasAbsence,
+    ...(hasAbsence && { proof_key: toHex(credential.proofKey), certificate: toHex(credential.certificateBytes) }),
+    proof: answer.proof,
+    ...(await fetchAttestedHeader(server, batch, trust)),
+  };
+}
