@@ -3,13 +3,16 @@
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
-use rootbook_wire::{Credentials, Exposure, Role};
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_wire::{Credentials, Exposure, PublicCertificate, Role};
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
+
+/// Where a proof server's HTTPS certificate from the cluster's own authority goes.
+pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
 
 const PREFACE: &str =
     "# One Rootbook node. `rootbook node FOLDER --settings` shows what else can be set.\n\n";
@@ -143,7 +146,7 @@ impl Public {
     }
 
     pub fn write_certificate(&mut self, folder: &Folder, issued: &Credentials) -> Result<()> {
-        let (certificate, key) = ("public-cert.pem", "public-key.pem");
+        let (certificate, key) = (ISSUED_PUBLIC_CERTIFICATE, "public-key.pem");
         (self.certificate, self.key) = (Some(certificate.into()), Some(key.into()));
         folder.write(certificate, &issued.certificate_pem, Readers::Anyone)?;
         folder.write(key, &issued.key_pem, Readers::Owner)
@@ -151,10 +154,11 @@ impl Public {
 
     pub fn exposure(&self, folder: &Folder) -> Result<Exposure> {
         Ok(match (&self.certificate, &self.key) {
-            (Some(certificate), Some(key)) => Exposure::Tls {
-                chain_pem: files::read(&folder.0.join(certificate))?,
-                key_pem: files::read(&folder.0.join(key))?,
-            },
+            (Some(certificate), Some(key)) => {
+                let [chain, key] = [certificate, key].map(|file| files::read(&folder.0.join(file)));
+                let usable = PublicCertificate::new(&chain?, &key?);
+                Exposure::Tls(usable.context("in `public.certificate` or `public.key`")?)
+            }
             (None, None) if self.behind_proxy => Exposure::BehindProxy,
             (None, None) => Exposure::Loopback,
             _ => bail!("`public.certificate` and `public.key` go together"),

@@ -9,6 +9,7 @@
 //! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
 //! [`Supervisor`] runs them all. `docs/files.md` lists every file.
 
+mod certificates;
 mod check;
 mod cluster;
 mod config;
@@ -23,11 +24,15 @@ mod plan;
 mod process;
 mod provers;
 mod readiness;
+mod reload;
 mod roles;
 mod seat;
+mod service;
 mod signing;
+mod spare;
 mod supervisor;
 
+pub use certificates::Rotated;
 pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};

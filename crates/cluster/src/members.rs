@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
-use rootbook_wire::{Authority, Member, NodeKey, Part, Role, Roster};
+use rootbook_wire::{Member, NodeKey, Part, Role, Roster};
 
 use crate::Cluster;
-use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
+use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
@@ -68,15 +68,13 @@ impl Cluster {
             member.name
         );
         members.push(member);
-        let roster = Roster::new(members)?;
+        let roster = self.roster()?.with_members(members)?;
         trust.auditors.push(auditor);
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
         if !pack.0.exists() {
             files::make_private_folder(&pack.0)?;
         }
-        let authority = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
-        pack.write(folder::AUTHORITY, authority, Readers::Anyone)?;
         self.publish(&roster, &trust)?;
         Ok(pack.0)
     }
@@ -98,7 +96,7 @@ impl Cluster {
         for key in keys {
             key.last_batch = Some(key.last_batch.map_or(last_batch, |set| set.min(last_batch)));
         }
-        let roster = Roster::new(members)?;
+        let roster = self.roster()?.with_members(members)?;
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
         self.publish(&roster, &trust)
     }
@@ -122,17 +120,18 @@ impl Cluster {
         let folder = self.folder(name);
         let mut config = Config::read(&folder)?;
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
-        let authority = Authority::new(self.folder(EXCHANGE).key(AUTHORITY_KEY)?);
-        folder.write_credentials(&authority.issue(name, &[host.to_owned()], &key)?)?;
+        folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
         config.write(&folder)?;
-        self.publish(&Roster::new(members)?, &self.trust()?)
+        self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
     }
 
     /// The exchange's own copies go last, so an unfinished change shows as not made.
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
         let others = roster.members().iter().filter(|member| member.role != Role::Exchange);
+        let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
         for folder in others.map(|member| self.folder(&member.name)) {
             if folder.0.is_dir() {
+                folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
                 folder.write_trust(trust)?;
                 folder.write_roster(roster)?;
             }
@@ -150,7 +149,7 @@ impl Cluster {
 }
 
 /// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
-fn set_requirement(
+pub(crate) fn set_requirement(
     trust: &mut Trust,
     at_least: Option<usize>,
     roster: &Roster,

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_host::Host;
-use rootbook_protocol::Trust;
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -15,8 +14,8 @@ use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
 use crate::roles::Part;
+use crate::{reload, service};
 
-const RELOAD_PERIOD: Duration = Duration::from_millis(500);
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
 /// On a shared machine, auditors give way to the nodes that people are waiting for.
@@ -96,7 +95,12 @@ impl Node {
             .claim_data(|data| Host::real(data, self.config.machine.compute_threads()))?;
         let host = (self.wrap_host)(&self.folder.0, host)?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
-        tokio::spawn(reload(self.folder.clone(), transport.clone(), trust));
+        tokio::spawn(reload::membership(self.folder.clone(), transport.clone()));
+        tokio::spawn(reload::trust(self.folder.clone(), trust));
+        if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
+            tokio::spawn(reload::public_certificate(&self.folder, public, exposure));
+        }
+        tokio::spawn(service::report(transport.clone()));
 
         let shutdown = CancellationToken::new();
         let overdue = async {
@@ -133,7 +137,7 @@ impl Node {
         ensure!(member.role == *role, "`role`: {name} is enrolled as {}, not {role}", member.role);
         let key = self.folder.key(folder::KEY)?.public();
         ensure!(
-            member.key == key,
+            member.key == key || roster.second_key(name) == Some(key),
             "{} is not the key that the roster lists for {name}",
             folder::KEY
         );
@@ -142,45 +146,4 @@ impl Node {
             None => transport,
         })
     }
-}
-
-/// Takes up changes to the roster and the trust file. A faulty file leaves the last good one in force.
-async fn reload(folder: Folder, transport: Transport, trust: watch::Sender<Arc<Trust>>) {
-    let mut seen = None;
-    loop {
-        tokio::time::sleep(RELOAD_PERIOD).await;
-        let (folder, transport, trust) = (folder.clone(), transport.clone(), trust.clone());
-        let look = move || {
-            let files =
-                [folder::ROSTER, folder::TRUST].map(|name| std::fs::read(folder.file(name)).ok());
-            if seen.as_ref() != Some(&files)
-                && let Err(error) = take_up(&folder, &transport, &trust)
-            {
-                tracing::error!("a changed file is ignored: {:?}", format!("{error:#}"));
-            }
-            Some(files)
-        };
-        let Ok(files) = tokio::task::spawn_blocking(look).await else { return };
-        seen = files;
-    }
-}
-
-fn take_up(
-    folder: &Folder,
-    transport: &Transport,
-    trust: &watch::Sender<Arc<Trust>>,
-) -> Result<()> {
-    let roster = folder.roster().map(|roster| {
-        if roster != *transport.roster() {
-            tracing::info!(members = roster.members().len(), "the roster has changed");
-            transport.set_roster(roster);
-        }
-    });
-    let (old, new) = (trust.borrow().clone(), folder.trust()?);
-    ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
-    if new != *old {
-        tracing::info!(auditors = new.auditors.len(), "the trust file has changed");
-        trust.send_replace(Arc::new(new));
-    }
-    roster
 }

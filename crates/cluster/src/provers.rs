@@ -4,10 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::SliceRange;
-use rootbook_wire::{Authority, Member, NodeKey, Part, Role, Roster};
+use rootbook_wire::{Member, NodeKey, Part, Role};
 
 use crate::Cluster;
-use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
 use crate::files::Draft;
 use crate::folder::Folder;
 use crate::plan::{MOST_PROVERS, address, parse_address};
@@ -61,11 +60,10 @@ impl Cluster {
         let key = NodeKey::generate();
         let mut members = old.members().to_vec();
         members.push(seat.member(&key));
-        let roster = Roster::new(members)?;
+        let roster = old.with_members(members)?;
 
         let path = self.folder(&name).0;
-        let (draft, exchange) = (Draft::of(&path)?, self.folder(EXCHANGE));
-        let authority = Authority::new(exchange.key(AUTHORITY_KEY)?);
+        let (draft, authority) = (Draft::of(&path)?, self.authority()?);
         seat.furnish(&Folder(draft.path().to_owned()), &key, &authority, None)?;
         draft.finish()?;
         if seat.needs_public_tls() {
@@ -81,7 +79,7 @@ impl Cluster {
         let mut members = self.roster()?.members().to_vec();
         let place = members.iter().position(|one| one.name == name && one.role == Role::Prover);
         members.remove(place.with_context(|| format!("{name} is not a proof server"))?);
-        let roster = Roster::new(members)?;
+        let roster = self.roster()?.with_members(members)?;
         if let Some(gap) =
             self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))
         {

@@ -41,7 +41,7 @@ pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
 pub use connection::{Limits, upgrade};
 pub use http::{Method, StatusCode, header};
 pub use peer::Peer;
-pub use public::{Exposure, PublicServer};
+pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{
     declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,

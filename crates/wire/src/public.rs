@@ -4,13 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rootbook_host::{Listener, Network, Stream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::{accept_all, speak_http, turn_away};
-use crate::{Limits, Refusal, Request, Response, tls};
+use crate::{CredentialError, Limits, Refusal, Request, Response, tls};
 
 const BUFFER_BYTES: usize = 32 * 1024;
 
@@ -23,12 +24,32 @@ pub enum Exposure {
     /// Plain HTTP on any address, because the operator declared a proxy that ends TLS.
     BehindProxy,
     /// TLS with the operator's own certificate.
-    Tls { chain_pem: String, key_pem: String },
+    Tls(PublicCertificate),
+}
+
+/// A chain and its key. Clones are one, so it can be renewed under a running server.
+#[derive(Clone)]
+pub struct PublicCertificate(Arc<Mutex<TlsAcceptor>>);
+
+impl PublicCertificate {
+    pub fn new(chain_pem: &str, key_pem: &str) -> Result<Self, CredentialError> {
+        Ok(Self(Arc::new(Mutex::new(tls::public_server(chain_pem, key_pem)?))))
+    }
+
+    /// Connections under way go on.
+    pub fn renew(&self, chain_pem: &str, key_pem: &str) -> Result<(), CredentialError> {
+        *self.0.lock() = tls::public_server(chain_pem, key_pem)?;
+        Ok(())
+    }
+
+    fn acceptor(&self) -> TlsAcceptor {
+        self.0.lock().clone()
+    }
 }
 
 pub struct PublicServer {
     listener: Box<dyn Listener>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<PublicCertificate>,
     limits: Limits,
 }
 
@@ -46,9 +67,7 @@ impl PublicServer {
                 )));
             }
             Exposure::Loopback | Exposure::BehindProxy => None,
-            Exposure::Tls { chain_pem, key_pem } => {
-                Some(tls::public_server(chain_pem, key_pem).map_err(io::Error::other)?)
-            }
+            Exposure::Tls(certificate) => Some(certificate.clone()),
         };
         Ok(Self { listener: crate::transport::listen(network, address).await?, tls, limits })
     }
@@ -66,7 +85,7 @@ impl PublicServer {
         let Self { listener, tls, limits } = self;
         let handler = Arc::new(handler);
         let attend = |stream, room: Result<(), Refusal>| {
-            let (tls, handler) = (tls.clone(), handler.clone());
+            let (tls, handler) = (tls.as_ref().map(PublicCertificate::acceptor), handler.clone());
             async move {
                 let stream: Box<dyn Stream> = match tls {
                     None => Box::new(stream),

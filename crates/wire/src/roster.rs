@@ -1,6 +1,6 @@
 //! Who belongs to the cluster, and as what.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rootbook_protocol::SliceRange;
@@ -103,13 +103,21 @@ impl Member {
 #[serde(try_from = "Unchecked")]
 pub struct Roster {
     members: Vec<Member>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    second_keys: BTreeMap<String, SecondKey>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Unchecked {
     members: Vec<Member>,
+    #[serde(default)]
+    second_keys: BTreeMap<String, SecondKey>,
 }
+
+/// While a member changes its key it has two, since rosters reach machines at different times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct SecondKey(#[serde(with = "hex")] [u8; 32]);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RosterError {
@@ -137,7 +145,41 @@ impl Roster {
                 return Err(RosterError::RepeatedKey(name.clone()));
             }
         }
-        Ok(Self { members })
+        Ok(Self { members, second_keys: BTreeMap::new() })
+    }
+
+    /// Lets the member `name` use `key` as well as its own.
+    pub fn set_second_key(&mut self, name: &str, key: [u8; 32]) -> Result<(), RosterError> {
+        if self.admit(&key).is_some_and(|holder| holder.name != name) {
+            return Err(RosterError::RepeatedKey(name.into()));
+        }
+        self.second_keys.insert(name.into(), SecondKey(key));
+        Ok(())
+    }
+
+    pub fn second_key(&self, name: &str) -> Option<[u8; 32]> {
+        self.second_keys.get(name).map(|second| second.0)
+    }
+
+    /// A roster of `members`, in which those whose key is unchanged keep their second one.
+    pub fn with_members(&self, members: Vec<Member>) -> Result<Self, RosterError> {
+        let mut roster = Self::new(members)?;
+        for (name, second) in &self.second_keys {
+            if roster.named(name).is_some_and(|now| self.with_key(&now.key).is_some()) {
+                roster.set_second_key(name, second.0)?;
+            }
+        }
+        Ok(roster)
+    }
+
+    /// The member that may use `key`, with that as its `key`.
+    pub fn admit(&self, key: &[u8; 32]) -> Option<Member> {
+        let holder = self.members.iter().find(|member| self.may_use(member, key))?;
+        Some(Member { key: *key, ..holder.clone() })
+    }
+
+    fn may_use(&self, member: &Member, key: &[u8; 32]) -> bool {
+        member.key == *key || self.second_key(&member.name) == Some(*key)
     }
 
     pub fn members(&self) -> &[Member] {
@@ -164,7 +206,8 @@ impl Roster {
 
     /// Whether a connection that was admitted as `member` may go on.
     pub(crate) fn still_admits(&self, member: &Member) -> bool {
-        self.named(&member.name).is_some_and(|now| (now.role, now.key) == (member.role, member.key))
+        let now = self.named(&member.name);
+        now.is_some_and(|now| now.role == member.role && self.may_use(now, &member.key))
     }
 }
 
@@ -172,7 +215,11 @@ impl TryFrom<Unchecked> for Roster {
     type Error = RosterError;
 
     fn try_from(unchecked: Unchecked) -> Result<Self, RosterError> {
-        Self::new(unchecked.members)
+        let mut roster = Self::new(unchecked.members)?;
+        for (name, second) in unchecked.second_keys {
+            roster.set_second_key(&name, second.0)?;
+        }
+        Ok(roster)
     }
 }
 

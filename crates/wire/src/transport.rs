@@ -29,11 +29,12 @@ pub struct Transport {
 struct Shared {
     network: Arc<dyn Network>,
     name: String,
-    security: Security,
+    security: Mutex<Security>,
     roster: watch::Sender<Arc<Roster>>,
     pools: Mutex<BTreeMap<String, Arc<Pool>>>,
 }
 
+#[derive(Clone)]
 enum Security {
     Mutual(TlsAcceptor, TlsConnector),
     Plain,
@@ -58,7 +59,7 @@ impl Transport {
     }
 
     fn new(network: Arc<dyn Network>, name: &str, security: Security, roster: Roster) -> Self {
-        let roster = watch::Sender::new(Arc::new(roster));
+        let (roster, security) = (watch::Sender::new(Arc::new(roster)), Mutex::new(security));
         let shared =
             Shared { network, name: name.into(), security, roster, pools: Mutex::default() };
         Self { shared: Arc::new(shared), listen_address: None }
@@ -89,6 +90,17 @@ impl Transport {
     /// it changes, are closed.
     pub fn set_roster(&self, roster: Roster) {
         self.shared.roster.send_replace(Arc::new(roster));
+    }
+
+    /// Makes later handshakes with `credentials`. Connections under way go on.
+    pub fn set_credentials(&self, credentials: &Credentials) -> Result<(), CredentialError> {
+        let (acceptor, connector) = tls::mutual(credentials)?;
+        *self.shared.security.lock() = Security::Mutual(acceptor, connector);
+        Ok(())
+    }
+
+    fn security(&self) -> Security {
+        self.shared.security.lock().clone()
     }
 
     /// Binds this member's address.
@@ -134,7 +146,7 @@ impl Transport {
     pub(crate) async fn dial(&self, name: &str) -> io::Result<(Box<dyn Stream>, Member)> {
         let (member, address) = self.find(name)?;
         let mut stream = self.shared.network.connect(&address).await?;
-        let Security::Mutual(_, connector) = &self.shared.security else {
+        let Security::Mutual(_, connector) = self.security() else {
             let own_name = self.name().as_bytes();
             stream.write_all(&[&[own_name.len() as u8], own_name].concat()).await?;
             return Ok((stream, member));
@@ -143,9 +155,10 @@ impl Transport {
         let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
         let mut stream = connector.connect(server_name, stream).await?;
         // The authority cannot take a certificate back, but the roster can.
-        if tls::peer_key(stream.get_ref().1) != Some(member.key) {
+        let holder = tls::peer_key(stream.get_ref().1).and_then(|key| self.roster().admit(&key));
+        let Some(member) = holder.filter(|holder| holder.name == name) else {
             return Err(io::Error::other("the server's key is not the one in the roster"));
-        }
+        };
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         Ok((Box::new(stream), member))
     }
@@ -155,7 +168,7 @@ impl Transport {
         &self,
         mut stream: Guarded,
     ) -> io::Result<(Box<dyn Stream>, Option<Member>)> {
-        let Security::Mutual(acceptor, _) = &self.shared.security else {
+        let Security::Mutual(acceptor, _) = self.security() else {
             let mut name = vec![0; stream.read_u8().await?.into()];
             stream.read_exact(&mut name).await?;
             let member = self.roster().named(&String::from_utf8_lossy(&name)).cloned();
@@ -164,7 +177,7 @@ impl Transport {
         let mut stream = acceptor.accept(Box::new(stream) as Box<dyn Stream>).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         let key = tls::peer_key(stream.get_ref().1);
-        let member = key.and_then(|key| self.roster().with_key(&key).cloned());
+        let member = key.and_then(|key| self.roster().admit(&key));
         // Only now, or strangers who never finish a handshake could each have a buffer.
         if member.is_some() {
             let socket = stream.get_mut().0;

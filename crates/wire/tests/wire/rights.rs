@@ -112,7 +112,8 @@ async fn plain_http_stays_on_loopback() {
 async fn users_reach_a_port_with_the_operators_certificate() {
     let operator = Authority::new(NodeKey::generate());
     let site = operator.issue("proofs", &["127.0.0.1".into()], &NodeKey::generate()).unwrap();
-    let exposure = Exposure::Tls { chain_pem: site.certificate_pem, key_pem: site.key_pem };
+    let certificate = rootbook_wire::PublicCertificate::new(&site.certificate_pem, &site.key_pem);
+    let exposure = Exposure::Tls(certificate.unwrap());
     let server = PublicServer::listen(&Tcp, "127.0.0.1:0", &exposure, Limits::default());
     let server = server.await.unwrap();
     let url = format!("https://127.0.0.1:{}/base/", server.port().unwrap());

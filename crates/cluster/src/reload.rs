@@ -1,0 +1,135 @@
+//! Takes up changes to a running member's files. A faulty file leaves the last good one in force.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::Trust;
+use rootbook_wire::{Exposure, NodeKey, Transport};
+use tokio::sync::watch;
+use x509_parser::pem::parse_x509_pem;
+
+use crate::cluster::EXCHANGE;
+use crate::config::Public;
+use crate::folder::{self, Folder};
+use crate::{Cluster, files};
+
+const PERIOD: Duration = Duration::from_millis(500);
+
+impl Cluster {
+    /// Keeps a long-lived [transport](Self::transport) in step with the exchange's roster and
+    /// certificates. It never ends.
+    pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
+        membership(self.folder(EXCHANGE), transport)
+    }
+}
+
+/// The roster, and the member's own key and certificates.
+pub async fn membership(folder: Folder, transport: Transport) {
+    let names = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
+    let mut in_force = folder.credentials().ok();
+    on_change(names.map(|name| folder.file(name)), move || {
+        let (roster, credentials) = (folder.roster()?, folder.credentials());
+        let holder = |key_pem: &str| Some(roster.admit(&NodeKey::from_pem(key_pem).ok()?.public()));
+        let is_own = |key_pem: &str| {
+            holder(key_pem).flatten().is_some_and(|member| member.name == transport.name())
+        };
+        // Credentials go first, so that whoever accepts a new key knows its authority too.
+        let renewed = credentials.and_then(|new| {
+            let old = in_force.as_ref().unwrap_or(&new);
+            // `move` and `restore` shut a process out by replacing its key with no overlap.
+            ensure!(
+                old.key_pem == new.key_pem || (is_own(&old.key_pem) && is_own(&new.key_pem)),
+                "the roster does not list both the running key and the one in {}",
+                folder::KEY
+            );
+            transport.set_credentials(&new)?;
+            if old.certificate_pem != new.certificate_pem {
+                tracing::info!("the certificate has changed");
+            }
+            in_force = Some(new);
+            Ok(())
+        });
+        if roster != *transport.roster() {
+            tracing::info!(members = roster.members().len(), "the roster has changed");
+            transport.set_roster(roster);
+        }
+        renewed
+    })
+    .await;
+}
+
+pub async fn trust(folder: Folder, trust: watch::Sender<Arc<Trust>>) {
+    on_change([folder.file(folder::TRUST)], move || {
+        let (old, new) = (trust.borrow().clone(), folder.trust()?);
+        ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
+        if new != *old {
+            tracing::info!(auditors = new.auditors.len(), "the trust file has changed");
+            trust.send_replace(Arc::new(new));
+        }
+        Ok(())
+    })
+    .await;
+}
+
+/// A proof server's HTTPS certificate, which is renewed in place or behind a link.
+pub fn public_certificate(
+    folder: &Folder,
+    public: &Public,
+    exposure: &Exposure,
+) -> impl Future<Output = ()> + Send + use<> {
+    let paths = public.certificate.as_ref().zip(public.key.as_ref());
+    let paths = paths.map(|(chain, key)| [chain, key].map(|path| folder.0.join(path)));
+    let exposure = exposure.clone();
+    async move {
+        let (Exposure::Tls(served), Some([chain, key])) = (exposure, paths) else { return };
+        on_change([chain.clone(), key.clone()], move || {
+            let chain_pem = files::read(&chain)?;
+            let until =
+                valid_until(&chain_pem).with_context(|| format!("in {}", chain.display()))?;
+            served.renew(&chain_pem, &files::read(&key)?)?;
+            tracing::info!(until, "serving the public certificate");
+            Ok(())
+        })
+        .await;
+    }
+}
+
+/// Fails unless the first certificate is valid now, since every browser would refuse it.
+fn valid_until(chain_pem: &str) -> Result<String> {
+    let (_, first) = parse_x509_pem(chain_pem.as_bytes()).context("there is no certificate")?;
+    let validity = first.parse_x509()?.validity().clone();
+    let (from, until) = (validity.not_before, validity.not_after);
+    ensure!(validity.is_valid(), "the certificate is valid only from {from} to {until}");
+    Ok(until.to_string())
+}
+
+/// Calls `take_up`, which may block, once soon and then whenever any of the files has changed.
+async fn on_change<const N: usize>(
+    paths: [PathBuf; N],
+    take_up: impl FnMut() -> Result<()> + Send + 'static,
+) {
+    let (mut seen, mut take_up, mut complaint) = (None, take_up, None);
+    let mut look = move || {
+        let contents = Some(paths.each_ref().map(|path| std::fs::read(path).ok()));
+        let has_changed = std::mem::replace(&mut seen, contents) != seen;
+        // A refusal may pass by itself, as when a certificate's first day comes.
+        if has_changed || complaint.is_some() {
+            let refusal = take_up().err().map(|error| format!("{error:#}"));
+            if let Some(refusal) = refusal.as_ref().filter(|_| refusal != complaint) {
+                tracing::error!("a changed file is ignored: {refusal:?}");
+            }
+            complaint = refusal;
+        }
+    };
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let job = move || {
+            look();
+            look
+        };
+        let Ok(again) = tokio::task::spawn_blocking(job).await else { return };
+        look = again;
+    }
+}

@@ -1,0 +1,54 @@
+//! Whether the cluster can do without one node, as during an upgrade.
+
+use anyhow::{Context, Result, ensure};
+use rootbook_client::status::status;
+use rootbook_wire::{Member, Role, Roster, State};
+
+use crate::Cluster;
+use crate::members::set_requirement;
+
+impl Cluster {
+    /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs.
+    pub async fn can_stop(&self, name: &str) -> Result<Result<()>> {
+        let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
+        let roster = transport.roster();
+        let node = roster.named(name).filter(|member| member.role != Role::Exchange);
+        let node = node.with_context(|| format!("there is no node named {name}"))?;
+        let states = status(&transport).await.nodes;
+
+        let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
+        let is_ready = |member: &&Member| {
+            states.iter().any(|one| one.name == member.name && one.state == State::Ready)
+        };
+        let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
+        let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
+        let mut judge = || match node.role {
+            Role::Ledger => {
+                // That many also let the node rejoin: both others of three, or three of five.
+                let majority = roster.with_role(Role::Ledger).count() / 2 + 1;
+                ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
+                Ok(())
+            }
+            Role::Relay => {
+                ensure!(!ready.is_empty(), "auditors need another relay");
+                Ok(())
+            }
+            Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
+                Some(gap) => anyhow::bail!("no other proof server is ready for slices {gap}"),
+                None => Ok(()),
+            },
+            _ => {
+                trust.auditors.retain(|auditor| ready.iter().any(|one| one.key == auditor.key.0));
+                let left = Roster::new(ready.iter().copied().cloned().collect())?;
+                let enough = set_requirement(&mut trust, None, &left, slicing).is_ok();
+                ensure!(enough, "the other auditors that are ready do not meet the trust file");
+                Ok(())
+            }
+        };
+        let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
+        Ok(judge().map_err(|reason| match unready.is_empty() {
+            true => reason,
+            false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
+        }))
+    }
+}
