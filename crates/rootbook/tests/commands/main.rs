@@ -6,6 +6,7 @@ mod disputes;
 mod members;
 mod offline;
 mod ranges;
+mod released;
 mod rollback;
 mod shell;
 mod signing_key;

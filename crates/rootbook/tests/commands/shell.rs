@@ -124,7 +124,7 @@ impl Shell {
 
 /// The first of a run of free ports that no other test here gets. Left to `init`, two tests can
 /// pick the same ports before either has started a node.
-fn own_ports() -> u16 {
+pub fn own_ports() -> u16 {
     const RUN: u16 = 20;
     static TAKEN: AtomicU32 = AtomicU32::new(0);
     let next = || {

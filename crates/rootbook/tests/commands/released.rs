@@ -1,0 +1,133 @@
+//! What earlier releases stored still opens. `../fixtures/README.md` tells each fixture's story.
+
+use std::fs;
+use std::process::Command;
+
+use rootbook_protocol::{AssetList, Encoded, Form, FrameKind, Published, Trust, sha256};
+use serde_json::json;
+
+use crate::shell::{Shell, eventually, own_ports};
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1");
+const FIXTURE_PORTS: std::ops::Range<u16> = 26000..26006;
+const ROOT_AT_130: &str = "e0932f16160bbcbc3b2631bf345315f34bc012baf9e857ff54f0bf5b4d922472";
+
+/// The fixture's files, with its cluster moved to free ports.
+fn unpacked() -> Shell {
+    let shell = Shell::new();
+    for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), shell.path("").join(file.file_name())).unwrap();
+    }
+    let mut tar = Command::new("tar");
+    tar.args(["xzf", "cluster.tar.gz", "--no-same-owner"]).current_dir(shell.path(""));
+    assert!(tar.status().unwrap().success());
+
+    let first_port = own_ports();
+    for folder in shell.list("c") {
+        for file in ["node.toml", "roster.toml"].map(|name| format!("c/{folder}/{name}")) {
+            if shell.path(&file).exists() {
+                let moved =
+                    FIXTURE_PORTS.zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
+                        text.replace(&format!(":{old}"), &format!(":{new}"))
+                    });
+                shell.write(&file, moved);
+            }
+        }
+    }
+    shell
+}
+
+#[test]
+fn old_receipts_verify_under_old_trust_files() {
+    let shell = unpacked();
+    for trust in ["trust.json", "trust-before-handover.json"] {
+        let verify =
+            |name| shell.run(&format!("verify receipt-{name}.json --trust {trust} --json"));
+        assert_eq!(verify("first-key").json(0)["balance"], "20");
+        assert_eq!(verify("balance").json(0)["balance"], "130");
+        assert_eq!(verify("absence").json(0).get("balance"), Some(&json!(null)));
+        let joint = verify("joint").json(0);
+        assert_eq!(joint["root"], ROOT_AT_130);
+        assert_eq!(joint["entries"].as_array().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn the_old_books_give_the_old_root() {
+    let root = unpacked().run("root books.csv --secret-file secret --json").json(0);
+    assert_eq!(root["root"], ROOT_AT_130);
+}
+
+/// A follower treats files that it cannot read as missing and fetches them again, which would hide
+/// a broken format. With the ledger down there are no pieces to fetch.
+#[test]
+fn old_followers_resume_from_their_own_disks() {
+    let shell = unpacked();
+    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+    let followers = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
+    let _running = followers.map(|name| shell.start(&format!("node c/{name}")));
+    for auditor in ["auditor-1", "auditor-2"] {
+        shell.wait_for_node(auditor, "ready", Some(130));
+    }
+    eventually("the oldest root of the window is proved", || {
+        let ran = shell.run("prove -c c 1001 BTC --batch 31");
+        ran.code == Some(0) && ran.json(0)["balance"] == "31"
+    });
+}
+
+#[test]
+fn an_old_cluster_remembers_its_history_and_goes_on() {
+    let shell = unpacked();
+    let _up = shell.up();
+    let saved = shell.run("outcome -c c --id 1300 --json").json(0);
+    assert_eq!((&saved["batch"], &saved["root"]), (&json!(130), &json!(ROOT_AT_130)));
+    assert_eq!(shell.run("outcome -c c --id 10 --json").json(0)["batch"], 1);
+    assert_eq!(shell.run("outcome -c c --id 1305 --json").json(1)["outcome"], "rejected");
+
+    assert_eq!(shell.submit(1310, "1001,BTC,1").json(0)["batch"], 131);
+    shell.wait_for_node("prover-1", "ready", Some(131));
+
+    let roster = shell.read("c/exchange/roster.toml");
+    let url = roster.split('"').find(|text| text.starts_with("http://")).unwrap();
+    let as_user = format!("--url {url} --trust trust-before-handover.json --proof-key proof-key");
+    let prove = |asset| shell.run(&format!("prove 1001 {asset} {as_user}")).json(0);
+    assert_eq!(prove("BTC")["balance"], "131");
+    assert_eq!(prove("DOGE").get("balance"), Some(&json!(null)));
+}
+
+#[test]
+fn an_old_feed_decodes_to_a_signed_chain() {
+    let shell = unpacked();
+    let trust: Trust = serde_json::from_str(&shell.read("trust.json")).unwrap();
+    for (form, file) in [(Form::Open, "feed-open.bin"), (Form::Blind, "feed-blind.bin")] {
+        let bytes = fs::read(shell.path(file)).unwrap();
+        let (mut rest, mut chain, mut slices) = (&bytes[..], Vec::<Published>::new(), 0);
+        while let Some((prefix, after)) = rest.split_first_chunk() {
+            let (kind, length) = FrameKind::read_prefix(*prefix).unwrap();
+            let payload;
+            (payload, rest) = after.split_at(length);
+            match kind {
+                FrameKind::Published => {
+                    let published = Published::decode(payload).unwrap();
+                    assert!(published.is_coherent() && published.encode() == payload);
+                    trust.keyring().check(&published.signed).unwrap();
+                    if let Some(before) = chain.last() {
+                        published.header().check_follows(before.header()).unwrap();
+                    }
+                    chain.push(published);
+                }
+                FrameKind::Slice => {
+                    let summary = &chain.last().unwrap().table[slices % 4];
+                    assert_eq!(summary.digest(form).0, sha256(&[payload]));
+                    slices += 1;
+                }
+                FrameKind::Assets => {
+                    assert_eq!(AssetList::decode(payload).unwrap().encode(), payload)
+                }
+                FrameKind::Head | FrameKind::Cosignatures => {}
+            }
+        }
+        assert_eq!((chain.len(), slices), (130, 130 * 4));
+        assert_eq!(chain[129].header().post_root.to_string(), ROOT_AT_130);
+    }
+}
