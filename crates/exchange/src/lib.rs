@@ -5,6 +5,7 @@
 //! | Submit batches, with safe retries | [`Exchange`], with [`Changes`] or [`Balances`] |
 //! | Give users their proof keys and links | [`Issuer`] |
 //! | Keep trading while the ledger is loading or down | [`spool`] |
+//! | Hold the books against a published root | [`Exchange::reconcile`] |
 //!
 //! ```no_run
 #![doc = include_str!("../examples/back_end.rs")]
@@ -12,6 +13,7 @@
 
 mod exchange;
 mod issuer;
+pub mod reconcile;
 mod rows;
 pub mod spool;
 

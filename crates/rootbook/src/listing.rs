@@ -27,7 +27,7 @@ pub enum Format {
 }
 
 impl Format {
-    pub fn named_by(path: &Path) -> Self {
+    fn named_by(path: &Path) -> Self {
         if path.extension().is_some_and(|end| end == "jsonl") { Self::Jsonl } else { Self::Csv }
     }
 
@@ -139,6 +139,12 @@ impl ListingFlags {
 }
 
 impl Listing {
+    pub fn write_row(&mut self, row: Row) -> Result<()> {
+        let mut line = Vec::with_capacity(256);
+        self.format.encode(row, &mut line);
+        self.write(&line)
+    }
+
     /// Adds what [`Format::encode`] made.
     pub fn write(&mut self, lines: &[u8]) -> Result<()> {
         self.writer.write_all(lines).context("cannot write the list")

@@ -11,7 +11,7 @@ use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
 use commands::{auditor, books, check, explain, prove, prover, run, signing_key, status, submit};
-use commands::{issue, spool};
+use commands::{issue, reconcile, spool};
 use output::Output;
 
 #[global_allocator]
@@ -61,6 +61,8 @@ enum Command {
     Verify(prove::Verify),
     /// Compute the root of a dump, with no cluster
     Root(books::Root),
+    /// List where a dump differs from a published batch. Exits 0 if nowhere, 2 if it cannot tell
+    Reconcile(reconcile::Reconcile),
     /// Make an outside auditor's key, enrol or revoke an auditor, or compare auditors' heads
     #[command(subcommand)]
     Auditor(auditor::Auditor),
@@ -109,6 +111,7 @@ impl Command {
             Self::Prove(prove) => on_this_thread(prove.run(output)),
             Self::Verify(verify) => verify.run(output),
             Self::Root(root) => root.run(output),
+            Self::Reconcile(reconcile) => on_every_core(reconcile.run(output)),
             Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
             Self::Prover(prover) => prover.run(output),
             Self::SigningKey(step) => on_this_thread(step.run(output)),

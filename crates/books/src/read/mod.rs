@@ -34,9 +34,12 @@ impl Input {
         if path == Path::new("-") {
             return Ok(Self::from_stream(io::stdin()));
         }
-        let file = File::open(path).map_err(Error::Read)?;
+        File::open(path).map(Self::from_file).map_err(Error::Read)
+    }
+
+    pub fn from_file(file: File) -> Self {
         let size = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
-        Ok(Self { size, ..Self::from_stream(file) })
+        Self { size, ..Self::from_stream(file) }
     }
 
     pub fn from_stream(stream: impl Read + Send + 'static) -> Self {

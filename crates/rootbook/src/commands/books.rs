@@ -110,7 +110,7 @@ fn print(Commitment { root, entries }: Commitment, output: Output) -> Result<Exi
 }
 
 /// Names the file if the fault lies in it.
-fn in_file(error: anyhow::Error, path: &Path) -> anyhow::Error {
+pub(super) fn in_file(error: anyhow::Error, path: &Path) -> anyhow::Error {
     use rootbook_books::Error::{Line, Read};
     let is_its_fault = matches!(error.downcast_ref(), Some(Line { .. } | Read(_)));
     if is_its_fault { error.context(name_of(path)) } else { error }

@@ -8,6 +8,7 @@ mod heads;
 pub mod issue;
 pub mod prove;
 pub mod prover;
+pub mod reconcile;
 pub mod run;
 pub mod signing_key;
 pub mod spool;

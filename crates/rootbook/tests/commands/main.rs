@@ -3,10 +3,13 @@
 mod cluster;
 mod conform;
 mod disputes;
+mod issuing;
 mod members;
 mod offline;
 mod ranges;
+mod reconcile;
 mod released;
 mod rollback;
 mod shell;
 mod signing_key;
+mod spool;

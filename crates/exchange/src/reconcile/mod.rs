@@ -1,0 +1,168 @@
+//! Holds a dump of the books against a published batch, and lists the entries that differ.
+//!
+//! 1. The dump is sorted and hashed. A slice whose subtree is the signed one is finished.
+//! 2. Each other slice is rebuilt as it was at that batch, and merged with the dump's.
+//! 3. The dump is read again, to put an account to each difference: the ledger knows only tags.
+//!
+//! Whatever grows with the dump or its differences lies in nameless files.
+
+mod compare;
+mod naming;
+mod source;
+mod tape;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use rootbook_books::{Dump, Input, Loading, Sorted};
+use rootbook_history::{Past, Rebuild};
+use rootbook_host::Threads;
+use rootbook_protocol::{Account, Amount, Asset, Crown, Header, Path, Root, Secret, Subtree};
+use rootbook_store::SubtreeHasher;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use self::compare::Comparison;
+use self::naming::Findings;
+pub use self::source::DumpFile;
+use self::tape::{Lined, Recorder, Tape};
+use crate::Exchange;
+
+/// The batch that a dump is of.
+#[derive(Clone, Copy, Debug)]
+pub enum At {
+    Id(u64),
+    Batch(u64),
+    Newest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Difference {
+    WrongBalance {
+        line: u64,
+        account: Account,
+        asset: Asset,
+        dump: Amount,
+        ledger: Amount,
+    },
+    MissingFromLedger {
+        line: u64,
+        account: Account,
+        asset: Asset,
+        dump: Amount,
+    },
+    /// `account` is known only if the dump, or the list of other accounts, names it somewhere.
+    MissingFromDump {
+        account: Option<Account>,
+        path: Path,
+        asset: Asset,
+        ledger: Amount,
+    },
+}
+
+pub struct Reconciled {
+    pub header: Header,
+    pub dump_root: Root,
+    pub dump_entries: u64,
+    dump: Arc<DumpFile>,
+    secret: Secret,
+    rebuild: Rebuild,
+    /// The dump's side of each slice that differs.
+    differing: BTreeMap<usize, Tape>,
+    scratch: PathBuf,
+}
+
+impl Exchange {
+    /// Compares the roots. That needs no entry from the ledger, and batches may go on meanwhile.
+    pub async fn reconcile(&self, dump: DumpFile, at: At, loading: Loading) -> Result<Reconciled> {
+        let trust = watch::channel(Arc::new(self.cluster.trust()?)).1;
+        let past = Past::new(Arc::new(Threads::new(0)?), self.transport.clone(), trust);
+        let batch = match at {
+            At::Id(id) => past.with_id(id).await?.batch,
+            At::Batch(batch) => batch,
+            At::Newest => past.newest().await?.batch,
+        };
+        let (rebuild, secret) = (past.rebuild(batch).await?, self.cluster.secret()?);
+        spawn_blocking(move || Reconciled::new(dump, secret, rebuild, loading)).await?
+    }
+}
+
+impl Reconciled {
+    fn new(dump: DumpFile, secret: Secret, rebuild: Rebuild, loading: Loading) -> Result<Self> {
+        let (published, header) = (rebuild.published(), *rebuild.published().header());
+        let sorted = Sorted::new(Dump::File(dump.read()?), &secret, &loading)?;
+        let assets = sorted.assets().clone();
+        let slices: Vec<(Subtree, _)> = sorted.slices(header.slicing, |slice, runs| {
+            let mut hasher = SubtreeHasher::new(header.slicing, slice);
+            let mut entries = Recorder::new(&loading.scratch);
+            for run in runs.with_lines() {
+                let (run, lines) = run?;
+                let records: Vec<_> = run.into_iter().map(|(_, record)| record).collect();
+                hasher.push(&records, &assets).expect("runs rise, and their assets are listed");
+                for (record, line) in records.into_iter().zip(lines) {
+                    entries.push(Lined { record, line }).map_err(rootbook_books::Error::Write)?;
+                }
+            }
+            let subtree = hasher.finish();
+            Ok((subtree, (subtree != published.table[slice].subtree).then(|| entries.finish())))
+        })?;
+        let crown = Crown::new(header.slicing, slices.iter().map(|(subtree, _)| *subtree));
+        let differing = (0..).zip(slices).filter_map(|(slice, (_, tape))| Some((slice, tape?)));
+        Ok(Self {
+            header,
+            dump_root: crown.root(),
+            dump_entries: crown.entries(),
+            dump: Arc::new(dump),
+            secret,
+            differing: differing.collect(),
+            rebuild,
+            scratch: loading.scratch,
+        })
+    }
+
+    pub fn agrees(&self) -> bool {
+        self.dump_root == self.header.post_root
+    }
+
+    pub fn ledger_entries(&self) -> u64 {
+        self.rebuild.published().crown().entries()
+    }
+
+    /// Hands `take` every difference, on another thread: first those that have a line, in the
+    /// dump's order, then those that are missing from it. Returns `state` as `take` left it.
+    ///
+    /// `other_accounts` lists accounts that may have no row in the dump.
+    pub async fn differences<S: Send + 'static>(
+        self,
+        other_accounts: Option<Input>,
+        mut state: S,
+        take: fn(&mut S, Difference) -> Result<()>,
+    ) -> Result<S> {
+        if self.differing.is_empty() {
+            return Ok(state);
+        }
+        let slices = self.differing.keys().copied().collect();
+        let (differing, scratch) = (Arc::new(self.differing), self.scratch.clone());
+        let start = move |slice| Comparison::new(differing[&slice].clone().play(), &scratch);
+        let compared: Vec<_> = self.rebuild.slices(slices, start).try_collect().await?;
+
+        let assets = self.rebuild.assets().clone();
+        let name = move || {
+            let findings = Findings::new(&self.scratch, assets).and_then(|mut findings| {
+                for (_, comparison) in compared {
+                    findings.add(comparison.finish()?)?;
+                }
+                Ok(findings)
+            });
+            let findings =
+                findings.with_context(|| format!("cannot write in {}", self.scratch.display()))?;
+            let mut take = |difference| take(&mut state, difference);
+            findings.name(&self.dump, other_accounts, &self.secret, &mut take)?;
+            self.dump.check_unchanged().map(|()| state)
+        };
+        spawn_blocking(name).await?
+    }
+}

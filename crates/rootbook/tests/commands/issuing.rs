@@ -1,0 +1,77 @@
+//! The exchange's back end: its example, and keys and links for one account or for all.
+
+use std::os::unix::fs::PermissionsExt;
+
+use rootbook_exchange::Exchange;
+use serde_json::Value;
+
+use crate::shell::Shell;
+
+#[path = "../../../exchange/examples/back_end.rs"]
+#[expect(dead_code, reason = "its `main` only reads the command line")]
+mod back_end;
+
+#[tokio::test]
+async fn the_example_pays_once_and_its_link_holds_a_key_that_proves_it() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
+    let _up = shell.up();
+    let exchange = Exchange::open(shell.path("c")).unwrap();
+    let link = back_end::pay(&exchange, 7, 0).await.unwrap();
+    assert_eq!(back_end::pay(&exchange, 7, 0).await.unwrap(), link);
+    let skipping = back_end::pay(&exchange, 9, 8).await.unwrap_err().to_string();
+    assert!(skipping.contains("the last saved id is 7"), "{skipping}");
+    assert_eq!(shell.read("c/exchange/seen").trim().len(), 722);
+
+    assert_eq!(
+        shell.run("link -c c 1002 btc --url https://proofs.example/").succeeds().trim(),
+        link
+    );
+    let key = link.strip_prefix("https://proofs.example/#account=1002&key=").unwrap();
+    let key = key.strip_suffix("&assets=BTC").unwrap();
+    let own = shell.run("link -c c 1002").succeeds();
+    let url = own.split_once("/#").unwrap().0;
+    let prove =
+        format!("prove 1002 BTC --batch 1 --url {url} --trust c/trust.json --proof-key {key}");
+    assert_eq!(shell.run(&prove).json(0)["balance"], "2.25");
+}
+
+#[test]
+fn a_list_has_what_each_account_would_get_alone() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
+    let alone = |line: &str| shell.run(line).succeeds().trim().to_owned();
+    let rows = |text: String| -> Vec<Value> {
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    };
+
+    let links = rows(alone("link -c c --accounts books.csv --assets eth,BTC --format jsonl"));
+    assert_eq!(links.len(), 2);
+    assert_eq!(links[0]["link"], alone("link -c c 1001 BTC USDT ETH"));
+    assert_eq!(links[1]["link"], alone("link -c c 1002 BTC ETH"));
+
+    let odd = "{\"account\": \"a b&key=#é+\"}\n";
+    let link = shell.pipe(odd, "link -c c --accounts - --format jsonl").succeeds();
+    assert!(link.contains("/#account=a+b%26key%3D%23%C3%A9%2B&key=5242"), "{link}");
+
+    let listed = shell.pipe("Name;Account\r\nx;=1+1\r\ny;007\r\n", "key -c c --accounts -");
+    let (formula, zeros) = (alone("key -c c =1+1"), alone("key -c c 007"));
+    assert_eq!(
+        listed.succeeds(),
+        format!("account,proof_key\n\"'=1+1\",{formula}\n\"'007\",{zeros}\n")
+    );
+
+    // Over a block of the file, with one account's rows on both sides of the cut.
+    let padding = "x".repeat(200);
+    let many = (0..6000).map(|row| format!("{},A{},{padding}\n", row / 1000, row % 1000));
+    shell.write("many.csv", "account,asset,note\n".to_owned() + &many.collect::<String>());
+    let wrote = shell.run("link -c c --accounts many.csv --out links.jsonl --json").json(0);
+    assert_eq!(wrote["accounts"], 6);
+    for (account, row) in rows(shell.read("links.jsonl")).iter().enumerate() {
+        assert_eq!(row["account"], account.to_string());
+        assert_eq!(row["link"].as_str().unwrap().split(',').count(), 1000);
+    }
+    assert_eq!(shell.path("links.jsonl").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    shell.pipe("account\n1\n2,3\n", "key -c c --accounts - --out k.csv").fails_with("line 3");
+    shell.pipe("1\naccount\n2\n", "key -c c --accounts - --out k.csv").fails_with("line 1");
+    assert!(!shell.path("k.csv").exists());
+}

@@ -1,0 +1,97 @@
+//! A dump of the books against a published root, while the ledger moves on.
+
+use std::collections::BTreeMap;
+
+use rootbook_exchange::spool::{Format, Name, Spool};
+use serde_json::{Value, json};
+
+use crate::shell::Shell;
+
+#[test]
+fn it_lists_each_difference_at_a_batch_that_has_left_the_window() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
+    let _up = shell.up();
+    shell.submit(5, "kim,ETH,3\nkim,BTC,1\ngone,ETH,4\n007,ETH,1\nzero,ETH,9").json(0);
+    let spool = Spool::create(shell.path("s")).unwrap();
+    for id in 6..=140 {
+        let rows = format!("account,asset,change\nkim,ETH,1\nnew-{id},SOL,1\n");
+        spool.add(&Name::new(id, id - 1, Format::Csv).unwrap(), rows.as_bytes()).unwrap();
+    }
+    shell.run("spool drain -c c s").succeeds();
+
+    let old = "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\n1002,BTC,2\n";
+    let right = format!("{old}kim,ETH,3\nkim,BTC,1\ngone,ETH,4\n007,ETH,1\nzero,ETH,9\n");
+    let agreed = shell.pipe(&right, "reconcile -c c - --id 5 --json").json(0);
+    assert_eq!((&agreed["outcome"], &agreed["batch"]), (&json!("agrees"), &json!(1)));
+    assert!(shell.run("reconcile -c c books.csv --batch 0").succeeds().starts_with("agrees"));
+
+    shell.write("wrong.csv", format!("{old}\nkim,ETH,3\n007,ETH,1.5\n=1+1,ETH,2\nzero,ETH,0\n"));
+    let ran = shell.run("reconcile -c c wrong.csv --id 5");
+    let without_paths = |line: &str| line.rsplit_once(',').unwrap().0.to_owned();
+    assert_eq!(
+        ran.stdout.lines().map(without_paths).collect::<Vec<_>>(),
+        [
+            "account,asset,difference,dump,ledger,line",
+            r#""'007","ETH",wrong_balance,1.5,1,7"#,
+            r#""'=1+1","ETH",missing_from_ledger,2,,8"#,
+            r#""kim","BTC",missing_from_dump,,1,"#,
+            r#""zero","ETH",missing_from_dump,,9,"#,
+            r#","ETH",missing_from_dump,,4,"#,
+        ]
+    );
+    ran.fails_with("No account was found for 1 entry");
+    let named =
+        shell.pipe("account\ngone\n", "reconcile -c c wrong.csv --id 5 --accounts - --json");
+    assert_eq!(named.json(1)["differences"][4]["account"], "gone");
+
+    let newest = shell.pipe(&right, "reconcile -c c - --json").json(1);
+    assert_eq!((&newest["id"], &newest["missing_from_dump"]), (&json!(140), &json!(135)));
+    assert_eq!(newest["differences"][0]["ledger"], "138");
+
+    for (line, words) in
+        [("books.csv --id 3", "no batch has the id 3"), ("s/saved/6.csv", "line 1")]
+    {
+        let error =
+            shell.run(&format!("reconcile -c c {line} --json")).json(2)["error"].to_string();
+        assert!(error.contains(words), "{error}");
+    }
+}
+
+#[test]
+fn many_differences_are_those_that_two_plain_maps_have() {
+    // Two slices, so that each is long enough to go through the scratch files.
+    let shell =
+        Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 0 --slice-bits 1");
+    let _up = shell.up();
+    let entry = |n: u32| (format!("u{}", n / 4), format!("A{}", n % 4));
+    let ledger: BTreeMap<_, _> =
+        (0..30_000).filter(|n| n % 5 != 0).map(|n| (entry(n), 1)).collect();
+    let dump: BTreeMap<_, _> =
+        (0..30_000).filter(|n| n % 7 != 0).map(|n| (entry(n), 1 + u32::from(n % 3 == 0))).collect();
+    let rows = |books: &BTreeMap<(String, String), u32>| -> String {
+        books.iter().map(|((account, asset), n)| format!("{account},{asset},{n}\n")).collect()
+    };
+    shell.submit(1, &rows(&ledger)).json(0);
+    shell.write("dump.csv", shell.read("books.csv") + &rows(&dump));
+
+    let summary = shell.run("reconcile -c c dump.csv --id 1 --out d.jsonl --json").json(1);
+    let sides = |line: &str| {
+        let row: Value = serde_json::from_str(line).unwrap();
+        let text = |column: &str| row[column].as_str().map(str::to_owned);
+        let amount = |column| text(column).map(|amount| amount.parse::<u32>().unwrap());
+        ((text("account").unwrap(), text("asset").unwrap()), amount("dump"), amount("ledger"))
+    };
+    let mut listed: Vec<_> = shell.read("d.jsonl").lines().map(sides).collect();
+    let both = (0..30_000).map(entry).map(|key| {
+        let (dumped, held) = (dump.get(&key).copied(), ledger.get(&key).copied());
+        (key, dumped, held)
+    });
+    let mut expected: Vec<_> = both.filter(|(_, dumped, held)| dumped != held).collect();
+    listed.sort();
+    expected.sort();
+    assert!(listed == expected, "{} listed, {} expected", listed.len(), expected.len());
+    let counts = ["wrong_balance", "missing_from_ledger", "missing_from_dump"];
+    let total: u64 = counts.iter().map(|count| summary[count].as_u64().unwrap()).sum();
+    assert_eq!(total, expected.len() as u64);
+    assert_eq!(summary["differences"].as_array().unwrap().len(), 1000);
+}

@@ -1,0 +1,168 @@
+//! Going live: batches wait in a spool, and each is applied once and in order, whatever is killed.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Running, Shell, eventually};
+
+const SMALL: &str = "--provers 1 --relays 1 --auditors 0";
+
+fn changes(rows: &str) -> String {
+    format!("account,asset,change\n{rows}\n")
+}
+
+fn add(shell: &Shell, id: u64, after: u64, rows: &str) -> Value {
+    shell.pipe(&changes(rows), &format!("spool add s - --id {id} --after {after} --json")).json(0)
+}
+
+fn last_id(shell: &Shell) -> Value {
+    shell.run("status -c c --json").json(0)["id"].clone()
+}
+
+fn wait_until_saved(shell: &Shell, id: u64) {
+    eventually(&format!("id {id} is saved"), || last_id(shell) == id);
+}
+
+fn wait_for_stop(shell: &Shell, words: &str) {
+    let says = || fs::read_to_string(shell.path("s/STOPPED")).is_ok_and(|why| why.contains(words));
+    eventually(&format!("it stops with {words:?}"), says);
+}
+
+/// Batch `n` moves all of a coin from account `n - 1` to `n`, which overdraws in any other order, or
+/// twice. It also adds 1 to a counter.
+fn relay_leg(n: u64) -> String {
+    let from = if n == 1 { "1002".to_owned() } else { format!("leg-{}", n - 1) };
+    format!("{from},BTC,-2\nleg-{n},BTC,2\ncounter,X,1")
+}
+
+#[test]
+fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_ledger() {
+    const ROUNDS: u64 = 6;
+    const LEGS_IN_ROUND: u64 = 25;
+    let shell = Shell::with_cluster(&format!("{SMALL} --genesis-id 100"));
+    let id_of = |leg| 100 + leg * leg;
+    // The spool was begun before the dump, which includes these two.
+    add(&shell, 97, 90, "1001,BTC,1000");
+    add(&shell, 100, 97, "1001,BTC,1000");
+
+    let start = |node: u64| shell.start(&format!("node c/ledger-{node} --log off"));
+    let mut submitter = shell.start("spool follow -c c s");
+    let mut ledger: Vec<Running> = Vec::new();
+    for round in 0..ROUNDS {
+        // The submitter is down as the backlog grows, so that its kill finds a full pipeline.
+        submitter.stop(Signal::KILL);
+        for leg in round * LEGS_IN_ROUND + 1..=(round + 1) * LEGS_IN_ROUND {
+            add(&shell, id_of(leg), id_of(leg - 1), &relay_leg(leg));
+        }
+        submitter = shell.start("spool follow -c c s");
+        if ledger.is_empty() {
+            ledger = (1..=3).map(start).collect();
+        }
+        while !submitter.next_line().starts_with("saved") {}
+        match round % 3 {
+            0 => {}
+            1 => {
+                ledger.clear();
+                ledger = (1..=3).map(start).collect();
+                wait_until_saved(&shell, id_of((round + 1) * LEGS_IN_ROUND));
+            }
+            _ => (1..=3).for_each(|node| {
+                drop(ledger.remove(0));
+                ledger.push(start(node));
+            }),
+        }
+    }
+
+    let legs = ROUNDS * LEGS_IN_ROUND;
+    eventually("the spool is empty", || shell.list("s") == [".lock", "saved"]);
+    shell.run("spool drain -c c s").fails_with("another submitter is draining s");
+    assert_eq!(submitter.stop(Signal::TERM), Some(0));
+    let books = format!(
+        "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\nleg-{legs},BTC,2\ncounter,X,{legs}"
+    );
+    let root = shell.pipe(&books, "root - --secret-file secret --json").json(0)["root"].clone();
+    let last = shell.run(&format!("outcome -c c --id {} --json", id_of(legs))).json(0);
+    assert_eq!((&last["batch"], &last["root"]), (&json!(legs), &root));
+    assert_eq!(shell.list("s/saved").len() as u64, 2 * (legs + 2));
+}
+
+#[test]
+fn a_missing_unfinished_or_rejected_file_stops_it_until_that_is_mended() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    add(&shell, 10, 0, "kim,ETH,1");
+    add(&shell, 30, 20, "kim,ETH,1");
+    add(&shell, 40, 30, "kim,ETH,1\nkim,BTC,-1");
+    add(&shell, 50, 40, "kim,ETH,1");
+    let _submitter = shell.start("spool follow -c c s");
+    wait_for_stop(&shell, "follows id 20, but the last saved id is 10, so a file is missing");
+
+    // A copy in progress: what has arrived is a valid batch, with the wrong amount.
+    shell.pipe(&changes("kim,ETH,125"), "spool add elsewhere - --id 20 --after 10").succeeds();
+    shell.write("s/20.after-10.csv.sha256", shell.read("elsewhere/20.after-10.csv.sha256"));
+    shell.write("s/20.after-10.csv", changes("kim,ETH,12").trim_end());
+    wait_for_stop(&shell, "20.after-10.csv is not whole");
+    assert_eq!(last_id(&shell), 10);
+    shell.write("s/20.after-10.csv", shell.read("elsewhere/20.after-10.csv"));
+
+    wait_for_stop(&shell, "40.after-30.csv: line 3: overdraft");
+    assert_eq!(last_id(&shell), 30);
+    let mend = |flag| {
+        shell.pipe(&changes("kim,ETH,1"), &format!("spool add s - --id 40 --after 30 {flag}"))
+    };
+    mend("").fails_with("spooled already, with other contents");
+    mend("--replace").succeeds();
+    eventually("the spool is empty", || shell.list("s") == [".lock", "saved"]);
+    assert_eq!(shell.run("prove -c c kim ETH --batch 5").json(0)["balance"], "129");
+}
+
+#[test]
+fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    let drain = |code| shell.run("spool drain -c c s --json").json(code);
+    let stops_with = |words: &str| {
+        let stopped = drain(1)["stopped"].to_string();
+        assert!(stopped.contains(words), "{stopped}");
+    };
+    let remove = |name: &str| {
+        for end in ["", ".sha256"] {
+            fs::remove_file(shell.path(&format!("s/{name}{end}"))).unwrap();
+        }
+    };
+    add(&shell, 1, 0, "kim,ETH,1");
+    let line = r#"{"account": "kim", "asset": "ETH", "change": "1"}"#;
+    assert_eq!(shell.pipe(line, "spool add s - --id 2 --json").json(0)["file"], "2.jsonl");
+    assert_eq!(drain(0)["saved"], 2);
+
+    // Crashes before a saved batch was put away, and between the moves of its two files.
+    for file in ["1.csv", "1.csv.sha256", "2.jsonl.sha256"] {
+        fs::rename(shell.path(&format!("s/saved/{file}")), shell.path(&format!("s/{file}")))
+            .unwrap();
+    }
+    assert_eq!(drain(0)["batch"], 2);
+
+    add(&shell, 2, 1, "kim,ETH,7");
+    stops_with("already saved, as batch 2, with different rows");
+    remove("2.csv");
+
+    // Somebody went round the spool.
+    add(&shell, 3, 2, "kim,ETH,1");
+    add(&shell, 9, 3, "kim,ETH,1");
+    shell.submit(5, "kim,ETH,1").json(0);
+    stops_with("3.csv: ids must increase");
+    remove("3.csv");
+    stops_with("id 5 has been saved since");
+    add(&shell, 9, 5, "kim,ETH,1");
+    stops_with("have the same id");
+    remove("9.after-3.csv");
+
+    shell.write("s/batch-10.csv", changes("kim,ETH,1"));
+    let ran = shell.run("spool drain -c c s --delete --json");
+    assert_eq!(ran.json(0)["id"], 9);
+    assert!(ran.stderr.contains("ignored: batch-10.csv"), "{ran:?}");
+    assert_eq!(shell.list("s/saved"), ["1.csv", "1.csv.sha256", "2.jsonl", "2.jsonl.sha256"]);
+    assert_eq!(shell.run("prove -c c kim ETH --batch 4").json(0)["balance"], "4");
+}
