@@ -17,6 +17,8 @@ pub struct Judge {
     pub model: Model,
     pub trust: Trust,
     secret: Secret,
+    /// Whether no batch can be published that the model lacks.
+    knows_every_batch: bool,
     batches: RwLock<BTreeMap<u64, Arc<Heard>>>,
 }
 
@@ -40,6 +42,8 @@ pub enum Failure {
     Fetch(#[from] FetchError),
     #[error("a stale answer, from batch {0}, was too old for the model to check")]
     Forgotten(u64),
+    #[error("the model had not got as far as batch {0}")]
+    Unmodelled(u64),
 }
 
 /// An answer that verified and matched the model.
@@ -51,7 +55,13 @@ pub struct Checked {
 
 impl Judge {
     pub fn new(model: Model, trust: Trust) -> Self {
-        Self { secret: model.exchange().secret(), model, trust, batches: RwLock::default() }
+        let (secret, batches) = (model.exchange().secret(), RwLock::default());
+        Self { secret, model, trust, knows_every_batch: true, batches }
+    }
+
+    /// For batches that somebody else submits, who may get ahead of the model.
+    pub fn of_others_batches(model: Model, trust: Trust) -> Self {
+        Self { knows_every_batch: false, ..Self::new(model, trust) }
     }
 
     /// Asks `server` to prove `slots` at `batch`, or at its newest, and checks all of its answer.
@@ -86,8 +96,12 @@ impl Judge {
         found: &[Holding],
     ) -> Result<(), Failure> {
         let batch = answer.batch;
+        // Read first, or the model could reach the batch between the two looks.
+        let modelled = self.model.newest_batch();
         let Some(books) = self.model.at(batch) else {
-            if answer.stale && batch < self.model.newest_batch() {
+            if batch > modelled && !self.knows_every_batch {
+                return Err(Failure::Unmodelled(batch));
+            } else if answer.stale && batch < modelled {
                 return Err(Failure::Forgotten(batch));
             }
             return Err(Failure::Wrong(format!(

@@ -67,15 +67,28 @@ impl Recipe {
         self.phases.push(Phase { first_batch: head + 1, traffic });
     }
 
-    /// The model of a ledger whose newest batch is `head`.
-    pub fn replay(&self, head: u64) -> Result<Model> {
+    /// For a run that submits nothing: later batches are like the last, or else of `traffic`.
+    pub fn expect(&mut self, traffic: Traffic) {
+        if self.phases.is_empty() {
+            self.continue_with(0, traffic);
+        }
+    }
+
+    /// Adds the next batch to `model`.
+    pub fn extend(&self, model: &Model) -> Result<()> {
+        let batch = model.newest_batch() + 1;
+        let phase = self.phases.iter().rfind(|phase| phase.first_batch <= batch);
+        let phase = phase.context("the ledger has batches that `bench cluster` did not make")?;
+        phase.traffic.next_batch(model);
+        Ok(())
+    }
+
+    /// The model of a ledger whose newest batch is `head`, and of `ahead` batches more.
+    pub fn replay(&self, head: u64, ahead: u64) -> Result<Model> {
         let model = Model::new(self.exchange);
-        for batch in 1..=head {
-            let phase = self.phases.iter().rfind(|phase| phase.first_batch <= batch);
-            let phase =
-                phase.context("the ledger has batches that `bench cluster` did not make")?;
-            phase.traffic.next_batch(&model);
-            model.forget_before(batch.saturating_sub(PROVABLE_ROOTS));
+        for batch in 1..=head + ahead {
+            self.extend(&model)?;
+            model.forget_before(batch.min(head).saturating_sub(PROVABLE_ROOTS));
         }
         Ok(model)
     }

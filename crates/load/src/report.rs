@@ -122,10 +122,10 @@ pub struct Report {
     /// The last published batch.
     pub batch: u64,
     pub root: Root,
-    /// How many entries the model holds at that batch.
-    pub entries: u64,
+    /// How many entries the model holds at that batch. A run of proofs alone has no such checks.
+    pub entries: Option<u64>,
     /// How many of the latest roots every live proof server proved at the end.
-    pub provable_roots: u64,
+    pub provable_roots: Option<u64>,
     #[serde(flatten)]
     pub counts: Counts,
     #[serde(flatten)]
@@ -163,20 +163,19 @@ impl Report {
         let window = (self.batch + 1).min(rootbook_protocol::PROVABLE_ROOTS);
         wrong + unpublished + uncosigned == 0
             && (proofs > 0 || failed_proofs == 0)
-            && self.provable_roots == window
+            && self.provable_roots.is_none_or(|proved| proved == window)
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { counts, backlog, .. } = self;
-        let [batches, changes, proofs, absent, old, entries] = [
+        let [batches, changes, proofs, absent, old] = [
             counts.batches,
             counts.changes,
             counts.proofs,
             counts.absent_proofs,
             counts.old_root_proofs,
-            self.entries,
         ]
         .map(HumanCount);
         writeln!(out, "{}", self.times)?;
@@ -189,11 +188,9 @@ impl fmt::Display for Report {
             self.auditors, backlog.backlog_max
         )?;
         writeln!(out, "Root      {} at batch {}", self.root, self.batch)?;
-        writeln!(
-            out,
-            "          {entries} entries; the latest {} roots are provable",
-            self.provable_roots
-        )?;
+        if let Some((entries, roots)) = self.entries.map(HumanCount).zip(self.provable_roots) {
+            writeln!(out, "          {entries} entries; the latest {roots} roots are provable")?;
+        }
         let setbacks = [
             (counts.resubmitted, "batches sent again"),
             (counts.unpublished, "batches never published"),
@@ -210,6 +207,9 @@ impl fmt::Display for Report {
         }
         self.troubles.iter().try_for_each(|what| writeln!(out, "          {what}"))?;
         match counts.wrong {
+            0 if self.entries.is_none() => {
+                writeln!(out, "Wrong     0: every proof matches the model")
+            }
             0 => writeln!(out, "Wrong     0: every proof, and the final root, matches the model"),
             wrong => writeln!(out, "WRONG     {}", HumanCount(wrong)),
         }?;

@@ -143,13 +143,13 @@ fn a_recipe_makes_the_same_books_again_after_a_run_was_cut_short() {
         traffic.next_batch(&model);
     }
     let mut recipe = Recipe::new(exchange);
-    assert!(recipe.replay(1).is_err());
+    assert!(recipe.replay(1, 0).is_err());
     for (head, traffic) in [(0, first), (3, lost), (3, second)] {
         recipe.continue_with(head, traffic);
     }
     let folder = tempfile::tempdir().unwrap();
     recipe.write(folder.path()).unwrap();
-    let again = Recipe::read(folder.path()).unwrap().replay(5).unwrap();
+    let again = Recipe::read(folder.path()).unwrap().replay(5, 0).unwrap();
     assert_eq!(recompute(&again.at(5).unwrap()), recompute(&model.at(5).unwrap()));
 }
 

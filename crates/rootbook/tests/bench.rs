@@ -68,6 +68,40 @@ async fn runs_carry_on_from_each_other_and_notice_books_that_differ_from_the_mod
 }
 
 #[test]
+fn a_surge_multiplies_the_middle_third_even_on_new_connections() {
+    let folder = tempfile::tempdir().unwrap();
+    let load = "--seconds 3 --changes 300 --proof-rate 50 --surge 5 --new-connections";
+    let arguments = format!("bench cluster --json {SMALL_CLUSTER} {load}");
+    let report = report(rootbook(folder.path(), &arguments), 0);
+    let count = |field: &str| report[field].as_u64().unwrap();
+    assert_eq!(count("proofs") + count("expired_proofs") + count("failed_proofs"), 50 + 250 + 50);
+}
+
+#[tokio::test]
+async fn a_generator_of_proofs_alone_checks_them_against_the_batches_of_another() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    report(rootbook(folder, &format!("bench init c --json {SMALL_CLUSTER}")), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+    let bench =
+        |more: &str| rootbook(folder, &format!("bench cluster -c c --json {LIGHT_LOAD}{more}"));
+
+    let (submitted, beside) = std::thread::scope(|scope| {
+        let beside = scope.spawn(|| bench(" --proofs-only"));
+        (report(bench(""), 0), report(beside.join().unwrap(), 0))
+    });
+    assert_eq!([&submitted["batch"], &beside["batches"], &beside["wrong"]], [10, 0, 0]);
+    assert!(beside["proofs"].as_u64() > Some(0), "{beside}");
+
+    let recipe = folder.join("c/load.json");
+    fs::write(&recipe, fs::read_to_string(&recipe).unwrap().replace("uniform", "skewed")).unwrap();
+    let misled = report(bench(" --proofs-only"), 1);
+    assert!(misled["wrong_answers"].to_string().contains("proves"), "{misled}");
+}
+
+#[test]
 fn the_demo_stops_by_itself_with_a_verified_receipt() {
     let folder = tempfile::tempdir().unwrap();
     let output = rootbook(folder.path(), "demo --seconds 2");

@@ -77,7 +77,7 @@ async fn until_published(run: &mut Run, batch: u64) {
 #[track_caller]
 fn checked(report: Report) -> Report {
     assert!(report.passed(), "{report}");
-    assert_eq!(report.provable_roots, PROVABLE_ROOTS, "{report}");
+    assert_eq!(report.provable_roots, Some(PROVABLE_ROOTS), "{report}");
     report
 }
 

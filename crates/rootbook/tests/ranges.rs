@@ -78,7 +78,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     assert!(report.passed(), "{report}");
     assert_eq!(
         (report.counts.failed_proofs, report.provable_roots),
-        (0, PROVABLE_ROOTS),
+        (0, Some(PROVABLE_ROOTS)),
         "{report}"
     );
     assert_eq!((report.batch, report.auditors), (240, 2), "{report}");

@@ -39,6 +39,7 @@ pub(crate) enum Target {
     Public(Arc<Site>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Site {
     network: Arc<dyn Network>,
     address: String,
@@ -46,6 +47,7 @@ pub(crate) struct Site {
     /// Where a proxy mounts the API, without a closing slash.
     base_path: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
+    keeps_alive: bool,
 }
 
 impl Peer {
@@ -78,6 +80,7 @@ impl Peer {
             authority: uri.port().map_or(host.into(), |port| format!("{host}:{port}")),
             base_path: uri.path().trim_end_matches('/').into(),
             tls,
+            keeps_alive: true,
         };
         Ok(Self::new(url, Target::Public(Arc::new(site)), Arc::default()))
     }
@@ -90,6 +93,18 @@ impl Peer {
     /// The same server, over connections that no other `Peer` uses.
     pub fn dedicated(&self) -> Self {
         Self { pool: Arc::default(), ..self.clone() }
+    }
+
+    /// A public server as a crowd sees it: each call has a new connection and a full handshake.
+    pub fn as_newcomers(&self) -> Self {
+        let Target::Public(site) = &self.target else { return self.dedicated() };
+        let mut site = Site { keeps_alive: false, ..Site::clone(site) };
+        site.tls = site.tls.map(|(connector, name)| (tls::without_resumption(&connector), name));
+        Self { target: Target::Public(Arc::new(site)), ..self.dedicated() }
+    }
+
+    pub(crate) fn keeps_alive(&self) -> bool {
+        !matches!(&self.target, Target::Public(site) if !site.keeps_alive)
     }
 
     pub fn get(&self, path: &str) -> Call {

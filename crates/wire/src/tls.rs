@@ -63,6 +63,12 @@ pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector,
     Ok(Arc::new(client_builder().with_root_certificates(trusted).with_no_client_auth()).into())
 }
 
+pub(crate) fn without_resumption(connector: &TlsConnector) -> TlsConnector {
+    let mut client = ClientConfig::clone(connector.config());
+    client.resumption = Resumption::disabled();
+    Arc::new(client).into()
+}
+
 /// The Ed25519 key that the other side proved it holds.
 pub(crate) fn peer_key(connection: &CommonState) -> Option<[u8; 32]> {
     key_in(connection.peer_certificates()?.first()?)

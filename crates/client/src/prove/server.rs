@@ -66,6 +66,11 @@ impl ProofServer {
         Self { peer: self.peer.dedicated(), timeout: self.timeout }
     }
 
+    /// The same server, with a new connection and a full TLS handshake for each call.
+    pub fn as_newcomers(&self) -> Self {
+        Self { peer: self.peer.as_newcomers(), timeout: self.timeout }
+    }
+
     pub fn url(&self) -> &str {
         self.peer.name()
     }

@@ -6,19 +6,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rootbook_client::submit::{Batch, Outcome, Reason, Submitter};
-use rootbook_protocol::PROVABLE_ROOTS;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::{Shared, cosigning, proofs};
+use super::{Shared, cosigning};
 
 /// How many batches are made and encoded before they are due.
 const PREPARED: usize = 2;
 /// Bounds our memory when the ledger is stuck. Later batches wait, and their wait is timed.
-const UNDER_WAY: usize = 64;
+pub const UNDER_WAY: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// The model keeps about this many changes, at 10 bytes each, for the sake of stale servers.
-const REMEMBERED_CHANGES: u64 = 20_000_000;
 
 /// Starts two threads: one makes batches, and one does nothing but close them on time.
 pub fn start(shared: &Arc<Shared>, submitter: Submitter, id_offset: u64) {
@@ -49,12 +46,11 @@ fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<(u64, Batch)> {
     let (sender, prepared) = sync_channel(PREPARED);
     thread::spawn(move || {
         let Shared { load, schedule, judge, .. } = &*shared;
-        let while_waiting = proofs::PATIENCE.div_duration_f64(schedule.interval) as u64;
-        let remembered = (PROVABLE_ROOTS + UNDER_WAY as u64 + while_waiting)
-            .max(REMEMBERED_CHANGES / u64::from(load.traffic.changes).max(1));
         for number in schedule.before + 1..=schedule.last {
             let rows = load.traffic.next_batch(&judge.model).encode(judge.model.exchange());
-            judge.model.forget_before(shared.published().saturating_sub(remembered));
+            judge
+                .model
+                .forget_before(shared.published().saturating_sub(shared.remembered_batches()));
             let id = id_offset + number;
             if sender.send((number, Batch { id, after: Some(id - 1), rows })).is_err() {
                 return;
@@ -117,7 +113,7 @@ async fn publish(
         tally.counts.changes += u64::from(batch.rows.count());
         tally.counts.late_roots += u64::from(time > shared.schedule.interval);
     });
-    shared.published.send_modify(|newest| *newest = number.max(*newest));
+    shared.note_published(number);
     shared.waiting.lock().published.remove(&number);
 }
 

@@ -36,6 +36,16 @@ pub struct Load {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub connections: Option<u32>,
+    /// Ask for each proof on a new connection, with a full handshake if the server has TLS
+    #[arg(long)]
+    pub new_connections: bool,
+    /// Multiply the rate of proofs by this, for the middle third of the run
+    #[arg(long, value_name = "TIMES", default_value_t = Self::KESTREL.surge)]
+    #[arg(value_parser = value_parser!(u32).range(1..=100))]
+    pub surge: u32,
+    /// Submit nothing, and check proofs against the batches that another generator submits
+    #[arg(long, requires = "cluster")]
+    pub proofs_only: bool,
 }
 
 impl Load {
@@ -47,6 +57,9 @@ impl Load {
         old_roots: 50,
         strangers: 5,
         connections: None,
+        new_connections: false,
+        surge: 1,
+        proofs_only: false,
     };
 
     pub fn validate(&self) -> Result<()> {
@@ -56,7 +69,19 @@ impl Load {
     }
 
     pub(crate) fn connections(&self) -> u32 {
-        self.connections.unwrap_or((self.proof_rate / 100).max(256))
+        self.connections.unwrap_or((self.peak_proof_rate() / 100).max(256))
+    }
+
+    pub(crate) fn peak_proof_rate(&self) -> u32 {
+        self.proof_rate * self.surge
+    }
+
+    /// How many proofs are due before `elapsed` has passed.
+    pub(crate) fn proofs_before(&self, elapsed: Duration) -> u64 {
+        let third = self.duration() / 3;
+        let surging = elapsed.saturating_sub(third).min(third);
+        let at_usual_rate = elapsed + surging * (self.surge - 1);
+        (at_usual_rate.as_nanos() * u128::from(self.proof_rate) / 1_000_000_000) as u64
     }
 
     pub(crate) fn duration(&self) -> Duration {
@@ -68,7 +93,8 @@ impl Load {
     }
 
     pub(crate) fn batches(&self) -> u64 {
-        (u64::from(self.seconds) * 1000).div_ceil(self.interval_ms.into())
+        let closes = (u64::from(self.seconds) * 1000).div_ceil(self.interval_ms.into());
+        if self.proofs_only { 0 } else { closes }
     }
 }
 

@@ -1,12 +1,13 @@
 //! One run of the main job against a cluster, here or elsewhere.
 //!
 //! [`batches`] and [`proofs`] make the load, [`cosigning`] follows each root through the auditors,
-//! and [`closing`] checks what is left when it stops.
+//! and [`closing`] checks what is left when it stops. An [`onlooker`] asks for proofs alone.
 
 mod batches;
 mod closing;
 mod cosigning;
 mod load;
+mod onlooker;
 mod proofs;
 
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use rootbook_client::prove::ProofServer;
 use rootbook_client::status::{auditors, status};
 use rootbook_client::submit::{Outcome, Submitter};
 use rootbook_cluster::Cluster;
-use rootbook_protocol::Root;
+use rootbook_protocol::{PROVABLE_ROOTS, Root};
 use rootbook_wire::{NodeStatus, State, Transport};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout_at};
@@ -39,6 +40,8 @@ const LEAD: Duration = Duration::from_millis(100);
 /// How long the cluster gets, after the load stops, to finish what it was given.
 const DRAIN: Duration = Duration::from_secs(30);
 const STATUS_PAUSE: Duration = Duration::from_millis(700);
+/// The model keeps about this many changes, at 10 bytes each, for the sake of stale servers.
+const REMEMBERED_CHANGES: u64 = 20_000_000;
 
 /// Dropping it stops the load.
 pub struct Run {
@@ -88,12 +91,21 @@ impl Run {
         ensure!(!servers.is_empty(), "the main job needs a proof server");
         let transport = cluster.transport()?;
         let submitter = cluster.submitter()?;
-        let (head, nodes) = find_head(&transport, &submitter).await?;
-
-        recipe.continue_with(head.batch, load.traffic);
-        recipe.write(cluster.path())?;
-        let model = tokio::task::spawn_blocking(move || recipe.replay(head.batch)).await??;
-        let judge = Judge::new(model, cluster.trust()?);
+        let (mut head, nodes) = seen_head(&transport).await?;
+        if load.proofs_only {
+            recipe.expect(load.traffic);
+        } else {
+            head = settle(head, &submitter).await?;
+            recipe.continue_with(head.batch, load.traffic);
+            recipe.write(cluster.path())?;
+        }
+        let ahead = if load.proofs_only { onlooker::MODEL_LEAD } else { 0 };
+        let replay = move || recipe.replay(head.batch, ahead).map(|model| (model, recipe));
+        let (model, recipe) = tokio::task::spawn_blocking(replay).await??;
+        let judge = match load.proofs_only {
+            true => Judge::of_others_batches(model, cluster.trust()?),
+            false => Judge::new(model, cluster.trust()?),
+        };
         judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
         let schedule = Schedule {
@@ -119,7 +131,10 @@ impl Run {
         tokio::spawn(
             shared.stop.clone().run_until_cancelled_owned(watch_nodes(shared.clone(), transport)),
         );
-        batches::start(&shared, submitter, head.id - head.batch);
+        match load.proofs_only {
+            true => onlooker::start(&shared, recipe),
+            false => batches::start(&shared, submitter, head.id - head.batch),
+        }
         let user_tallies = proofs::start(&shared)?;
         shared.tasks.close();
         Ok(Self {
@@ -187,15 +202,20 @@ impl Run {
         shared.give_up();
 
         let (batch, root) = self.published();
-        let provable_roots = closing::prove_window(&shared, batch).await;
-        let tree = closing::check_root(&shared, batch).await;
+        // Whoever submits makes these checks, once the ledger stands still.
+        let (provable_roots, entries) = if shared.load.proofs_only {
+            (None, None)
+        } else {
+            let proved = closing::prove_window(&shared, batch).await;
+            (Some(proved), Some(closing::check_root(&shared, batch).await.count))
+        };
         self.collect();
         Report {
             seconds: shared.load.seconds,
             auditors: shared.live_auditors().len(),
             batch,
             root,
-            entries: tree.count,
+            entries,
             provable_roots,
             counts: self.total.counts,
             times: Percentiles::of(&self.total),
@@ -228,6 +248,17 @@ impl Shared {
 
     fn published(&self) -> u64 {
         *self.published.borrow()
+    }
+
+    fn note_published(&self, batch: u64) {
+        self.published.send_modify(|newest| *newest = batch.max(*newest));
+    }
+
+    /// How far back from the newest published batch the model must reach.
+    fn remembered_batches(&self) -> u64 {
+        let while_waiting = proofs::PATIENCE.div_duration_f64(self.schedule.interval) as u64;
+        (PROVABLE_ROOTS + batches::UNDER_WAY as u64 + while_waiting)
+            .max(REMEMBERED_CHANGES / u64::from(self.load.traffic.changes).max(1))
     }
 
     async fn until_published(&self, batch: u64) {
@@ -284,16 +315,16 @@ struct Head {
     root: Root,
 }
 
-/// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
-async fn find_head(
-    transport: &Transport,
-    submitter: &Submitter,
-) -> Result<(Head, Vec<NodeStatus>)> {
+async fn seen_head(transport: &Transport) -> Result<(Head, Vec<NodeStatus>)> {
     let seen = status(transport).await;
     let known =
         || Some(Head { batch: seen.batch?, id: seen.id?, root: seen.root.as_ref()?.parse().ok()? });
-    let mut head =
-        known().context("no node of the cluster answers; start it with `rootbook up`")?;
+    let head = known().context("no node of the cluster answers; start it with `rootbook up`")?;
+    Ok((head, seen.nodes))
+}
+
+/// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
+async fn settle(mut head: Head, submitter: &Submitter) -> Result<Head> {
     loop {
         match submitter.outcome(head.id + 1).await {
             Outcome::Saved { batch, root } => head = Head { batch, id: head.id + 1, root },
@@ -302,7 +333,7 @@ async fn find_head(
         }
     }
     ensure!(head.id >= head.batch, "the ledger has batches that `bench cluster` did not make");
-    Ok((head, seen.nodes))
+    Ok(head)
 }
 
 /// Keeps [`Shared::nodes`] fresh. No honest node halts, or gives a batch another root.

@@ -1,6 +1,7 @@
 //! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
 
 use std::cell::Cell;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ const SHUNNED: Duration = Duration::from_millis(250);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
 const PROOFS_A_THREAD: u32 = 10_000;
+const CONNECTIONS_A_THREAD: u32 = 2_000;
 /// The oldest root is not asked for when its end is nearer than this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(100);
 /// A fresh answer is at most this many batches behind.
@@ -44,7 +46,9 @@ struct Burst {
 /// Starts a thread that keeps time, and threads that ask. Returns a tally for each of those.
 pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
     let cores = thread::available_parallelism()?.get() as u32;
-    let threads = shared.load.proof_rate.div_ceil(PROOFS_A_THREAD).min(cores.div_ceil(2));
+    let load = &shared.load;
+    let each = if load.new_connections { CONNECTIONS_A_THREAD } else { PROOFS_A_THREAD };
+    let threads = load.peak_proof_rate().div_ceil(each).min(cores.saturating_sub(1).max(1));
     let (mut queues, mut tallies) = (Vec::new(), Vec::new());
     for _ in 0..threads {
         let (queue, bursts) = mpsc::unbounded_channel();
@@ -68,12 +72,13 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
 
 /// A thread of its own, because tokio's timers are coarser than the times being measured.
 fn pace(shared: &Shared, queues: &[mpsc::UnboundedSender<Burst>]) {
-    let ticks = shared.load.duration().as_nanos() / TICK.as_nanos();
-    let due_before =
-        |tick| (tick * TICK.as_nanos() * u128::from(shared.load.proof_rate) / 1_000_000_000) as u64;
-    let bursts = (0..ticks).map(|tick| Burst {
-        due: shared.schedule.start + Duration::from_nanos((tick * TICK.as_nanos()) as u64),
-        requests: due_before(tick)..due_before(tick + 1),
+    let Shared { load, schedule, .. } = shared;
+    // Generators that run side by side must not ask the same questions, and warm each other's.
+    let first = if load.proofs_only { RandomState::new().hash_one(()) >> 16 } else { 0 };
+    let ticks = (0..).map(|tick| TICK * tick).take_while(|&elapsed| elapsed < load.duration());
+    let bursts = ticks.map(|elapsed| Burst {
+        due: schedule.start + elapsed,
+        requests: first + load.proofs_before(elapsed)..first + load.proofs_before(elapsed + TICK),
     });
     for (queue, burst) in queues.iter().cycle().zip(bursts.filter(|one| !one.requests.is_empty())) {
         thread::sleep(burst.due.saturating_duration_since(Instant::now()));
@@ -114,8 +119,12 @@ enum Ending {
 
 impl Users {
     fn new(shared: Arc<Shared>, tally: Arc<Mutex<Tally>>, connections: usize) -> Self {
+        let own = match shared.load.new_connections {
+            true => ProofServer::as_newcomers,
+            false => ProofServer::dedicated,
+        };
         let route = |server: &ProofServer| Route {
-            server: server.dedicated().with_timeout(TRY_TIMEOUT),
+            server: own(server).with_timeout(TRY_TIMEOUT),
             connections: Semaphore::new(connections),
             shunned_until: Cell::new(Instant::now()),
             newest: Cell::new(shared.schedule.before),
@@ -166,7 +175,11 @@ impl Users {
         let batch = random.chance(load.old_roots).then(|| {
             let route = &self.routes[first_route];
             let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
-            let oldest = oldest_provable(schedule.closed_by(now + WINDOW_MARGIN)).min(newest);
+            let expected = match load.proofs_only {
+                true => newest + 1 + FRESH_LAG,
+                false => schedule.closed_by(now + WINDOW_MARGIN),
+            };
+            let oldest = oldest_provable(expected).min(newest);
             oldest + random.below(newest - oldest + 1)
         });
         Question { slot, batch, first_route }
@@ -202,7 +215,7 @@ impl Users {
     }
 
     async fn try_once(&self, route: &Route, question: &Question) -> Result<Ending, Failure> {
-        let Shared { judge, schedule, .. } = &*self.shared;
+        let Shared { judge, schedule, load, .. } = &*self.shared;
         let published = self.shared.published();
         let url = route.server.url();
         match judge.prove(&route.server, question.batch, &[question.slot]).await {
@@ -219,7 +232,10 @@ impl Users {
             }
             Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
             Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
-                let oldest = oldest_provable(schedule.closed_by(Instant::now()));
+                let oldest = oldest_provable(match load.proofs_only {
+                    true => route.server.root(None, 0, Duration::ZERO).await?.header.header.batch,
+                    false => schedule.closed_by(Instant::now()),
+                });
                 Ok(match question.batch {
                     Some(batch) if batch >= oldest => Ending::Wrong(format!(
                         "{url} refused batch {batch}, in the window: {refusal}"
