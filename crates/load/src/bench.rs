@@ -18,7 +18,7 @@ use crate::exchange::Exchange;
 use crate::local::{Interrupt, Local, Scratch, found};
 use crate::report::Report;
 use crate::run::{Load, Run};
-use crate::stages::Stages;
+use crate::stages::{Stages, Survey};
 use crate::usage::{Meter, Usage};
 
 #[derive(clap::Subcommand, Debug)]
@@ -154,16 +154,25 @@ impl ClusterBench {
     ) -> Result<Summary> {
         let mut run = Run::start(cluster, self.load).await?;
         let meter = local.as_deref().map(Meter::start).transpose()?;
-        while let Some(second) = run.next_second().await {
-            eprintln!("{second}");
-            if let Some(timeline) = &mut timeline {
-                let line = serde_json::to_string(&second)? + "\n";
-                timeline.write_all(line.as_bytes()).context("cannot write the timeline")?;
+        let mut survey = Survey::new(cluster.transport()?, run.published().0);
+        let each_second = async {
+            while let Some(second) = run.next_second().await {
+                eprintln!("{second}");
+                if let Some(timeline) = &mut timeline {
+                    let line = serde_json::to_string(&second)? + "\n";
+                    timeline.write_all(line.as_bytes()).context("cannot write the timeline")?;
+                }
+                local.as_deref_mut().map_or(Ok(()), Local::check_running)?;
             }
-            local.as_deref_mut().map_or(Ok(()), Local::check_running)?;
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            ended = each_second => ended?,
+            never = survey.keep_asking() => never,
         }
         let usage = meter.map(|meter| meter.read());
-        let stages_ms = Stages::fetch(&cluster.transport()?).await;
+        survey.ask().await;
+        let stages_ms = survey.stages();
         let report = run.finish().await;
         local.map_or(Ok(()), Local::check_running)?;
         Ok(Summary { report, stages_ms, usage })

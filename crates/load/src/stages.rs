@@ -1,4 +1,4 @@
-//! Where a batch's time goes inside the ledger, as its nodes saw their latest batches.
+//! Where a batch's time goes inside the ledger, as its nodes saw it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,41 +11,73 @@ use serde::Serialize;
 use crate::tally::Times;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A node remembers its last 64 batches. Off the beat of the closes, so as to meet few of them.
+const PERIOD: Duration = Duration::from_millis(2_730);
 
-/// The median time at which each stage was reached, in milliseconds from a node's first stage.
+/// When each stage was reached, in milliseconds from a node's first stage.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Stages {
+    /// Medians.
     leader: BTreeMap<Stage, f64>,
     followers: BTreeMap<Stage, f64>,
+    /// The one batch that took a leader longest.
+    slowest: BTreeMap<Stage, f64>,
 }
 
-impl Stages {
+/// What the ledger nodes have said of the batches after some batch.
+pub struct Survey {
+    transport: Transport,
+    after: u64,
+    /// Microseconds, by batch and node.
+    timings: BTreeMap<(u64, String), BTreeMap<Stage, u64>>,
+}
+
+impl Survey {
+    pub fn new(transport: Transport, after: u64) -> Self {
+        Self { transport, after, timings: BTreeMap::new() }
+    }
+
+    pub async fn keep_asking(&mut self) -> ! {
+        loop {
+            self.ask().await;
+            tokio::time::sleep(PERIOD).await;
+        }
+    }
+
     /// A node that does not answer is left out.
-    pub async fn fetch(transport: &Transport) -> Self {
-        let peers = transport.peers(Role::Ledger);
+    pub async fn ask(&mut self) {
+        let peers = self.transport.peers(Role::Ledger);
         let asking =
             peers.iter().map(|peer| peer.get("/v1/status").timeout(TIMEOUT).json::<Status>());
-        let nodes: Vec<_> = futures::future::join_all(asking).await.into_iter().flatten().collect();
-        let medians = |leader| {
-            let mut times = BTreeMap::<_, Times>::new();
-            let nodes = nodes.iter().filter(|status| status.node.leader == leader);
-            for (&stage, &micros) in
-                nodes.flat_map(|node| &node.timings).flat_map(|batch| &batch.stages_us)
-            {
-                times.entry(stage).or_default().record(Duration::from_micros(micros));
+        for status in futures::future::join_all(asking).await.into_iter().flatten() {
+            for timed in status.timings.into_iter().filter(|timed| timed.batch > self.after) {
+                self.timings.insert((timed.batch, status.node.name.clone()), timed.stages_us);
             }
-            times
-                .into_iter()
-                .filter_map(|(stage, times)| Some((stage, times.percentile_ms(50.0)?)))
-                .collect()
-        };
-        Self { leader: medians(true), followers: medians(false) }
+        }
     }
+
+    pub fn stages(&self) -> Stages {
+        let (led, followed): (Vec<_>, _) =
+            self.timings.values().partition(|stages| stages.contains_key(&Stage::Arrived));
+        let slowest = led.iter().max_by_key(|stages| stages.get(&Stage::Published));
+        let slowest = medians(slowest.map_or(&[], std::slice::from_ref));
+        Stages { leader: medians(&led), followers: medians(&followed), slowest }
+    }
+}
+
+fn medians(batches: &[&BTreeMap<Stage, u64>]) -> BTreeMap<Stage, f64> {
+    let mut times = BTreeMap::<_, Times>::new();
+    for (&stage, &micros) in batches.iter().copied().flatten() {
+        times.entry(stage).or_default().record(Duration::from_micros(micros));
+    }
+    let median = |(stage, times): (Stage, Times)| Some((stage, times.percentile_ms(50.0)?));
+    times.into_iter().filter_map(median).collect()
 }
 
 impl fmt::Display for Stages {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (name, stages) in [("Leader", &self.leader), ("Followers", &self.followers)] {
+        let Self { leader, followers, slowest } = self;
+        for (name, stages) in [("Leader", leader), ("Followers", followers), ("Slowest", slowest)] {
             let stages: Vec<_> =
                 stages.iter().map(|(stage, ms)| format!("{stage:?} {ms:.1}")).collect();
             if !stages.is_empty() {

@@ -37,6 +37,7 @@ use crate::tally::Tally;
 
 /// Time to make the first batches before they are due, for each 100,000 rows.
 const LEAD: Duration = Duration::from_millis(100);
+const LEAD_A_CONNECTION: Duration = Duration::from_micros(500);
 /// How long the cluster gets, after the load stops, to finish what it was given.
 const DRAIN: Duration = Duration::from_secs(30);
 const STATUS_PAUSE: Duration = Duration::from_millis(700);
@@ -108,8 +109,9 @@ impl Run {
         };
         judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
+        let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
         let schedule = Schedule {
-            start: Instant::now() + LEAD * (1 + load.traffic.changes / 100_000),
+            start: Instant::now() + LEAD * (1 + load.traffic.changes / 100_000) + connecting,
             interval: load.interval(),
             before: head.batch,
             last: head.batch + load.batches(),

@@ -1,6 +1,7 @@
 //! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::rc::Rc;
@@ -8,12 +9,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Holding, PROVABLE_ROOTS};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 
 use super::Shared;
 use crate::exchange::Slot;
@@ -98,6 +101,9 @@ struct Users {
 /// One thread's connections to one proof server.
 struct Route {
     server: ProofServer,
+    /// One connection each. They are used in turn, so that none lies idle until it is closed.
+    idle: RefCell<VecDeque<ProofServer>>,
+    /// A permit for each that is idle.
     connections: Semaphore,
     shunned_until: Cell<Instant>,
     /// The newest batch that the server has answered from.
@@ -124,7 +130,10 @@ impl Users {
             false => ProofServer::dedicated,
         };
         let route = |server: &ProofServer| Route {
-            server: own(server).with_timeout(TRY_TIMEOUT),
+            server: server.dedicated().with_timeout(TRY_TIMEOUT),
+            idle: RefCell::new(
+                (0..connections).map(|_| own(server).with_timeout(TRY_TIMEOUT)).collect(),
+            ),
             connections: Semaphore::new(connections),
             shunned_until: Cell::new(Instant::now()),
             newest: Cell::new(shared.schedule.before),
@@ -133,6 +142,10 @@ impl Users {
     }
 
     async fn serve(self: Rc<Self>, mut bursts: mpsc::UnboundedReceiver<Burst>) {
+        if !self.shared.load.new_connections {
+            let _the_rest_open_when_used =
+                timeout_at(self.shared.schedule.start.into(), self.connect()).await;
+        }
         let mut under_way = JoinSet::new();
         while let Some(Burst { due, requests }) = bursts.recv().await {
             for request in requests {
@@ -143,6 +156,15 @@ impl Users {
             }
         }
         under_way.join_all().await;
+    }
+
+    /// Connections that are kept alive stand for a load balancer's, which are open beforehand.
+    async fn connect(&self) {
+        let opening = self.routes.iter().map(|route| async {
+            let idle = route.idle.borrow().clone();
+            stream::iter(&idle).for_each_concurrent(8, |one| one.ready().map(drop)).await;
+        });
+        join_all(opening).await;
     }
 
     async fn request(self: Rc<Self>, number: u64, due: Instant) {
@@ -202,7 +224,10 @@ impl Users {
             if tries < self.routes.len() && route.shunned_until.get() > now {
                 continue;
             }
-            match self.try_once(route, question).await {
+            let server = route.idle.borrow_mut().pop_front().expect("the permit stands for one");
+            let tried = self.try_once(route, &server, question).await;
+            route.idle.borrow_mut().push_back(server);
+            match tried {
                 Ok(ending) => return ending,
                 Err(failure) => self.count(route, &failure),
             }
@@ -214,11 +239,16 @@ impl Users {
         }
     }
 
-    async fn try_once(&self, route: &Route, question: &Question) -> Result<Ending, Failure> {
+    async fn try_once(
+        &self,
+        route: &Route,
+        server: &ProofServer,
+        question: &Question,
+    ) -> Result<Ending, Failure> {
         let Shared { judge, schedule, load, .. } = &*self.shared;
         let published = self.shared.published();
         let url = route.server.url();
-        match judge.prove(&route.server, question.batch, &[question.slot]).await {
+        match judge.prove(server, question.batch, &[question.slot]).await {
             Ok(Checked { batch, stale: false, .. })
                 if question.batch.is_none() && batch + FRESH_LAG < published =>
             {
