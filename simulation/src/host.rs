@@ -54,6 +54,7 @@ impl Machine {
             clock: self.clone(),
             workers: self.clone(),
             entropy: self.clone(),
+            metrics: Default::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use rootbook_feed::FeedClient;
 use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
 use rootbook_protocol::Cosignature;
 use rootbook_replica::{Phase, Progress};
-use rootbook_wire::{CallError, Peer, State, StatusCode, Transport};
+use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -52,6 +52,20 @@ impl Outbox {
 
     fn report_period(&self) -> Duration {
         Duration::from_millis(self.settings.report_ms.max(1))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let Report { state, batch, root, header, detail } = self.report();
+        let name = self.transport.name();
+        let role = self.transport.roster().named(name).map_or(Role::BlindAuditor, |own| own.role);
+        NodeStatus {
+            batch,
+            root: root.map(|root| root.to_hex()),
+            id: header.map(|signed| signed.header.id),
+            time_ms: header.map(|signed| signed.header.time_ms),
+            detail,
+            ..NodeStatus::new(name, role, state)
+        }
     }
 
     fn report(&self) -> Report {

@@ -7,6 +7,7 @@ mod courier;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::future::ready;
 
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
@@ -113,6 +114,8 @@ impl<R: Kept> Auditor<R> {
                 recent.drain(..recent.len().saturating_sub(PROVABLE_ROOTS as usize));
             });
         };
+        let watched = outbox.clone();
+        let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
         let couriers = shutdown.run_until_cancelled(outbox.serve_hubs());
         tokio::join!(follower.run(cosign, shutdown.clone()), couriers);
     }

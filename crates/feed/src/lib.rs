@@ -5,6 +5,7 @@
 //! [`FeedClient`], which believes none of them. `docs/feed.md` has the limits and the file formats,
 //! and `docs/spec.md` the bytes on the wire.
 
+mod ages;
 mod archive;
 mod batch;
 mod board;
@@ -12,6 +13,7 @@ mod client;
 mod damage;
 mod frames;
 pub mod hub;
+pub mod recent;
 pub mod relay;
 mod server;
 mod settings;
@@ -21,6 +23,7 @@ use std::sync::Arc;
 use rootbook_protocol::Trust;
 use tokio::sync::watch;
 
+pub use ages::Ages;
 pub use archive::{Archive, ReadError, WriteError};
 pub use batch::Batch;
 pub use board::{Board, Unaccepted};

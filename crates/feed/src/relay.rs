@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use rootbook_host::Host;
 use rootbook_protocol::{Evidence, Form, SignedHeader};
@@ -57,6 +57,8 @@ pub async fn run(
     let name = transport.name().into();
     let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
     let port = transport.listen().await?;
+    let watched = relay.clone();
+    let _answering = transport.vitals().answer_from(move || ready(watched.status()));
 
     let stop = shutdown.child_token();
     let answering = relay.clone();
@@ -196,6 +198,7 @@ impl Relay {
             batch: head.map(|head| head.batch),
             root: head.map(|head| head.post_root.to_hex()),
             id: head.map(|head| head.id),
+            time_ms: head.map(|head| head.time_ms),
             detail: self.archive.trouble().or(Some(detail)),
             ..NodeStatus::new(&self.name, Role::Relay, state)
         }

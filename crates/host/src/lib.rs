@@ -5,6 +5,7 @@
 
 mod disk;
 mod memory_disk;
+mod metrics;
 mod network;
 mod os_disk;
 mod pipes;
@@ -19,6 +20,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use disk::{Disk, File};
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
+pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use os_disk::OsDisk;
 pub use pipes::Pipes;
@@ -35,6 +37,7 @@ pub struct Host {
     pub clock: Arc<dyn Clock>,
     pub workers: Arc<dyn Workers>,
     pub entropy: Arc<dyn Entropy>,
+    pub metrics: Metrics,
 }
 
 impl Host {
@@ -46,6 +49,7 @@ impl Host {
             clock: Arc::new(SystemClock),
             workers: Arc::new(Threads::new(compute_threads)?),
             entropy: Arc::new(SystemEntropy),
+            metrics: Metrics::default(),
         })
     }
 
@@ -57,6 +61,7 @@ impl Host {
             clock: Arc::new(SystemClock),
             workers: Arc::new(Inline),
             entropy: Arc::new(SystemEntropy),
+            metrics: Metrics::default(),
         }
     }
 }

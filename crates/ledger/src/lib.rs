@@ -39,6 +39,7 @@ mod settings;
 mod status;
 mod timings;
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
@@ -119,6 +120,9 @@ pub async fn run_on(
     if let Some(halt) = remembered {
         node.halt(&halt);
     }
+    let watched = node.clone();
+    let _answering =
+        node.transport.vitals().answer_from(move || ready(status::status(&watched).node));
 
     // Dropping the set ends every task, so a node that is dropped is a node that crashed.
     let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());

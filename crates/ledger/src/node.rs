@@ -68,7 +68,8 @@ impl Node {
         history: History,
     ) -> Arc<Self> {
         let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
-        let (reports, throne, timings, view, halted) = Default::default();
+        let (reports, throne, view, halted) = Default::default();
+        let timings = Timings::new(&host.metrics);
         Arc::new(Self {
             host,
             transport,

@@ -47,6 +47,7 @@ pub fn status(node: &Node) -> Status {
             batch: newest.map(|header| header.batch),
             root: newest.map(|header| header.post_root.to_hex()),
             id: newest.map(|header| header.id),
+            time_ms: newest.map(|header| header.time_ms),
             leader: state == State::Ready && node.throne.reign().is_some(),
             detail,
             ..NodeStatus::new(node.transport.name(), Role::Ledger, state)

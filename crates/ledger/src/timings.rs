@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
 use rootbook_consensus::LogId;
+use rootbook_host::{Histogram, Labelled, Metrics};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -37,8 +38,11 @@ pub struct BatchTimings {
     pub stages_us: BTreeMap<Stage, u64>,
 }
 
-#[derive(Default)]
-pub struct Timings(Mutex<VecDeque<Trace>>);
+pub struct Timings {
+    traces: Mutex<VecDeque<Trace>>,
+    stages: Labelled<Histogram>,
+    whole: Histogram,
+}
 
 struct Trace {
     position: LogId,
@@ -47,6 +51,16 @@ struct Trace {
 }
 
 impl Timings {
+    pub fn new(metrics: &Metrics) -> Self {
+        let stages = "What a batch took to reach a stage of the commit from the stage before";
+        let whole = "From a batch's first byte at the leader to its published root";
+        Self {
+            traces: Mutex::default(),
+            stages: metrics.histograms("batch_stage_seconds", stages, ["stage"]),
+            whole: metrics.histogram("batch_publish_seconds", whole),
+        }
+    }
+
     pub fn reach(&self, position: LogId, stage: Stage) {
         self.reached_at(position, stage, Instant::now());
     }
@@ -57,7 +71,24 @@ impl Timings {
 
     pub fn publish(&self, position: LogId, batch: u64) {
         self.reach(position, Stage::Published);
-        self.update(position, |trace| trace.batch = Some(batch));
+        self.update(position, |trace| {
+            trace.batch = Some(batch);
+            self.observe(&trace.stages);
+        });
+    }
+
+    fn observe(&self, stages: &BTreeMap<Stage, Instant>) {
+        let mut times = stages.iter();
+        let Some((&first, &began)) = times.next() else { return };
+        // Followers may agree before the leader has computed, so a stage can take no time.
+        let ended = times.fold(began, |before, (stage, &time)| {
+            let name = format!("{stage:?}").to_lowercase();
+            self.stages.of([&name]).observe(time.saturating_duration_since(before).as_secs_f64());
+            time.max(before)
+        });
+        if first == Stage::Arrived {
+            self.whole.observe((ended - began).as_secs_f64());
+        }
     }
 
     /// Newest first.
@@ -68,11 +99,11 @@ impl Timings {
             let stages_us = offsets.map(|(stage, offset)| (stage, offset.as_micros() as u64));
             Some(BatchTimings { batch: trace.batch?, stages_us: stages_us.collect() })
         };
-        self.0.lock().iter().filter_map(summarize).collect()
+        self.traces.lock().iter().filter_map(summarize).collect()
     }
 
     fn update(&self, position: LogId, change: impl FnOnce(&mut Trace)) {
-        let mut traces = self.0.lock();
+        let mut traces = self.traces.lock();
         let index = traces.iter().position(|trace| trace.position == position);
         if index.is_none() {
             traces.truncate(KEPT_MOTIONS - 1);

@@ -44,6 +44,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
 }
 
 async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
+    let arrived = Instant::now();
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
     let is_small = declared_bytes(&request).is_some_and(|size| size <= SMALL_BODY_BYTES);
@@ -75,6 +76,7 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
         (answer, verdict)
     };
     answer.stale = verdict == Verdict::Stale;
+    prover.meters.answered(arrived, answer.balances.len(), answer.stale);
     Ok(format.reply(&answer, large))
 }
 

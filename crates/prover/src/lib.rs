@@ -7,6 +7,7 @@ mod api;
 mod freshness;
 mod gate;
 mod handovers;
+mod meters;
 mod prover;
 mod proving;
 mod routing;
@@ -41,13 +42,19 @@ pub async fn run(
     let members = transport.listen().await?;
     let users =
         PublicServer::listen(&*host.network, &settings.public_address, &exposure, settings.limits)
-            .await?;
+            .await?
+            .counting_refusals_in(transport.vitals());
     let board = Board::open(&host, trust.clone(), settings.board).await?;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
     let prover =
         Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), &settings));
+    let (watched, name) = (prover.clone(), transport.name().to_owned());
+    let _answering = transport.vitals().answer_from(move || {
+        let (prover, name) = (watched.clone(), name.clone());
+        async move { prover.status(&name).await }
+    });
 
     // Every request waits on the rounds, so they have a task to themselves.
     let _rounds = AbortOnDropHandle::new(tokio::spawn({

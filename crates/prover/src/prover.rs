@@ -15,6 +15,7 @@ use crate::Settings;
 use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::gate::Gate;
 use crate::handovers::Handovers;
+use crate::meters::Meters;
 use crate::proving::{Proved, prove};
 use crate::routing::Holders;
 
@@ -37,6 +38,7 @@ pub struct Prover {
     pub large_requests: Gate,
     pub root_waits: Gate,
     pub batch_wait: Duration,
+    pub meters: Meters,
     slices: Option<SliceRange>,
     long_proofs: Turns,
     progress: watch::Receiver<Progress>,
@@ -65,6 +67,7 @@ impl Prover {
             large_requests: Gate::new(settings.large_requests_at_once, "large requests"),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
             batch_wait: Duration::from_millis(settings.batch_wait_ms),
+            meters: Meters::new(&host.metrics),
             progress: follower.progress(),
             has_caught_up: AtomicBool::new(false),
         }
@@ -192,6 +195,7 @@ impl Prover {
             batch: header.map(|header| header.batch),
             root: header.map(|header| header.post_root.to_hex()),
             id: header.map(|header| header.id),
+            time_ms: header.map(|header| header.time_ms),
             detail: self.progress.borrow().detail.clone(),
             ..NodeStatus::new(name, Role::Prover, state)
         }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
+use rootbook_host::{Counter, Metrics};
 use rootbook_protocol::{AssetList, OpenRecord, Path, PathProof, Published};
 use rootbook_store::Error;
 use tokio::sync::watch;
@@ -35,6 +36,8 @@ struct Shared<R> {
     retained_versions: usize,
     newest: watch::Sender<Option<u64>>,
     damaged: watch::Sender<BTreeSet<usize>>,
+    damaged_count: Counter,
+    repaired_count: Counter,
 }
 
 /// Cheap to clone, and stays good across restores.
@@ -52,9 +55,16 @@ pub enum PinError {
 }
 
 impl<R: Kept> Reader<R> {
-    pub(crate) fn new(retained_versions: usize) -> Self {
+    pub(crate) fn new(retained_versions: usize, metrics: &Metrics) -> Self {
         let (view, newest, damaged) = Default::default();
-        Self(Arc::new(Shared { view, retained_versions, newest, damaged }))
+        Self(Arc::new(Shared {
+            view,
+            retained_versions,
+            newest,
+            damaged,
+            damaged_count: metrics.counter("damaged_slices", "Slices of the tree found damaged"),
+            repaired_count: metrics.counter("repaired_slices", "Damaged slices restored"),
+        }))
     }
 
     pub fn newest(&self) -> Option<Pinned<R>> {
@@ -107,7 +117,7 @@ impl<R: Kept> Reader<R> {
 
     /// Asks for a slice to be repaired.
     pub fn report_damage(&self, slice: usize) {
-        self.0.damaged.send_if_modified(|damaged| damaged.insert(slice));
+        self.found_damage(slice, &"it gave a proof that does not verify");
     }
 
     /// Returns once some slice needs [`Replica::restore`](crate::Replica::restore). Safe to cancel.
@@ -119,6 +129,7 @@ impl<R: Kept> Reader<R> {
     pub(crate) fn found_damage(&self, slice: usize, cause: &dyn std::fmt::Display) {
         if self.0.damaged.send_if_modified(|damaged| damaged.insert(slice)) {
             tracing::warn!(slice, %cause, "a slice is damaged, and will be repaired");
+            self.0.damaged_count.inc();
         }
     }
 
@@ -127,7 +138,10 @@ impl<R: Kept> Reader<R> {
     }
 
     pub(crate) fn forget_damage(&self, repaired: &BTreeSet<usize>) {
-        self.0.damaged.send_modify(|damaged| damaged.retain(|slice| !repaired.contains(slice)));
+        self.0.damaged.send_modify(|damaged| {
+            let mended = damaged.extract_if(.., |slice| repaired.contains(slice));
+            self.0.repaired_count.inc_by(mended.count() as u64);
+        });
     }
 
     pub(crate) fn show(&self, view: Option<View<R>>) {

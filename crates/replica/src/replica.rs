@@ -46,8 +46,8 @@ pub(crate) struct Unpublished {
 
 impl<R: Kept> Replica<R> {
     pub fn new(host: Host, settings: Settings) -> Self {
-        let reader = Reader::new(settings.retained_versions());
-        let upkeep = Upkeep::new(host.workers.clone(), reader.clone(), &settings);
+        let reader = Reader::new(settings.retained_versions(), &host.metrics);
+        let upkeep = Upkeep::new(&host, reader.clone(), &settings);
         let (slices, editions, unpublished) = Default::default();
         Self { host, settings, reader, upkeep, layout: None, slices, editions, unpublished }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Lane, Workers};
+use rootbook_host::{Counter, Host, Lane, Workers};
 use rootbook_protocol::AssetList;
 use rootbook_store::{Error, Folder, Scrubber};
 use tokio::sync::watch;
@@ -22,6 +22,7 @@ struct Shared<R> {
     reader: Reader<R>,
     pause: Duration,
     records_to_scrub: usize,
+    scrubs: Counter,
     /// Follows the writer and not the readers' view, so that a long replay is folded as it goes.
     slices: Mutex<Vec<rootbook_store::Reader<R>>>,
     /// The longest list yet, which reads every slice.
@@ -37,7 +38,7 @@ struct Crew<R> {
 }
 
 impl<R: Kept> Upkeep<R> {
-    pub fn new(workers: Arc<dyn Workers>, reader: Reader<R>, settings: &Settings) -> Self {
+    pub fn new(host: &Host, reader: Reader<R>, settings: &Settings) -> Self {
         let pause_ms = settings.upkeep_ms.max(1);
         let records = settings.scrub_records_per_s.saturating_mul(pause_ms).div_ceil(1000);
         let crew = Crew {
@@ -46,7 +47,8 @@ impl<R: Kept> Upkeep<R> {
             is_disk_failing: false,
         };
         Self(Arc::new(Shared {
-            workers,
+            workers: host.workers.clone(),
+            scrubs: host.metrics.counter("tree_scrubs", "Finished passes over the whole tree"),
             reader,
             pause: settings.upkeep_pause(),
             records_to_scrub: records as usize,
@@ -110,5 +112,6 @@ impl<R: Kept> Shared<R> {
             }
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
+        self.scrubs.inc_by(crew.scrubber.rounds() - self.scrubs.get());
     }
 }

@@ -24,6 +24,7 @@ mod call;
 mod certificates;
 mod connection;
 mod guarded;
+mod metered;
 mod peer;
 mod public;
 mod refusal;
@@ -34,6 +35,7 @@ mod server;
 mod status;
 mod tls;
 mod transport;
+mod vitals;
 
 pub use body::Body;
 pub use call::{Call, CallError, Reply};
@@ -50,6 +52,7 @@ pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};
 pub use transport::Transport;
+pub use vitals::{Answering, Probe, Vitals};
 
 pub type Request = http::Request<hyper::body::Incoming>;
 pub type Response = http::Response<Body>;

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_host::{Listener, Network, Stream};
 use tokio::time::timeout;
@@ -11,7 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::{accept_all, speak_http, turn_away};
-use crate::{CredentialError, Limits, Refusal, Request, Response, tls};
+use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, tls};
 
 const BUFFER_BYTES: usize = 32 * 1024;
 
@@ -51,6 +52,7 @@ pub struct PublicServer {
     listener: Box<dyn Listener>,
     tls: Option<PublicCertificate>,
     limits: Limits,
+    vitals: Vitals,
 }
 
 impl PublicServer {
@@ -69,7 +71,12 @@ impl PublicServer {
             Exposure::Loopback | Exposure::BehindProxy => None,
             Exposure::Tls(certificate) => Some(certificate.clone()),
         };
-        Ok(Self { listener: crate::transport::listen(network, address).await?, tls, limits })
+        let listener = crate::transport::listen(network, address).await?;
+        Ok(Self { listener, tls, limits, vitals: Vitals::default() })
+    }
+
+    pub fn counting_refusals_in(self, vitals: &Vitals) -> Self {
+        Self { vitals: vitals.clone(), ..self }
     }
 
     pub fn port(&self) -> io::Result<u16> {
@@ -82,11 +89,18 @@ impl PublicServer {
         H: Fn(Request) -> F + Send + Sync + 'static,
         F: Future<Output = Result<Response, Refusal>> + Send + 'static,
     {
-        let Self { listener, tls, limits } = self;
+        let Self { listener, tls, limits, vitals } = self;
         let handler = Arc::new(handler);
         let attend = |stream, room: Result<(), Refusal>| {
             let (tls, handler) = (tls.as_ref().map(PublicCertificate::acceptor), handler.clone());
+            let vitals = vitals.clone();
             async move {
+                let count = |status| vitals.count_if_refusal("public", status);
+                let handler = |request| {
+                    handler(request).inspect(|answer| {
+                        count(answer.as_ref().map_or_else(|no| no.status, Response::status));
+                    })
+                };
                 let stream: Box<dyn Stream> = match tls {
                     None => Box::new(stream),
                     Some(tls) => {
@@ -97,8 +111,11 @@ impl PublicServer {
                     }
                 };
                 match room {
-                    Ok(()) => speak_http(stream, limits, BUFFER_BYTES, &*handler).await,
-                    Err(refusal) => turn_away(stream, refusal).await,
+                    Ok(()) => speak_http(stream, limits, BUFFER_BYTES, handler).await,
+                    Err(refusal) => {
+                        count(refusal.status);
+                        turn_away(stream, refusal).await
+                    }
                 }
             }
         };

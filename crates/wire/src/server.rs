@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rootbook_host::Listener;
 use tokio::time::timeout;
@@ -11,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::{accept_all, speak_http, turn_away};
 use crate::guarded::Guarded;
-use crate::{Limits, Member, Refusal, Request, Response, Transport};
+use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
 
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
@@ -74,9 +75,10 @@ where
         };
         let (caller, _seat) = match room.and_then(|()| self.admit(member)) {
             Ok(admitted) => admitted,
-            Err(refusal) => return turn_away(stream, refusal).await,
+            Err(refusal) => return turn_away(stream, self.counted(refusal)).await,
         };
-        let handler = |request| (self.handler)(caller.clone(), request);
+        let handler =
+            |request| self.answer(&caller, request).map_err(|refusal| self.counted(refusal));
         tokio::select! {
             biased;
             () = self.transport.revoked(&caller) => {
@@ -84,6 +86,22 @@ where
             }
             () = speak_http(stream, self.limits, BUFFER_BYTES, handler) => {}
         }
+    }
+
+    async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+        let Some(probe) = Probe::of(&request) else {
+            return (self.handler)(caller.clone(), request).await;
+        };
+        // How many proofs users ask for is the exchange's own business.
+        if probe == Probe::Metrics {
+            caller.require(&[Role::Exchange])?;
+        }
+        self.transport.vitals().answer(probe).await
+    }
+
+    fn counted(&self, refusal: Refusal) -> Refusal {
+        self.transport.vitals().count_if_refusal("members", refusal.status);
+        refusal
     }
 
     fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {

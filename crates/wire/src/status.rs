@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Part, Role};
+use crate::{Part, Refusal, Response, Role, reply};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -43,6 +43,9 @@ pub struct NodeStatus {
     pub root: Option<String>,
     /// The exchange's id for that batch.
     pub id: Option<u64>,
+    /// The time in that batch's header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_ms: Option<u64>,
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
@@ -57,6 +60,18 @@ impl NodeStatus {
         self.part.as_ref().and_then(|part| part.of.as_deref()).unwrap_or(&self.name)
     }
 
+    /// The answer to `/readyz`. A stale proof server is ready, or else a ledger outage would take
+    /// them all out of their load balancer.
+    pub fn readiness(&self) -> Result<Response, Refusal> {
+        match (self.state, self.role, &self.detail) {
+            (State::Ready, ..) | (State::Stale, Role::Prover, _) => {
+                Ok(reply::typed("text/plain", "ready\n"))
+            }
+            (state, _, Some(detail)) => Err(Refusal::unavailable(format!("{state}: {detail}"))),
+            (state, _, None) => Err(Refusal::unavailable(state)),
+        }
+    }
+
     /// A node that holds no batch.
     pub fn new(name: impl Into<String>, role: Role, state: State) -> Self {
         let name = name.into();
@@ -67,6 +82,7 @@ impl NodeStatus {
             batch: None,
             root: None,
             id: None,
+            time_ms: None,
             leader: false,
             detail: None,
             part: None,

@@ -13,7 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::guarded::Guarded;
 use crate::peer::{Pool, Target};
-use crate::{CredentialError, Credentials, Member, Peer, Role, Roster, Server, tls};
+use crate::{CredentialError, Credentials, Member, Peer, Role, Roster, Server, Vitals, tls};
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
 const READ_AHEAD_BYTES: usize = 128 * 1024;
@@ -32,6 +32,7 @@ struct Shared {
     security: Mutex<Security>,
     roster: watch::Sender<Arc<Roster>>,
     pools: Mutex<BTreeMap<String, Arc<Pool>>>,
+    vitals: Vitals,
 }
 
 #[derive(Clone)]
@@ -60,8 +61,14 @@ impl Transport {
 
     fn new(network: Arc<dyn Network>, name: &str, security: Security, roster: Roster) -> Self {
         let (roster, security) = (watch::Sender::new(Arc::new(roster)), Mutex::new(security));
-        let shared =
-            Shared { network, name: name.into(), security, roster, pools: Mutex::default() };
+        let shared = Shared {
+            network,
+            name: name.into(),
+            security,
+            roster,
+            pools: Mutex::default(),
+            vitals: Vitals::default(),
+        };
         Self { shared: Arc::new(shared), listen_address: None }
     }
 
@@ -76,6 +83,11 @@ impl Transport {
 
     pub fn network(&self) -> &Arc<dyn Network> {
         &self.shared.network
+    }
+
+    /// What the member's port answers to probes with.
+    pub fn vitals(&self) -> &Vitals {
+        &self.shared.vitals
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -145,11 +157,11 @@ impl Transport {
     /// The dialler's half of the handshake.
     pub(crate) async fn dial(&self, name: &str) -> io::Result<(Box<dyn Stream>, Member)> {
         let (member, address) = self.find(name)?;
-        let mut stream = self.shared.network.connect(&address).await?;
+        let mut stream = self.vitals().meter(self.shared.network.connect(&address).await?);
         let Security::Mutual(_, connector) = self.security() else {
             let own_name = self.name().as_bytes();
             stream.write_all(&[&[own_name.len() as u8], own_name].concat()).await?;
-            return Ok((stream, member));
+            return Ok((Box::new(stream), member));
         };
         let server_name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
@@ -166,8 +178,9 @@ impl Transport {
     /// The listener's half of the handshake. A stranger is no member.
     pub(crate) async fn identify(
         &self,
-        mut stream: Guarded,
+        stream: Guarded,
     ) -> io::Result<(Box<dyn Stream>, Option<Member>)> {
+        let mut stream = self.vitals().meter(stream);
         let Security::Mutual(acceptor, _) = self.security() else {
             let mut name = vec![0; stream.read_u8().await?.into()];
             stream.read_exact(&mut name).await?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use rootbook_host::Lane;
+use rootbook_host::{Counter, Lane, Metrics};
 use rootbook_protocol::{Form, SignedHeader};
 use tokio::time::sleep;
 
@@ -22,6 +22,22 @@ enum MendError {
     Write(#[from] super::WriteError),
     #[error("the peers' headers do not join ours at batch {0}")]
     Unjoined(u64),
+}
+
+pub(super) struct Meters {
+    pub damaged: Counter,
+    repaired: Counter,
+    scrubs: Counter,
+}
+
+impl Meters {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            damaged: metrics.counter("archive_damaged_batches", "Batches that failed a read"),
+            repaired: metrics.counter("archive_repaired_batches", "Batches fetched again"),
+            scrubs: metrics.counter("archive_scrubs", "Finished passes over the whole archive"),
+        }
+    }
 }
 
 impl Archive {
@@ -60,6 +76,7 @@ impl Archive {
                 pace(size).await;
                 before = batch;
             }
+            self.0.mending.scrubs.inc();
             sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
         }
     }
@@ -131,6 +148,7 @@ impl Archive {
         self.append(whole).await?;
         self.flush().await?;
         tracing::info!(batch, "repaired a batch in the archive");
+        self.0.mending.repaired.inc();
         Ok(())
     }
 

@@ -72,6 +72,7 @@ struct Shared {
     head: watch::Sender<Option<Arc<Published>>>,
     durable: watch::Sender<Option<u64>>,
     cold_reads: Turns,
+    mending: mend::Meters,
 }
 
 impl Archive {
@@ -104,6 +105,7 @@ impl Archive {
             durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
             head: watch::Sender::new(head),
             cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
+            mending: mend::Meters::new(&host.metrics),
         })))
     }
 

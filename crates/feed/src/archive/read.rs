@@ -75,6 +75,7 @@ impl Archive {
             Err(damage) => {
                 if self.0.state.lock().suspects.insert(batch) {
                     tracing::warn!(%damage, "found damage in the archive");
+                    self.0.mending.damaged.inc();
                     self.0.to_mend.notify_one();
                 }
                 Err(damage.into())

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_host::{Disk, Host, Lane, Turns, Workers};
-use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header};
+use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header, Trust};
 use rootbook_wire::{CallError, Peer, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -117,6 +117,10 @@ impl Board {
             }
             self.grown_past(end).await;
         }
+    }
+
+    pub(crate) fn trust(&self) -> Arc<Trust> {
+        self.0.trust.borrow().clone()
     }
 
     /// Changes whenever a cosignature is added.

@@ -2,6 +2,7 @@
 
 mod desk;
 mod shelf;
+mod stopwatch;
 mod streams;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::hub::{MAX_COSIGNATURES, Report, joined};
 use crate::{Archive, Board, FeedClient, MAX_HEADERS, ServerSettings};
 use desk::Desk;
 use shelf::Shelf;
+use stopwatch::Stopwatch;
 
 /// The request header in which a caller shows the newest signed header that it has seen.
 pub const SEEN: &str = "rootbook-seen";
@@ -56,6 +58,7 @@ struct Shared {
     shelf: Arc<Shelf>,
     board: Board,
     desk: Desk,
+    stopwatch: Stopwatch,
     pieces: Arc<dyn Pieces>,
     settings: ServerSettings,
     /// Each of a follower's streams holds a clone of its entry.
@@ -93,8 +96,9 @@ impl FeedServer {
         pieces: Arc<dyn Pieces>,
         settings: ServerSettings,
     ) -> Self {
+        let stopwatch = Stopwatch::start(host, shelf.archive.clone(), board.clone());
         let (shelf, desk, seats) = (Arc::new(shelf), Desk::new(host), Mutex::default());
-        Self(Arc::new(Shared { shelf, board, desk, pieces, settings, seats }))
+        Self(Arc::new(Shared { shelf, board, desk, stopwatch, pieces, settings, seats }))
     }
 
     /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
@@ -161,6 +165,10 @@ impl FeedServer {
                     Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
                 board.add(cosignatures).await.map_err(Refusal::bad_request)?;
                 Ok(reply::empty())
+            }
+            (Method::GET, ["v1", "recent"]) => {
+                caller.require(&[Role::Exchange])?;
+                Ok(reply::json(&self.0.stopwatch.recent()))
             }
             (Method::GET, ["v1", "reports"]) => Ok(reply::json(&desk.reports())),
             (Method::POST, ["v1", "reports"]) => {

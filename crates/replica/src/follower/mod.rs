@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_feed::{Batch, FeedClient, FeedError};
+use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_host::{Host, Lane};
 use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
 use tokio::sync::watch;
@@ -53,6 +53,7 @@ pub struct Follower<R = OpenRecord> {
     replica: Replica<R>,
     feed: FeedClient,
     progress: watch::Sender<Progress>,
+    ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
 }
@@ -75,8 +76,9 @@ impl<R: Kept> Follower<R> {
     pub fn new(host: Host, feed: FeedClient, settings: Settings) -> Self {
         let start =
             Progress { phase: Phase::Joining, accepted: None, detail: None, evidence: None };
+        let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        Self { replica, feed, progress, is_outdated: false }
+        Self { replica, feed, progress, ages, is_outdated: false }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -205,6 +207,7 @@ impl<R: Kept> Follower<R> {
                 }
                 Err(_) => return Stop::Gone,
             };
+            self.ages.reach("received", batch.published.header());
             let edition = match Edition::new(batch.published.clone(), batch.assets.clone()) {
                 Ok(edition) => edition,
                 Err(evidence) => return Stop::Contradicted(evidence),
@@ -212,6 +215,7 @@ impl<R: Kept> Follower<R> {
             if let Err(mismatches) = self.replica.replay(&batch).await {
                 return Stop::Mismatched(batch, mismatches);
             }
+            self.ages.reach("replayed", batch.published.header());
             pending.push((Accepted { signed: edition.signed(), ..start }, edition), records);
         }
     }
@@ -222,6 +226,7 @@ impl<R: Kept> Follower<R> {
             self.replica.advance(&edition);
             self.replica.show();
             self.announce(accepted, on_accepted);
+            self.ages.reach("accepted", &accepted.signed.header);
         }
     }
 

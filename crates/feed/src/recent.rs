@@ -1,0 +1,32 @@
+//! The answer to a hub's `GET /v1/recent`. Latencies count from the time in a batch's header.
+
+use rootbook_protocol::{PublicKey, Root};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recent {
+    /// Newest first.
+    pub roots: Vec<RecentRoot>,
+    pub auditors: Vec<AuditorTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentRoot {
+    pub batch: u64,
+    pub id: u64,
+    pub root: Root,
+    pub time_ms: u64,
+    pub cosigners: usize,
+    /// Whether they meet the trust file's demands.
+    pub is_cosigned: bool,
+    /// How long that took, unless the batch is older than the hub's process.
+    pub cosigned_ms: Option<u64>,
+}
+
+/// The newest cosignature that was timed under one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditorTime {
+    pub key: PublicKey,
+    pub batch: u64,
+    pub latency_ms: u64,
+}

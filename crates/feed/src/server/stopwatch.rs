@@ -1,0 +1,150 @@
+//! How long each batch takes to be cosigned, and by each auditor, as this hub sees it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_host::{Histogram, Host, Labelled};
+use rootbook_protocol::{Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::recent::{AuditorTime, Recent, RecentRoot};
+use crate::{Ages, Archive, Board};
+
+const ROOTS_SHOWN: usize = 20;
+/// Cosignatures that came before their batch did. Past this many the oldest go untimed.
+const EARLY_KEPT: usize = 4096;
+
+/// Reads the archive and the board from a task of its own, so neither ever waits for it.
+pub(super) struct Stopwatch {
+    board: Board,
+    laps: Arc<Mutex<Laps>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Laps {
+    ages: Ages,
+    by_auditor: Labelled<Histogram>,
+    batches: BTreeMap<u64, Lap>,
+    auditors: BTreeMap<PublicKey, AuditorTime>,
+}
+
+struct Lap {
+    header: Header,
+    hash: HeaderHash,
+    /// Kept only until they are enough.
+    cosignatures: Option<Vec<Cosignature>>,
+    cosigned_ms: Option<u64>,
+}
+
+impl Stopwatch {
+    pub(super) fn start(host: &Host, archive: Archive, board: Board) -> Self {
+        let help = "From the time in a batch's header until an auditor's cosignature was here";
+        let laps = Arc::new(Mutex::new(Laps {
+            ages: Ages::new(host),
+            by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
+            batches: BTreeMap::new(),
+            auditors: BTreeMap::new(),
+        }));
+        let task = tokio::spawn(watch(archive, board.clone(), laps.clone()));
+        Self { board, laps, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub(super) fn recent(&self) -> Recent {
+        let (newest, auditors): (Vec<_>, _) = {
+            let laps = self.laps.lock();
+            let newest = laps.batches.values().rev().take(ROOTS_SHOWN);
+            let newest =
+                newest.map(|lap| (lap.header, lap.cosignatures.is_none(), lap.cosigned_ms));
+            (newest.collect(), laps.auditors.values().copied().collect())
+        };
+        let trust = self.board.trust();
+        let root = |(header, is_cosigned, cosigned_ms): (Header, _, _)| RecentRoot {
+            batch: header.batch,
+            id: header.id,
+            root: header.post_root,
+            time_ms: header.time_ms,
+            cosigners: trust.cosigners(&header, &self.board.cosignatures(&header)),
+            is_cosigned,
+            cosigned_ms,
+        };
+        Recent { roots: newest.into_iter().map(root).collect(), auditors }
+    }
+}
+
+async fn watch(archive: Archive, board: Board, laps: Arc<Mutex<Laps>>) {
+    let mut heads = archive.watch_head();
+    heads.mark_changed();
+    let (mut next_batch, mut cursor, mut untimed) = (0_u64, 0, VecDeque::new());
+    loop {
+        tokio::select! {
+            biased;
+            Ok(()) = heads.changed() => {
+                let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
+                let end = head.map_or(0, |head| head + 1);
+                for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
+                    if let Ok(signed) = archive.header(batch).await {
+                        laps.lock().begin(signed.header, &board.trust());
+                    }
+                }
+                next_batch = end;
+            }
+            arrived = board.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
+                untimed.extend(arrived);
+                untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
+            }
+        }
+        let (mut laps, trust) = (laps.lock(), board.trust());
+        untimed.retain(|one: &Cosignature| {
+            let is_early = one.batch >= next_batch;
+            if !is_early {
+                laps.time(one, &trust);
+            }
+            is_early
+        });
+    }
+}
+
+impl Laps {
+    fn begin(&mut self, header: Header, trust: &Trust) {
+        self.ages.reach("received", &header);
+        let cosignatures = Some(Vec::new());
+        let mut lap = Lap { header, hash: header.hash(), cosignatures, cosigned_ms: None };
+        lap.finish_if_enough(trust, &self.ages);
+        self.batches.insert(header.batch, lap);
+        if self.batches.len() > PROVABLE_ROOTS as usize {
+            self.batches.pop_first();
+        }
+    }
+
+    fn time(&mut self, cosignature: &Cosignature, trust: &Trust) {
+        let Cosignature { auditor: key, batch, header: hash, .. } = *cosignature;
+        let lap = self.batches.get_mut(&batch).filter(|lap| lap.hash == hash);
+        let (Some(lap), Some(auditor)) = (lap, trust.auditor_of(cosignature)) else { return };
+        if let Some(latency_ms) = self.ages.age_ms(&lap.header)
+            && self.auditors.get(&key).is_none_or(|last| last.batch < batch)
+        {
+            self.auditors.insert(key, AuditorTime { key, batch, latency_ms });
+            self.by_auditor.of([&auditor.name]).observe(latency_ms as f64 / 1e3);
+        }
+        if let Some(so_far) = &mut lap.cosignatures
+            && cosignature.slices.fits(lap.header.slicing)
+        {
+            so_far.push(*cosignature);
+            lap.finish_if_enough(trust, &self.ages);
+        }
+    }
+}
+
+impl Lap {
+    fn finish_if_enough(&mut self, trust: &Trust, ages: &Ages) {
+        let Some(so_far) = &self.cosignatures else { return };
+        // Counting in earnest looks up every key, so it waits until it could succeed.
+        if trust.require.iter().all(|needed| so_far.len() >= needed.at_least)
+            && trust.count_cosigners(&self.header, so_far).is_ok()
+        {
+            self.cosignatures = None;
+            self.cosigned_ms = ages.reach("cosigned", &self.header);
+        }
+    }
+}
