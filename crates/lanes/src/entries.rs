@@ -31,7 +31,7 @@ pub trait Hashable: Record {
 
 impl Hashable for OpenRecord {
     fn paths(lanes: Lanes, records: &[Self]) -> Vec<Path> {
-        lanes.collect(records.len(), Path, |i, message| _ = message.push(&records[i].tag.0))
+        lanes.paths_by(records, |record| &record.tag)
     }
 
     fn value_hashes(
@@ -40,14 +40,17 @@ impl Hashable for OpenRecord {
         assets: &AssetList,
     ) -> Result<Vec<ValueHash>, UnknownAsset> {
         let mut unknown = None;
-        let mut hashes = lanes.collect(records.len(), ValueHash, |i, message| {
-            let Self { tag, asset, amount } = &records[i];
-            message.push(&tag.0[..16]).push(&amount.0.to_be_bytes());
-            match assets.get(*asset) {
-                Some(name) => _ = message.push_padded(name.padded(), name.as_bytes().len()),
-                None => unknown = unknown.or(Some(UnknownAsset(*asset))),
-            }
+        let hashes = lanes.short_messages(records, |Self { tag, asset, amount }, block| {
+            let Some(name) = assets.get(*asset) else {
+                unknown = unknown.or(Some(UnknownAsset(*asset)));
+                return 0;
+            };
+            block[..16].copy_from_slice(&tag.0[..16]);
+            block[16..32].copy_from_slice(&amount.0.to_be_bytes());
+            block[32..][..name.padded().len()].copy_from_slice(name.padded());
+            32 + name.as_bytes().len()
         });
+        let mut hashes: Vec<_> = hashes.into_iter().map(ValueHash).collect();
         for (hash, _) in hashes.iter_mut().zip(records).filter(|(_, record)| record.is_delete()) {
             *hash = ValueHash::ZERO;
         }
@@ -96,7 +99,15 @@ impl Lanes {
     }
 
     pub fn paths(self, tags: &[Tag]) -> Vec<Path> {
-        self.collect(tags.len(), Path, |i, message| _ = message.push(&tags[i].0))
+        self.paths_by(tags, |tag| tag)
+    }
+
+    fn paths_by<T>(self, items: &[T], tag_of: impl Fn(&T) -> &Tag) -> Vec<Path> {
+        let write = |item: &T, block: &mut [u8; 64]| {
+            block[..32].copy_from_slice(&tag_of(item).0);
+            32
+        };
+        self.short_messages(items, write).into_iter().map(Path).collect()
     }
 
     /// The blind form of records, deletes included.

@@ -64,6 +64,28 @@ impl Lanes {
         self.resume(&INITIAL, 0, digests, write);
     }
 
+    /// SHA-256 of a message for each item, which `write` puts at the start of a block of zeros. It
+    /// returns the length, which leaves room for the padding.
+    #[inline]
+    pub(crate) fn short_messages<T>(
+        self,
+        items: &[T],
+        mut write: impl FnMut(&T, &mut Block) -> usize,
+    ) -> Vec<Digest> {
+        let mut digests = vec![[0; 32]; items.len()];
+        let mut blocks = [[0; 64]; GROUP];
+        for (items, digests) in items.chunks(GROUP).zip(digests.chunks_mut(GROUP)) {
+            for (item, block) in items.iter().zip(&mut blocks) {
+                *block = [0; 64];
+                let length = write(item, block);
+                assert!(length + PADDING_BYTES <= 64);
+                pad(std::slice::from_mut(block), length, 0);
+            }
+            self.padded(&INITIAL, 1, &blocks[..items.len()], digests);
+        }
+        digests
+    }
+
     /// `digests[i]` becomes HMAC-SHA256 of whatever `write(i, _)` pushes.
     pub fn hmacs(
         self,

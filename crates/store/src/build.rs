@@ -6,7 +6,7 @@ use rootbook_protocol::{Hash, Path, Subtree};
 use crate::overlay::Link;
 use crate::prefix::Prefix;
 use crate::settings::MAX_BUCKET_CAPACITY;
-use crate::tree::{Child, DIGIT_BITS, FAN_OUT, Growth, NodeRef, Nodes, Plan};
+use crate::tree::{DIGIT_BITS, FAN_OUT, Growth, NodeRef, Nodes, Plan};
 
 /// The most leaves that are hashed as one subtree. Anything larger is certainly no bucket.
 const MAX_RUN: usize = 4 * MAX_BUCKET_CAPACITY;
@@ -82,8 +82,9 @@ impl Assemble for HashOnly {
     type Subtree = Subtree;
 
     fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> Subtree {
-        let mut plan = Plan::new(None, leaves);
-        let top = plan.subtree(paths, 0, depth);
+        let mut plan = Plan::with_capacity(3 * leaves.len());
+        let leaves = plan.leaves(paths, leaves);
+        let top = plan.subtree(leaves, depth);
         plan.run(self.0);
         Subtree { hash: Hash(plan.hash(top)), count: paths.len() as u64 }
     }
@@ -104,17 +105,20 @@ pub struct IntoNodes<'a> {
 }
 
 impl Assemble for IntoNodes<'_> {
-    type Subtree = (NodeRef, Hash);
+    type Subtree = NodeRef;
 
-    fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> Self::Subtree {
-        let mut growth = Growth::new(self.nodes, paths, leaves);
-        let top = growth.subtree(0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
-        (top.node, Hash(growth.finish(self.lanes, top).0))
+    fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> NodeRef {
+        let mut growth = Growth::new(self.nodes, self.lanes, 2 * paths.len());
+        let leaves = growth.leaves(paths, leaves, 0);
+        let top = growth.subtree(leaves, 0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
+        growth.finish();
+        top
     }
 
-    fn join(&mut self, children: [Self::Subtree; FAN_OUT], depth: u32) -> Self::Subtree {
-        let mut growth = Growth::new(self.nodes, &[], &[]);
-        let top = growth.inner(&children.map(|(node, _)| Child::from(node)), depth);
-        (top.node, Hash(growth.finish(self.lanes, top).0))
+    fn join(&mut self, children: [NodeRef; FAN_OUT], depth: u32) -> NodeRef {
+        let mut growth = Growth::new(self.nodes, self.lanes, 1);
+        let top = growth.inner(children, depth);
+        growth.finish();
+        top
     }
 }

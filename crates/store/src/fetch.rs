@@ -27,6 +27,13 @@ pub struct Place {
     pub prefix: Prefix,
 }
 
+impl Place {
+    /// Its prefix, unless there is nothing under it to read.
+    pub fn held(&self) -> Option<Prefix> {
+        (!self.node.is_empty()).then_some(self.prefix)
+    }
+}
+
 /// Records with their paths.
 pub struct Entries<R> {
     pub records: Vec<R>,
@@ -40,6 +47,16 @@ impl<R: Copy> Entries<R> {
 
     pub fn len(&self) -> usize {
         self.paths.len()
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.paths.reserve(more);
+        self.records.reserve(more);
+    }
+
+    pub fn truncate(&mut self, length: usize) {
+        self.paths.truncate(length);
+        self.records.truncate(length);
     }
 
     #[inline]
@@ -105,12 +122,15 @@ pub fn fetch<R: Hashable>(
     let mut sources = Vec::with_capacity(places.len());
     let mut total = 0;
     for place in places {
+        shared.nodes.prefetch_body(place.node);
+        segment.index.prefetch(place.prefix);
+    }
+    for place in places {
         let bucket = shared.nodes.bucket(place.node).ok_or_else(|| dangling(place.prefix))?;
         let count = (bucket.count as usize).min(MAX_BUCKET_CAPACITY);
         buckets.push(Found { bucket, chain_length: 0, entries: total..total + count });
         sources.push(Sources { link: bucket.chain, oldest: NONE, from_segment: 0..0 });
         total += count;
-        segment.index.prefetch(place.prefix);
     }
 
     let mut records = Vec::with_capacity(total + total / 4);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use rootbook_lanes::{Hashable, Lanes};
-use rootbook_protocol::{AssetList, Path, Slicing, Subtree};
+use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
 
 use crate::build::{Assemble, Builder, HashOnly, IntoNodes};
 use crate::overlay::Overlay;
@@ -153,7 +153,8 @@ pub fn open<R: Hashable>(
         index.extend(&records, &paths);
         inspect(&records);
     }
-    let (root, hash) = intake.builder.finish();
+    let root = intake.builder.finish();
+    let hash = Hash(nodes.hash(root));
 
     let window = Window {
         segment: Arc::new(Segment::new(store, piece, index)),

@@ -5,7 +5,7 @@ use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof};
 
 use crate::fetch::Place;
 use crate::prefix::{PATH_BITS, Prefix, digit};
-use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Part, Plan, dangling};
+use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Plan, dangling};
 use crate::{Damage, Error, Pinned};
 
 /// The index and then the records are fetched while the walk waits for its own nodes. By this many
@@ -31,11 +31,12 @@ pub fn prove<R: Hashable>(
     let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
 
     // The missing hashes along the way do not depend on one another, so all share the lanes.
-    let mut plan =
-        Plan::new(Some(&pinned.shared.nodes), &lanes.leaves(&entries.paths, &value_hashes));
+    let mut plan = Plan::with_capacity(3 * (passed.len() + entries.len()));
+    let leaves = plan.leaves(&entries.paths, &lanes.leaves(&entries.paths, &value_hashes));
     let mut siblings = Vec::with_capacity(passed.len() + 8);
     for Passed { children, count } in passed {
-        siblings.push(plan.join_all(&mut children.map(Part::stored)[..count], 0));
+        let mut parts = children.map(|child| pinned.shared.nodes.part(child, &mut plan));
+        siblings.push(plan.join_all(&mut parts[..count]));
     }
     let (mut left, mut depth) = (0..entries.len(), bucket.prefix.depth);
     while left.len() > 1 {
@@ -44,7 +45,7 @@ pub fn prove<R: Hashable>(
         let taken = digit(path, depth, 1);
         let other = halves[1 - taken].clone();
         depth += 1;
-        siblings.push(plan.subtree(&entries.paths[other.clone()], other.start, depth));
+        siblings.push(plan.subtree(leaves.part(other), depth));
         left = halves[taken].clone();
     }
     plan.run(lanes);

@@ -4,7 +4,7 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path};
 
 use crate::segment::BLOCK_RECORDS;
-use crate::tree::{Part, Plan};
+use crate::tree::Plan;
 use crate::walk::Walk;
 use crate::{Damage, Error, Pinned, Reader};
 
@@ -82,28 +82,28 @@ fn check_nodes<R: Hashable>(
     let fetched = pinned.fetch(&walk.buckets)?;
     let entries = fetched.entries();
     let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
-    let mut plan = Plan::new(Some(&pinned.shared.nodes), &leaves);
+    let (nodes, mut plan) = (&pinned.shared.nodes, Plan::with_capacity(3 * entries.len()));
+    let leaves = plan.leaves(&entries.paths, &leaves);
 
     let mut rehashed = Vec::new();
     for (place, found) in walk.buckets.iter().zip(&fetched.buckets) {
-        let paths = &entries.paths[found.entries.clone()];
-        rehashed.push((place, plan.subtree(paths, found.entries.start, place.prefix.depth)));
+        rehashed.push((place, plan.subtree(leaves.part(found.entries.clone()), place.prefix.depth)));
     }
     // Children before parents, since a damaged hash also fails its parent.
     for (place, children) in walk.inner.iter().rev() {
-        rehashed.push((place, plan.join_all(&mut children.map(Part::stored), place.prefix.depth)));
+        let mut parts = children.map(|child| nodes.part(child, &mut plan));
+        rehashed.push((place, plan.join_all(&mut parts)));
     }
     plan.run(lanes);
 
     for (place, part) in rehashed {
-        let stored = Part::stored(place.node);
-        if (plan.hash(part), part.weight()) != (plan.hash(stored), stored.weight()) {
+        if (plan.hash(part), part.weight) != (nodes.hash(place.node), place.node.weight()) {
             return Err(
                 Damage::in_memory(place.prefix, "a hash does not match what is below it").into()
             );
         }
     }
-    if plan.hash(Part::stored(pinned.version.root)) != pinned.subtree().hash.0 {
+    if nodes.hash(pinned.version.root) != pinned.subtree().hash.0 {
         return Err(Damage::in_memory(pinned.shared.prefix, "the top hash has changed").into());
     }
     Ok(entries.len())

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::tree::{FAN_OUT, NODE_BYTES};
+use crate::tree::NODE_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,7 +32,7 @@ impl Default for Settings {
 }
 
 /// Enough for what can lie too near the end of a path for one more inner node.
-const MIN_BUCKET_CAPACITY: usize = if FAN_OUT > 4 { FAN_OUT / 2 } else { 2 };
+const MIN_BUCKET_CAPACITY: usize = 2;
 pub const MAX_BUCKET_CAPACITY: usize = 1024;
 
 const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;

@@ -48,15 +48,27 @@ impl Slab {
 
     /// `None` only for a slot that was never handed out, to which only damage could refer.
     #[inline]
-    #[allow(unsafe_code)]
     pub fn get(&self, slot: Slot) -> Option<&[AtomicU64]> {
+        self.words(slot, self.slot_words)
+    }
+
+    /// The same for a caller that knows the size of a slot, which saves a multiplication.
+    #[inline]
+    pub fn get_sized<const WORDS: usize>(&self, slot: Slot) -> Option<&[AtomicU64; WORDS]> {
+        assert!(WORDS == self.slot_words);
+        self.words(slot, WORDS)?.first_chunk()
+    }
+
+    #[inline]
+    #[allow(unsafe_code)]
+    fn words(&self, slot: Slot, slot_words: usize) -> Option<&[AtomicU64]> {
         let chunk = self.chunks.get((slot >> CHUNK_BITS) as usize)?.get()?;
-        let first_word = (slot % (1 << CHUNK_BITS)) as usize * self.slot_words;
+        let first_word = (slot % (1 << CHUNK_BITS)) as usize * slot_words;
         // SAFETY: a chunk is a page-aligned, zeroed mapping of 2^CHUNK_BITS slots that lives as long
-        // as `self`, and it is only ever reached as atomics.
+        // as `self`, and it is only ever reached as atomics. Both callers pass the true size of a slot.
         Some(unsafe {
             let words = chunk.as_mut_ptr().cast::<AtomicU64>();
-            std::slice::from_raw_parts(words.add(first_word), self.slot_words)
+            std::slice::from_raw_parts(words.add(first_word), slot_words)
         })
     }
 
@@ -139,6 +151,15 @@ pub struct Allocator<'a> {
 impl<'a> Allocator<'a> {
     pub fn new(slab: &'a Slab) -> Self {
         Self { slab, taken: Vec::new() }
+    }
+
+    /// Asks ahead for the next `count` slots, since a reused one is anywhere in memory.
+    pub fn prefetch(&mut self, count: usize) {
+        while self.taken.len() < count {
+            let next = std::mem::replace(&mut self.taken, self.slab.take());
+            self.taken.extend(next);
+        }
+        self.taken.iter().rev().take(count).for_each(|&slot| self.slab.prefetch(slot));
     }
 
     #[inline]

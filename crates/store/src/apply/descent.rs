@@ -1,4 +1,4 @@
-//! The part of the upper tree that a batch reaches: found from the top, rebuilt from the bottom.
+//! The part of the upper tree that a batch reaches, found from the top.
 
 use std::ops::Range;
 
@@ -6,15 +6,16 @@ use rootbook_protocol::Path;
 
 use crate::Damage;
 use crate::prefix::{Prefix, digit};
-use crate::slab::Slot;
-use crate::tree::{Child, DIGIT_BITS, FAN_OUT, Growth, Kind, NodeRef, Nodes, dangling};
+use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Nodes, dangling};
 
 /// Where a node hangs: its parent's place among the branches, and which child it is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Seat(u32);
 
 impl Seat {
-    pub fn new(branch: usize, child: usize) -> Self {
+    const ROOT: Self = Self(0);
+
+    fn new(branch: usize, child: usize) -> Self {
         Self((branch * FAN_OUT + child) as u32)
     }
 
@@ -27,95 +28,84 @@ impl Seat {
     }
 }
 
-/// A node that some of the updates reach.
-#[derive(Clone)]
+/// A node on one update's way down.
+#[derive(Clone, Copy)]
 pub struct Visit {
     pub node: NodeRef,
     pub seat: Seat,
     pub depth: u32,
-    pub updates: Range<u32>,
+    pub update: u32,
 }
 
 impl Visit {
+    #[inline]
     pub fn prefix(&self, paths: &[Path]) -> Prefix {
-        Prefix::of(&paths[self.updates.start as usize], self.depth)
+        Prefix::of(&paths[self.update as usize], self.depth)
     }
 }
 
-/// An inner node that is reached.
+/// An inner node that is reached, with its children as the batch has left them so far.
+#[derive(Clone, Copy)]
 pub struct Branch {
     pub visit: Visit,
-    pub children: [Child; FAN_OUT],
-    is_changed: bool,
+    pub children: [NodeRef; FAN_OUT],
+    pub is_changed: bool,
+    /// Whether a bucket just below it has lost entries.
+    pub has_lost: bool,
 }
 
 pub struct Descent {
-    /// Parents before children. The first is no node: the root is its first child.
+    /// A level at a time, from the top. The first is no node: the root is its first child.
     pub branches: Vec<Branch>,
-    /// In path order.
-    pub buckets: Vec<Visit>,
+    pub levels: Vec<Range<usize>>,
+    /// The bucket of each update.
+    pub ends: Vec<Visit>,
 }
 
 impl Descent {
-    /// Goes down a level at a time. A node is asked for a whole level before it is read, so the
-    /// cache misses of a level overlap.
+    /// Takes every update down one level at a time, so that the cache misses of a level overlap.
+    /// Nothing branches on what is read: updates that share a node just write its branch again.
     pub fn new(nodes: &Nodes, root: NodeRef, depth: u32, paths: &[Path]) -> Result<Self, Damage> {
-        let top =
-            Visit { node: root, seat: Seat::new(0, 0), depth, updates: 0..paths.len() as u32 };
-        let mut branches = Vec::with_capacity(8 * paths.len());
-        branches.push(Branch { visit: top.clone(), children: [root.into(); _], is_changed: false });
-        // Each bucket goes in the place of its first update, which puts them in order.
-        let mut buckets = vec![Visit { updates: 0..0, ..top }; paths.len()];
-        let (mut level, mut below) =
-            (Vec::with_capacity(paths.len()), Vec::with_capacity(paths.len()));
-        level.extend(Some(top).filter(|_| !paths.is_empty()));
-        while !level.is_empty() {
-            for visit in level.drain(..) {
-                let Range { mut start, end } = visit.updates;
-                if visit.node.kind() != Kind::Inner {
-                    buckets[start as usize] = visit;
-                    continue;
-                }
-                let children = nodes.children(visit.node, visit.depth);
+        let top = Visit { node: root, seat: Seat::ROOT, depth, update: 0 };
+        let blank = Branch { visit: top, children: [root; _], is_changed: false, has_lost: false };
+        let mut ends = Vec::from_iter((0..paths.len() as u32).map(|update| Visit { update, ..top }));
+        let mut going = if root.kind() == Kind::Inner { ends.clone() } else { Vec::new() };
+        let (mut branches, mut levels) = (Vec::with_capacity(8 * paths.len() + 1), Vec::new());
+        branches.push(blank);
+        while let Some(&Visit { depth, .. }) = going.first() {
+            going.iter().for_each(|visit| nodes.prefetch_body(visit.node));
+            let first = branches.len();
+            branches.resize(first + going.len(), blank);
+            let (mut branch, mut last_seat, mut kept) = (first - 1, None, 0);
+            for at in 0..going.len() {
+                let visit = going[at];
+                let children = nodes.children(visit.node, depth);
                 let children = children.ok_or_else(|| dangling(visit.prefix(paths)))?;
-                let child_of = |path: &Path| digit(path, visit.depth, DIGIT_BITS);
-                while start < end {
-                    let child = child_of(&paths[start as usize]);
-                    let others = &paths[start as usize + 1..end as usize];
-                    let count = 1 + others.partition_point(|path| child_of(path) == child) as u32;
-                    nodes.prefetch_body(children[child]);
-                    below.push(Visit {
-                        node: children[child],
-                        seat: Seat::new(branches.len(), child),
-                        depth: visit.depth + DIGIT_BITS,
-                        updates: start..start + count,
-                    });
-                    start += count;
-                }
-                let children = std::array::from_fn(|child| children[child].into());
-                branches.push(Branch { visit, children, is_changed: false });
+                branch += usize::from(last_seat.replace(visit.seat) != Some(visit.seat));
+                branches[branch] = Branch { visit, children, ..blank };
+
+                let child = digit(&paths[visit.update as usize], depth, DIGIT_BITS);
+                let (node, seat) = (children[child], Seat::new(branch, child));
+                let below = Visit { node, seat, depth: depth + DIGIT_BITS, ..visit };
+                (ends[visit.update as usize], going[kept]) = (below, below);
+                kept += usize::from(node.kind() == Kind::Inner);
             }
-            std::mem::swap(&mut level, &mut below);
+            going.truncate(kept);
+            branches.truncate(branch + 1);
+            levels.push(first..branch + 1);
         }
-        buckets.retain(|bucket| !bucket.updates.is_empty());
-        Ok(Self { branches, buckets })
+        Ok(Self { branches, levels, ends })
     }
 
+    /// Gives a seat a new node, which has fewer entries than the old if `has_lost`.
     #[inline]
-    pub fn replace(&mut self, seat: Seat, node: Child) {
+    pub fn replace(&mut self, seat: Seat, node: NodeRef, has_lost: bool) {
         let parent = &mut self.branches[seat.branch()];
         (parent.children[seat.child()], parent.is_changed) = (node, true);
+        parent.has_lost |= has_lost;
     }
 
-    /// Makes a new node for every branch above a replaced one, and returns the root.
-    pub fn ascend(mut self, growth: &mut Growth, replaced: &mut Vec<Slot>) -> Child {
-        for at in (1..self.branches.len()).rev() {
-            let Branch { visit, children, is_changed } = &self.branches[at];
-            if *is_changed {
-                replaced.push(visit.node.slot());
-                self.replace(visit.seat, growth.inner(children, visit.depth));
-            }
-        }
-        self.branches[0].children[0]
+    pub fn root(&self) -> NodeRef {
+        self.branches[Seat::ROOT.branch()].children[Seat::ROOT.child()]
     }
 }

@@ -1,6 +1,7 @@
-//! Turning one version into the next: plan, fetch, resolve, hash.
+//! Turning one version into the next: descend, fetch, resolve, hash.
 //!
-//! Everything that can fail comes before the first slot is taken, so a refused batch leaves no trace.
+//! Nothing that a reader can reach is written, and a batch that fails gives back its slots, so it
+//! leaves no trace.
 
 mod descent;
 mod edits;
@@ -9,15 +10,21 @@ mod log;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
-use self::descent::Descent;
-use self::edits::{Edits, Fate};
+use self::descent::{Branch, Descent, Visit};
+use self::edits::{Edits, NewBucket};
 use self::log::Log;
-use crate::ApplyError;
+use crate::fetch::{Place, fetch};
 use crate::overlay::Run;
 use crate::prefix::Rising;
+use crate::segment::Segment;
 use crate::shared::{Shared, Version};
 use crate::slab::Slot;
-use crate::tree::Growth;
+use crate::tree::{DIGIT_BITS, FAN_OUT, Growth, Kind};
+use crate::{ApplyError, Error};
+
+/// Buckets that are taken from fetch to leaves together: enough to overlap the misses and fill the
+/// lanes, few enough to stay in the cache.
+const GROUP: usize = 128;
 
 /// What a batch did to a slice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,41 +61,142 @@ pub fn apply<R: Hashable, E>(
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
 ) -> Result<(Staged, Applied<R>), ApplyError<E>> {
     Rising::within(shared.prefix).check(paths)?;
-    let (window, lanes) = (shared.window.load_full(), shared.store.lanes);
-    let capacity = shared.store.capacity_for(parent.subtree.count);
+    let (window, batch) = (shared.window.load_full(), parent.batch + 1);
+    let descent = Descent::new(&shared.nodes, parent.root, shared.prefix.depth, paths)?;
+    let nodes = descent.branches.len() + paths.len() * 9 / 8;
+    let mut rewrite = Rewrite {
+        shared,
+        segment: &window.segment,
+        assets,
+        paths,
+        capacity: shared.store.capacity_for(parent.subtree.count),
+        descent,
+        edits: Edits::new(paths.len()),
+        log: Log::new(&shared.overlay, batch, paths.len()),
+        growth: Growth::new(&shared.nodes, shared.store.lanes, nodes),
+        replaced: Vec::with_capacity(nodes),
+    };
+    rewrite.update_buckets(&mut resolver)?;
+    rewrite.ascend()?;
 
-    let mut descent = Descent::new(&shared.nodes, parent.root, shared.prefix.depth, paths)?;
-    let mut edits = Edits::new(shared, &window.segment, capacity, paths, &descent);
-    edits.resolve(&descent, &mut resolver)?;
-    edits.merge_shrunken(&descent)?;
-    let leaves = edits.hash_leaves(assets)?;
-
-    let Edits { entries, buckets, changes, mut replaced, .. } = edits;
+    let Rewrite { descent, edits: Edits { changes, .. }, log, growth, mut replaced, .. } = rewrite;
+    let (root, new_nodes) = (descent.root(), growth.finish());
     let added = changes.iter().filter(|change| change.old.is_none()).count() as u64;
     let removed = changes.iter().filter(|change| change.new.is_delete()).count() as u64;
-    let (batch, count) = (parent.batch + 1, parent.subtree.count + added - removed);
-
-    let mut log = Log::new(&shared.overlay, batch, count, changes.len());
-    let mut growth = Growth::new(&shared.nodes, &entries.paths, &leaves);
-    growth.reserve(buckets.len() + descent.branches.len());
-    for bucket in buckets {
-        let node = match bucket.fate {
-            Fate::Extended { changes, chain } => {
-                growth.bucket(bucket.entries, bucket.depth, log.extend(chain, changes))
-            }
-            Fate::Rewritten => {
-                let mut copy = |share| log.copy(&entries.records[share]);
-                growth.subtree(bucket.entries, bucket.depth, capacity, &mut copy)
-            }
-            Fate::Absorbed => continue,
-        };
-        descent.replace(bucket.seat, node);
-    }
-    let root = descent.ascend(&mut growth, &mut replaced);
-    let (hash, new_nodes) = growth.finish(lanes, root);
-
-    let subtree = Subtree { hash: Hash(hash), count };
-    let version = Version { batch, root: root.node, subtree };
-    let staged = Staged { version, run: log.finish(&changes), new_nodes, replaced_nodes: replaced };
+    let count = parent.subtree.count + added - removed;
+    let subtree = Subtree { hash: Hash(shared.nodes.hash(root)), count };
+    let version = Version { batch, root, subtree };
+    replaced.shrink_to_fit();
+    let staged = Staged { version, run: log.finish(count), new_nodes, replaced_nodes: replaced };
     Ok((staged, Applied { subtree, changes }))
+}
+
+/// A batch under way.
+struct Rewrite<'a, R> {
+    shared: &'a Shared<R>,
+    segment: &'a Segment<R>,
+    assets: &'a AssetList,
+    paths: &'a [Path],
+    capacity: usize,
+    descent: Descent,
+    edits: Edits<R>,
+    log: Log<'a, R>,
+    growth: Growth<'a>,
+    replaced: Vec<Slot>,
+}
+
+impl<R: Hashable> Rewrite<'_, R> {
+    /// Reads every bucket that is reached, merges its updates in, and makes its new nodes.
+    fn update_buckets<E>(
+        &mut self,
+        resolver: &mut impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<(), ApplyError<E>> {
+        let ends = std::mem::take(&mut self.descent.ends);
+        let buckets = Vec::from_iter(ends.chunk_by(|left, right| left.seat == right.seat));
+        let place = |visit: Visit| Place { node: visit.node, prefix: visit.prefix(self.paths) };
+        let places = Vec::from_iter(buckets.iter().map(|visits| place(visits[0])));
+        self.segment.start_reading(places.iter().filter_map(Place::held));
+        for (buckets, places) in buckets.chunks(GROUP).zip(places.chunks(GROUP)) {
+            let fetched = fetch(self.shared, self.segment, places)?;
+            self.edits.start_group(buckets.len(), fetched.len());
+            for (visits, found) in buckets.iter().zip(&fetched.buckets) {
+                self.edits.resolve(self.paths, visits, &fetched, found, resolver)?;
+            }
+            self.grow_group()?;
+        }
+        Ok(())
+    }
+
+    /// Seats the nodes for the group of new buckets.
+    fn grow_group(&mut self) -> Result<(), Error> {
+        let hashes = self.edits.hash_leaves(self.shared.store.lanes, self.assets)?;
+        let Edits { buckets, entries, changes, .. } = &self.edits;
+        let leaves = self.growth.leaves(&entries.paths, &hashes, buckets.len());
+        self.log.prefetch(self.edits.changes_in_group());
+        for bucket @ NewBucket { visit, .. } in buckets {
+            let share = bucket.entries.clone();
+            let chain = self.log.extend(bucket.chain, &changes[bucket.changes.clone()]);
+            let node = if bucket.chain.is_some() && share.len() <= self.capacity {
+                self.growth.bucket(leaves.part(share), visit.depth, chain)
+            } else {
+                let mut copy = |share| self.log.copy(&entries.records[share]);
+                self.growth.subtree(leaves, share, visit.depth, self.capacity, &mut copy)
+            };
+            self.descent.replace(visit.seat, node, bucket.has_lost);
+            if !visit.node.is_empty() {
+                self.replaced.push(visit.node.slot());
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a new node for every branch above a replaced one, deepest first.
+    fn ascend(&mut self) -> Result<(), Error> {
+        while let Some(level) = self.descent.levels.pop() {
+            let mut shrunken = Vec::new();
+            for at in level {
+                let branch = self.descent.branches[at];
+                if branch.has_lost && self.has_shrunk(&branch) {
+                    shrunken.push(branch);
+                } else if branch.is_changed {
+                    let node = self.growth.inner(branch.children, branch.visit.depth);
+                    self.descent.replace(branch.visit.seat, node, false);
+                    self.replaced.push(branch.visit.node.slot());
+                }
+            }
+            shrunken.chunks(GROUP).try_for_each(|branches| self.merge(branches))?;
+        }
+        Ok(())
+    }
+
+    /// Whether an inner node is down to half a bucket. The slack keeps it from splitting again at
+    /// once, and since half a bucket is at least one entry, no inner node is left with a lone leaf.
+    fn has_shrunk(&self, Branch { children, .. }: &Branch) -> bool {
+        let at_least: usize = children.iter().map(|child| child.weight().at_least()).sum();
+        let counts = children.iter().filter_map(|&child| self.shared.nodes.bucket(child));
+        // Each count that is read is a cache miss, so none is unless the answer is still open.
+        at_least <= self.capacity / 2
+            && children.iter().all(|child| child.kind() != Kind::Inner)
+            && counts.map(|bucket| bucket.count as usize).sum::<usize>() <= self.capacity / 2
+    }
+
+    /// Turns each of these inner nodes into one bucket. Children that this very batch made are
+    /// replaced like any others.
+    fn merge(&mut self, branches: &[Branch]) -> Result<(), Error> {
+        let mut places = Vec::with_capacity(FAN_OUT * branches.len());
+        for branch in branches {
+            let prefix = branch.visit.prefix(self.paths);
+            let place = |(child, &node)| Place { node, prefix: prefix.child(child, DIGIT_BITS) };
+            places.extend(branch.children.iter().enumerate().map(place));
+        }
+        self.segment.start_reading(places.iter().filter_map(Place::held));
+        let fetched = fetch(self.shared, self.segment, &places)?;
+        self.edits.start_group(branches.len(), fetched.len());
+        for (branch, children) in branches.iter().zip(fetched.buckets.chunks(FAN_OUT)) {
+            self.edits.merge(branch.visit, &fetched, children);
+        }
+        let held = places.iter().filter(|place| !place.node.is_empty());
+        self.replaced.extend(held.map(|place| place.node.slot()));
+        self.grow_group()
+    }
 }

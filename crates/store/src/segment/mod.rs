@@ -21,8 +21,6 @@ use crate::{Damage, Store};
 
 /// A cell of the index with more records than this is bisected. Crafted paths make such cells.
 const CROWD: usize = 256;
-/// How many buckets ahead records are asked for.
-const READ_AHEAD: usize = 12;
 /// Further on, the processor sees the pattern by itself.
 const MAX_PREFETCH_BYTES: usize = 2048;
 
@@ -54,6 +52,20 @@ impl<R: Hashable> Segment<R> {
         bytes.last().into_iter().for_each(prefetch);
     }
 
+    /// If the file is cold, asks the disk for all these buckets, without waiting for any.
+    pub fn start_reading(&self, prefixes: impl Iterator<Item = Prefix>) {
+        if self.is_cold {
+            let spans = prefixes.map(|prefix| (prefix, self.index.span(prefix)));
+            let spans = spans.filter(|(prefix, span)| !self.is_crowd(*prefix, span));
+            self.piece.start_reading(spans.map(|(_, span)| span.records));
+        }
+    }
+
+    #[inline]
+    fn is_crowd(&self, prefix: Prefix, span: &Span) -> bool {
+        span.records.len() > CROWD && self.index.is_coarser_than(prefix)
+    }
+
     /// For each prefix, appends records that include all those under it, and tells `done` where.
     pub fn read(
         &self,
@@ -63,15 +75,14 @@ impl<R: Hashable> Segment<R> {
         mut done: impl FnMut(usize, Range<usize>),
     ) -> Result<(), Damage> {
         let spans: Vec<_> = prefixes.iter().map(|&prefix| self.index.span(prefix)).collect();
-        let is_crowd =
-            |at: usize| spans[at].records.len() > CROWD && self.index.is_coarser_than(prefixes[at]);
+        let is_crowd = |at: usize| self.is_crowd(prefixes[at], &spans[at]);
         // A page fault waits for one read at a time, so a cold file is not read through its map.
         let mut copied = Vec::new();
         if self.is_cold {
             let wanted = (0..spans.len()).filter(|&at| !is_crowd(at));
             copied = self.piece.copy_unchecked(wanted.map(|at| spans[at].records.clone()))?;
         } else {
-            spans.iter().take(READ_AHEAD).for_each(|span| self.prefetch(span));
+            spans.iter().for_each(|span| self.prefetch(span));
         }
         let mut copied = &copied[..];
         for (at, span) in spans.iter().enumerate() {
@@ -82,7 +93,6 @@ impl<R: Hashable> Segment<R> {
                 let bytes = if self.is_cold {
                     copied.split_off(..records.len() * R::BYTES)
                 } else {
-                    spans.get(at + READ_AHEAD).into_iter().for_each(|span| self.prefetch(span));
                     self.piece.unchecked(records.clone())
                 };
                 let bytes = bytes.filter(|bytes| span.matches(bytes.chunks_exact(R::BYTES)));

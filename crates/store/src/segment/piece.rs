@@ -106,26 +106,44 @@ impl<R: Record> Piece<R> {
         all.get(records.start * R::BYTES..records.end * R::BYTES)
     }
 
-    /// Reads runs of records from the file itself, all at once, and joins them.
+    /// Asks the disk for runs of records, without waiting.
+    pub(crate) fn start_reading(&self, runs: impl Iterator<Item = Range<usize>>) {
+        for bytes in self.byte_ranges(runs).unwrap_or_default() {
+            self.file.start_reading(bytes.start as u64, bytes.len() as u64);
+        }
+    }
+
+    /// Reads runs of records from the file itself, and joins them.
     pub(crate) fn copy_unchecked(
         &self,
         runs: impl Iterator<Item = Range<usize>>,
     ) -> Result<Vec<u8>, Damage> {
-        let mut ranges: Vec<(u64, usize)> = Vec::new();
+        let ranges = self.byte_ranges(runs)?;
+        let mut joined = vec![0; ranges.iter().map(Range::len).sum()];
+        let mut filled = 0;
+        for bytes in ranges {
+            let read = self.file.read_at(bytes.start as u64, &mut joined[filled..][..bytes.len()]);
+            filled += bytes.len();
+            read.map_err(|_| damage(self.slice(), Fault { bytes, cause: "the disk cannot read it" }))?;
+        }
+        Ok(joined)
+    }
+
+    /// Where runs of records lie in the file, with neighbours joined.
+    fn byte_ranges(
+        &self,
+        runs: impl Iterator<Item = Range<usize>>,
+    ) -> Result<Vec<Range<usize>>, Damage> {
+        let mut ranges: Vec<Range<usize>> = Vec::new();
         for run in runs.filter(|run| !run.is_empty()) {
-            let bytes = self.unchecked(run.clone()).ok_or_else(|| self.outside(run.clone()))?;
-            let offset = self.layout.offset_of(run.start) as u64;
+            self.unchecked(run.clone()).ok_or_else(|| self.outside(run.clone()))?;
+            let bytes = self.layout.offset_of(run.start)..self.layout.offset_of(run.end);
             match ranges.last_mut() {
-                Some((start, length)) if *start + *length as u64 == offset => {
-                    *length += bytes.len()
-                }
-                _ => ranges.push((offset, bytes.len())),
+                Some(last) if last.end == bytes.start => last.end = bytes.end,
+                _ => ranges.push(bytes),
             }
         }
-        let mut joined = vec![0; ranges.iter().map(|(_, length)| length).sum()];
-        let read = self.file.read_many(&ranges, &mut joined);
-        read.map_err(|_| self.damage(0..self.layout.count, "the disk failed to read part of it"))?;
-        Ok(joined)
+        Ok(ranges)
     }
 
     fn outside(&self, records: Range<usize>) -> Damage {

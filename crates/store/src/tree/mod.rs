@@ -7,13 +7,14 @@
 mod grow;
 mod plan;
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_lanes::Digest;
 
-pub use grow::{Child, Growth};
-pub use plan::{Part, Plan};
+pub use grow::Growth;
+pub use plan::{Leaves, Part, Plan};
 
 use crate::overlay::Link;
 use crate::prefix::{PATH_BITS, Prefix};
@@ -24,7 +25,7 @@ pub const DIGIT_BITS: u32 = 2;
 pub const FAN_OUT: usize = 1 << DIGIT_BITS;
 
 const HASH_WORDS: usize = 4;
-const BODY_WORDS: usize = if FAN_OUT > 4 { FAN_OUT / 2 } else { 2 };
+const BODY_WORDS: usize = 2;
 pub const NODE_BYTES: u64 = 8 * (HASH_WORDS + BODY_WORDS) as u64;
 
 /// A slot and what it holds, so that a parent can plan around a child without reading it.
@@ -41,6 +42,27 @@ pub enum Kind {
     Inner,
 }
 
+/// How many records a subtree has, as far as hashing cares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Weight(u8);
+
+impl Weight {
+    pub const EMPTY: Self = Self(0);
+    pub const LONE: Self = Self(1);
+    pub const MANY: Self = Self(2);
+
+    /// Whether the parent of the two is not hashed. A lone leaf is lifted, but never an inner node.
+    #[inline]
+    pub fn is_lifted_beside(self, sibling: Self) -> bool {
+        self.0 + sibling.0 < Self::MANY.0
+    }
+
+    #[inline]
+    pub fn at_least(self) -> usize {
+        self.0.into()
+    }
+}
+
 impl NodeRef {
     pub const EMPTY: Self = Self(0);
 
@@ -51,6 +73,11 @@ impl NodeRef {
     #[inline]
     pub fn kind(self) -> Kind {
         [Kind::Empty, Kind::Lone, Kind::Bucket, Kind::Inner][(self.0 >> SLOT_BITS) as usize % 4]
+    }
+
+    #[inline]
+    pub fn weight(self) -> Weight {
+        Weight((self.kind() as u8).min(Weight::MANY.0))
     }
 
     #[inline]
@@ -87,21 +114,8 @@ impl From<[NodeRef; FAN_OUT]> for Body {
 
 impl From<Bucket> for Body {
     fn from(Bucket { count, chain }: Bucket) -> Self {
-        let mut words = [0; BODY_WORDS];
-        words[..2].copy_from_slice(&[chain.batch, u64::from(count) << 32 | u64::from(chain.slot)]);
-        Self(words)
+        Self([chain.batch, u64::from(count) << 32 | u64::from(chain.slot)])
     }
-}
-
-type StoredHash = [AtomicU64; HASH_WORDS];
-
-#[inline]
-fn read_hash(words: &StoredHash) -> Digest {
-    let mut hash = [0; 32];
-    for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(words) {
-        *bytes = word.load(Relaxed).to_ne_bytes();
-    }
-    hash
 }
 
 /// Reads give `None` where a reference is damaged, and never panic.
@@ -114,15 +128,47 @@ impl Nodes {
         Self { slab: Slab::new(HASH_WORDS + BODY_WORDS, expected) }
     }
 
+    /// A slot's hash and body. Odd slots have the body first, so neither crosses a cache line.
     #[inline]
-    fn hash(&self, slot: Slot) -> Option<&StoredHash> {
-        self.slab.get(slot)?.first_chunk()
+    fn parts(&self, slot: Slot) -> Option<(&[AtomicU64; HASH_WORDS], &[AtomicU64; BODY_WORDS])> {
+        let words = self.slab.get_sized::<{ HASH_WORDS + BODY_WORDS }>(slot)?;
+        let odd = slot as usize % 2;
+        Some((words[odd * BODY_WORDS..].first_chunk()?, words[(1 - odd) * HASH_WORDS..].first_chunk()?))
+    }
+
+    /// Slot 0 is never handed out, so it holds the zeros of an empty subtree.
+    #[inline]
+    fn hash_words(&self, node: NodeRef) -> Option<&[AtomicU64; HASH_WORDS]> {
+        Some(self.parts(select_unpredictable(node.is_empty(), 0, node.slot()))?.0)
+    }
+
+    /// A damaged reference reads as zeros, and shows as a wrong hash like any other flipped bit.
+    #[inline]
+    pub fn hash(&self, node: NodeRef) -> Digest {
+        let mut hash = [0; 32];
+        if let Some(words) = self.hash_words(node) {
+            for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(words) {
+                *bytes = word.load(Relaxed).to_ne_bytes();
+            }
+        }
+        hash
+    }
+
+    /// The node as a part of `plan`.
+    #[inline]
+    pub fn part(&self, node: NodeRef, plan: &mut Plan) -> Part {
+        plan.known(self.hash(node), node.weight())
+    }
+
+    #[inline]
+    pub fn prefetch_hash(&self, node: NodeRef) {
+        self.hash_words(node).into_iter().for_each(prefetch);
     }
 
     /// Asks ahead for what [`Self::children`] and [`Self::bucket`] read.
     #[inline]
     pub fn prefetch_body(&self, node: NodeRef) {
-        self.slab.get(node.slot()).and_then(<[_]>::last).into_iter().for_each(prefetch);
+        self.parts(node.slot()).into_iter().for_each(|(_, body)| prefetch(body));
     }
 
     /// The children of an inner node at `depth`. The limit on depth ends a walk round a cycle.
@@ -145,25 +191,29 @@ impl Nodes {
 
     #[inline]
     fn body(&self, node: NodeRef) -> Option<Body> {
-        let words = &self.slab.get(node.slot())?[HASH_WORDS..][..BODY_WORDS];
+        let (_, words) = self.parts(node.slot())?;
         Some(Body(std::array::from_fn(|i| words[i].load(Relaxed))))
     }
 
     #[inline]
-    fn write(&self, slot: Slot, hash: &Digest, Body(body): Body) {
-        let words = self.slab.get(slot).expect("the slot was allocated");
-        for (word, bytes) in words[..HASH_WORDS].iter().zip(hash.as_chunks().0) {
+    fn write_hash(&self, slot: Slot, hash: &Digest) {
+        let (words, _) = self.parts(slot).expect("the slot was allocated");
+        for (word, bytes) in words.iter().zip(hash.as_chunks().0) {
             word.store(u64::from_ne_bytes(*bytes), Relaxed);
         }
-        for (word, value) in words[HASH_WORDS..][..BODY_WORDS].iter().zip(body) {
-            word.store(value, Relaxed);
-        }
+    }
+
+    #[inline]
+    fn write_body(&self, slot: Slot, Body(body): Body) {
+        let (_, words) = self.parts(slot).expect("the slot was allocated");
+        words.iter().zip(body).for_each(|(word, value)| word.store(value, Relaxed));
     }
 
     /// Flips one bit of a node, as failing memory would. The hash comes first.
     pub fn flip_bit(&self, node: NodeRef, bit: usize) {
-        if let Some(words) = self.slab.get(node.slot()) {
-            words[bit / 64 % words.len()].fetch_xor(1 << (bit % 64), Relaxed);
+        let Some((hash, body)) = self.parts(node.slot()) else { return };
+        if let Some(word) = hash.iter().chain(body).cycle().nth(bit / 64) {
+            word.fetch_xor(1 << (bit % 64), Relaxed);
         }
     }
 }

@@ -1,179 +1,160 @@
-//! All the hashing that a job needs, worked out first and then done level by level.
+//! All the hashing of some small subtrees, worked out first and then done in rounds.
 //!
-//! Nodes at one depth never depend on one another, so they fill the vector lanes. The stored hashes
-//! that later groups need are fetched from memory while this group is being hashed.
+//! Nodes of one height never depend on one another, so they fill the vector lanes.
 
 use std::hint::select_unpredictable;
-use std::sync::atomic::AtomicU64;
+use std::ops::Range;
 
 use rootbook_lanes::{Digest, Lanes};
 use rootbook_protocol::Path;
 
-use super::{DIGIT_BITS, NodeRef, Nodes, StoredHash, read_hash};
+use super::Weight;
 use crate::prefix::{digit, shared_bits};
-use crate::slab::{SLOT_BITS, prefetch};
 
 /// Nodes hashed in one call.
-const GROUP: usize = 16;
-/// How many groups ahead stored hashes are asked for: about as long as memory takes to answer.
-const GROUPS_AHEAD: usize = 2;
-
-/// Marks a part as a slot of the tree, and not a place among the plan's own hashes.
-const STORED: u32 = 1 << 31;
-const PLACE: u32 = (1 << SLOT_BITS) - 1;
-/// How many records a subtree has, as far as hashing cares: 0, 1 or "many".
-const MANY: u32 = 2;
+const GROUP: usize = 32;
 
 /// A subtree whose hash will be known once the plan has run.
 #[derive(Clone, Copy, Debug)]
-pub struct Part(u32);
+pub struct Part {
+    place: u32,
+    /// The rounds of hashing that it waits for.
+    height: u16,
+    pub weight: Weight,
+}
 
 impl Part {
-    pub const EMPTY: Self = Self(0);
+    pub const EMPTY: Self = Self { place: 0, height: 0, weight: Weight::EMPTY };
+}
 
-    #[inline]
-    pub fn stored(node: NodeRef) -> Self {
-        let weight = (node.kind() as u32).min(MANY);
-        Self(select_unpredictable(weight == 0, 0, STORED | weight << SLOT_BITS | node.slot()))
-    }
+/// Leaves that a plan holds, with their rising paths.
+#[derive(Clone, Copy)]
+pub struct Leaves<'a> {
+    pub paths: &'a [Path],
+    first_place: u32,
+}
 
+impl Leaves<'_> {
     #[inline]
-    fn planned(place: usize, weight: u32) -> Self {
-        Self(weight << SLOT_BITS | place as u32)
-    }
-
-    #[inline]
-    pub fn weight(self) -> u32 {
-        (self.0 & !STORED) >> SLOT_BITS
-    }
-
-    /// Its slot in the tree and its place in the plan. One of them is 0, which holds zeros.
-    #[inline]
-    fn places(self) -> (u32, usize) {
-        let slot = select_unpredictable(self.0 & STORED == 0, 0, self.0 & PLACE);
-        (slot, ((self.0 & PLACE) - slot) as usize)
+    pub fn part(self, range: Range<usize>) -> Self {
+        Self { first_place: self.first_place + range.start as u32, paths: &self.paths[range] }
     }
 }
 
+/// Places among the plan's hashes.
 #[derive(Clone, Copy)]
 struct Join {
-    children: [Part; 2],
+    children: [u32; 2],
     result: u32,
 }
 
-pub struct Plan<'a> {
-    nodes: Option<&'a Nodes>,
-    /// Zeros, then the leaves, then the result of each join. They have the type of stored hashes so
-    /// that choosing between the two needs no branch, which would be a coin toss.
-    hashes: Vec<StoredHash>,
-    results: usize,
-    joins_by_depth: Vec<Vec<Join>>,
+pub struct Plan {
+    /// Zeros, then what was given and the result of each join.
+    hashes: Vec<Digest>,
+    rounds: Vec<Vec<Join>>,
 }
 
-#[inline]
-fn hold(digest: &Digest) -> StoredHash {
-    std::array::from_fn(|i| AtomicU64::new(u64::from_ne_bytes(digest.as_chunks().0[i])))
-}
-
-impl<'a> Plan<'a> {
-    /// A plan over these leaf hashes and, if it is given them, stored nodes.
-    pub fn new(nodes: Option<&'a Nodes>, leaves: &[Digest]) -> Self {
-        let mut hashes = Vec::with_capacity(3 * leaves.len() + 16);
-        hashes.push(hold(&[0; 32]));
-        hashes.extend(leaves.iter().map(hold));
-        Self { nodes, results: hashes.len(), hashes, joins_by_depth: Vec::new() }
+impl Plan {
+    pub fn with_capacity(hashes: usize) -> Self {
+        let mut plan = Self { hashes: Vec::with_capacity(hashes + 1), rounds: Vec::new() };
+        plan.hashes.push([0; 32]);
+        plan
     }
 
-    /// The parent at `depth` of two subtrees. A lone leaf is lifted, but never an inner node.
-    #[inline]
-    fn join(&mut self, left: Part, right: Part, depth: u32) -> Part {
-        if left.weight() + right.weight() < MANY {
-            return Part(left.0 | right.0);
-        }
-        if self.joins_by_depth.len() <= depth as usize {
-            self.joins_by_depth.resize_with(depth as usize + 1, Vec::new);
-        }
-        let join = Join { children: [left, right], result: self.results as u32 };
-        self.joins_by_depth[depth as usize].push(join);
-        self.results += 1;
-        Part::planned(self.results - 1, MANY)
+    pub fn len(&self) -> usize {
+        self.hashes.len()
     }
 
-    /// The subtree at `depth` whose descendants, a power of two of them, are `parts`.
+    /// Forgets every part and all leaves.
+    pub fn clear(&mut self) {
+        self.hashes.truncate(1);
+    }
+
+    pub fn leaves<'a>(&mut self, paths: &'a [Path], hashes: &[Digest]) -> Leaves<'a> {
+        let first_place = self.hashes.len() as u32;
+        self.hashes.extend_from_slice(hashes);
+        Leaves { paths, first_place }
+    }
+
     #[inline]
-    pub fn join_all(&mut self, parts: &mut [Part], depth: u32) -> Part {
-        debug_assert!(parts.len().is_power_of_two() && parts.len() <= 1 << DIGIT_BITS);
+    pub fn known(&mut self, hash: Digest, weight: Weight) -> Part {
+        self.hashes.push(hash);
+        Part { place: self.hashes.len() as u32 - 1, height: 0, weight }
+    }
+
+    #[inline]
+    fn join(&mut self, left: Part, right: Part) -> Part {
+        if left.weight.is_lifted_beside(right.weight) {
+            return if left.weight == Weight::EMPTY { right } else { left };
+        }
+        let round = left.height.max(right.height);
+        if self.rounds.len() <= round.into() {
+            self.rounds.push(Vec::with_capacity(GROUP));
+        }
+        let parent = Part { height: round + 1, ..self.known([0; 32], Weight::MANY) };
+        let join = Join { children: [left.place, right.place], result: parent.place };
+        self.rounds[usize::from(round)].push(join);
+        parent
+    }
+
+    /// The subtree whose descendants, a power of two of them, are `parts`.
+    #[inline]
+    pub fn join_all(&mut self, parts: &mut [Part]) -> Part {
+        debug_assert!(parts.len().is_power_of_two());
         for level in (0..parts.len().ilog2()).rev() {
             for i in 0..1 << level {
-                parts[i] = self.join(parts[2 * i], parts[2 * i + 1], depth + level);
+                parts[i] = self.join(parts[2 * i], parts[2 * i + 1]);
             }
         }
         parts[0]
     }
 
-    /// The subtree at `depth` over the leaves from `first` on, whose rising paths are `paths`.
+    /// The subtree at `depth` over `leaves`.
     #[inline]
-    pub fn subtree(&mut self, paths: &[Path], first: usize, depth: u32) -> Part {
-        match paths {
+    pub fn subtree(&mut self, leaves: Leaves, depth: u32) -> Part {
+        match leaves.paths {
             [] => Part::EMPTY,
-            [_] => Part::planned(1 + first, 1),
-            _ => self.fork(paths, first, depth),
+            [_] => Part { place: leaves.first_place, height: 0, weight: Weight::LONE },
+            _ => self.fork(leaves, depth),
         }
     }
 
     /// The same for two leaves or more: where they part, then the lone children above that.
-    fn fork(&mut self, paths: &[Path], first: usize, depth: u32) -> Part {
-        let Some(fork) = shared_bits(&paths[0], &paths[paths.len() - 1]) else {
+    fn fork(&mut self, leaves: Leaves, depth: u32) -> Part {
+        let (paths, count) = (leaves.paths, leaves.paths.len());
+        let Some(fork) = shared_bits(&paths[0], &paths[count - 1]) else {
             // Only damage repeats a path, and it shows as a wrong hash.
             return Part::EMPTY;
         };
-        let split =
-            paths.partition_point(|path| digit(path, fork, 1) == 0).clamp(1, paths.len() - 1);
-        let left = self.subtree(&paths[..split], first, fork + 1);
-        let right = self.subtree(&paths[split..], first + split, fork + 1);
-        (depth..fork).rev().fold(self.join(left, right, fork), |only, depth| {
+        let split = 1 + paths[1..count - 1].partition_point(|path| digit(path, fork, 1) == 0);
+        let left = self.subtree(leaves.part(0..split), fork + 1);
+        let right = self.subtree(leaves.part(split..count), fork + 1);
+        (depth..fork).rev().fold(self.join(left, right), |only, depth| {
             let goes_left = digit(&paths[0], depth, 1) == 0;
-            let left = select_unpredictable(goes_left, only.0, 0);
-            self.join(Part(left), Part(only.0 - left), depth)
+            let place = select_unpredictable(goes_left, only.place, 0);
+            self.join(Part { place, ..only }, Part { place: only.place - place, ..only })
         })
     }
 
     pub fn run(&mut self, lanes: Lanes) {
-        self.hashes.resize_with(self.results, Default::default);
-        let levels = std::mem::take(&mut self.joins_by_depth);
-        let groups = levels.iter().rev().flat_map(|level| level.chunks(GROUP));
-        let mut ahead = groups.clone().skip(GROUPS_AHEAD);
         let (mut pairs, mut digests) = ([[[0; 32]; 2]; GROUP], [[0; 32]; GROUP]);
-        for group in groups {
-            for (pair, join) in pairs.iter_mut().zip(group) {
-                *pair = [self.hash(join.children[0]), self.hash(join.children[1])];
-            }
-            for join in ahead.next().unwrap_or_default() {
-                for [first, .., last] in [self.find(join.children[0]), self.find(join.children[1])]
-                {
-                    prefetch(first);
-                    prefetch(last);
+        for round in &mut self.rounds {
+            for group in round.chunks(GROUP) {
+                for (pair, Join { children: [left, right], .. }) in pairs.iter_mut().zip(group) {
+                    *pair = [self.hashes[*left as usize], self.hashes[*right as usize]];
+                }
+                lanes.inner_nodes(&pairs[..group.len()], &mut digests[..group.len()]);
+                for (join, digest) in group.iter().zip(&digests) {
+                    self.hashes[join.result as usize] = *digest;
                 }
             }
-            lanes.inner_nodes(&pairs[..group.len()], &mut digests[..group.len()]);
-            for (join, digest) in group.iter().zip(&digests) {
-                self.hashes[join.result as usize] = hold(digest);
-            }
+            round.clear();
         }
     }
 
     /// A part's hash, once the plan has run.
     #[inline]
     pub fn hash(&self, part: Part) -> Digest {
-        read_hash(self.find(part))
-    }
-
-    /// A damaged reference reads as zeros, and shows as a wrong hash like any other flipped bit.
-    #[inline]
-    fn find(&self, part: Part) -> &StoredHash {
-        let (slot, place) = part.places();
-        let planned = &self.hashes[place];
-        let stored = self.nodes.and_then(|nodes| nodes.hash(slot)).unwrap_or(planned);
-        select_unpredictable(slot == 0, planned, stored)
+        self.hashes[part.place as usize]
     }
 }
