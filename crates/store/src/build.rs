@@ -110,7 +110,8 @@ impl Assemble for IntoNodes<'_> {
     fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> NodeRef {
         let mut growth = Growth::new(self.nodes, self.lanes, 2 * paths.len());
         let leaves = growth.leaves(paths, leaves, 0);
-        let top = growth.subtree(leaves, 0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
+        let top =
+            growth.subtree(leaves, 0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
         growth.finish();
         top
     }

@@ -9,6 +9,17 @@ use crate::{Error, Flaw};
 
 pub const PATH_BITS: u32 = 256;
 
+/// For each depth, that many ones and then zeros.
+static MASKS: [[u8; 32]; PATH_BITS as usize + 1] = {
+    let (mut masks, mut bit) = ([[0; 32]; _], 0);
+    while bit < PATH_BITS as usize {
+        masks[bit + 1] = masks[bit];
+        masks[bit + 1][bit / 8] |= 0x80 >> (bit % 8);
+        bit += 1;
+    }
+    masks
+};
+
 /// The first `depth` bits of `start`. The rest are zeros, so `start` is also its lowest path.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Prefix {
@@ -23,13 +34,8 @@ impl Prefix {
 
     #[inline]
     pub fn of(path: &Path, depth: u32) -> Self {
-        let mut start = *path;
-        for (i, word) in (0..).zip(start.0.as_chunks_mut::<8>().0) {
-            let kept = depth.saturating_sub(64 * i).min(64);
-            let mask = !u64::MAX.checked_shr(kept).unwrap_or(0);
-            *word = (u64::from_be_bytes(*word) & mask).to_be_bytes();
-        }
-        Self { start, depth }
+        let mask = &MASKS[depth.min(PATH_BITS) as usize];
+        Self { start: Path(std::array::from_fn(|i| path.0[i] & mask[i])), depth }
     }
 
     /// This prefix followed by `value`, written in `width` bits.

@@ -87,7 +87,8 @@ fn check_nodes<R: Hashable>(
 
     let mut rehashed = Vec::new();
     for (place, found) in walk.buckets.iter().zip(&fetched.buckets) {
-        rehashed.push((place, plan.subtree(leaves.part(found.entries.clone()), place.prefix.depth)));
+        rehashed
+            .push((place, plan.subtree(leaves.part(found.entries.clone()), place.prefix.depth)));
     }
     // Children before parents, since a damaged hash also fails its parent.
     for (place, children) in walk.inner.iter().rev() {

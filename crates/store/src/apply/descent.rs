@@ -68,7 +68,8 @@ impl Descent {
     pub fn new(nodes: &Nodes, root: NodeRef, depth: u32, paths: &[Path]) -> Result<Self, Damage> {
         let top = Visit { node: root, seat: Seat::ROOT, depth, update: 0 };
         let blank = Branch { visit: top, children: [root; _], is_changed: false, has_lost: false };
-        let mut ends = Vec::from_iter((0..paths.len() as u32).map(|update| Visit { update, ..top }));
+        let mut ends =
+            Vec::from_iter((0..paths.len() as u32).map(|update| Visit { update, ..top }));
         let mut going = if root.kind() == Kind::Inner { ends.clone() } else { Vec::new() };
         let (mut branches, mut levels) = (Vec::with_capacity(8 * paths.len() + 1), Vec::new());
         branches.push(blank);
@@ -82,7 +83,7 @@ impl Descent {
                 let children = nodes.children(visit.node, depth);
                 let children = children.ok_or_else(|| dangling(visit.prefix(paths)))?;
                 branch += usize::from(last_seat.replace(visit.seat) != Some(visit.seat));
-                branches[branch] = Branch { visit, children, ..blank };
+                (branches[branch].visit, branches[branch].children) = (visit, children);
 
                 let child = digit(&paths[visit.update as usize], depth, DIGIT_BITS);
                 let (node, seat) = (children[child], Seat::new(branch, child));

@@ -114,7 +114,8 @@ impl<R: Hashable> Edits<R> {
     /// The leaf of each of the group's entries. Gives the changes their value hashes on the way.
     pub fn hash_leaves(&mut self, lanes: Lanes, assets: &AssetList) -> Result<Vec<Digest>, Error> {
         let value_hashes = R::value_hashes(lanes, &self.entries.records, assets)?;
-        for (change, &entry) in self.changes.iter_mut().rev().zip(self.entry_of_change.iter().rev()) {
+        for (change, &entry) in self.changes.iter_mut().rev().zip(self.entry_of_change.iter().rev())
+        {
             if !change.new.is_delete() {
                 change.value_hash = value_hashes[entry as usize];
             }

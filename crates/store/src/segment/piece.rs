@@ -124,7 +124,9 @@ impl<R: Record> Piece<R> {
         for bytes in ranges {
             let read = self.file.read_at(bytes.start as u64, &mut joined[filled..][..bytes.len()]);
             filled += bytes.len();
-            read.map_err(|_| damage(self.slice(), Fault { bytes, cause: "the disk cannot read it" }))?;
+            read.map_err(|_| {
+                damage(self.slice(), Fault { bytes, cause: "the disk cannot read it" })
+            })?;
         }
         Ok(joined)
     }

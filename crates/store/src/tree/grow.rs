@@ -46,7 +46,12 @@ impl<'a> Growth<'a> {
     }
 
     /// Takes the leaves of about `buckets` more buckets, in place of any earlier leaves.
-    pub fn leaves<'p>(&mut self, paths: &'p [Path], hashes: &[Digest], buckets: usize) -> Leaves<'p> {
+    pub fn leaves<'p>(
+        &mut self,
+        paths: &'p [Path],
+        hashes: &[Digest],
+        buckets: usize,
+    ) -> Leaves<'p> {
         if self.plan.len() > MAX_WAITING_HASHES {
             self.hash_buckets();
         }

@@ -133,7 +133,10 @@ impl Nodes {
     fn parts(&self, slot: Slot) -> Option<(&[AtomicU64; HASH_WORDS], &[AtomicU64; BODY_WORDS])> {
         let words = self.slab.get_sized::<{ HASH_WORDS + BODY_WORDS }>(slot)?;
         let odd = slot as usize % 2;
-        Some((words[odd * BODY_WORDS..].first_chunk()?, words[(1 - odd) * HASH_WORDS..].first_chunk()?))
+        Some((
+            words[odd * BODY_WORDS..].first_chunk()?,
+            words[(1 - odd) * HASH_WORDS..].first_chunk()?,
+        ))
     }
 
     /// Slot 0 is never handed out, so it holds the zeros of an empty subtree.
