@@ -1,0 +1,540 @@
+openapi: 3.1.0
+info:
+  title: Rootbook
+  version: "1"
+  summary: The ledger's API for the exchange, and the public proof API for users.
+  description: |
+    Two kinds of server share this file, and each path names its own.
+
+    `docs/ledger-api.md` gives the order of calls that makes retries safe, and the binary request.
+    `docs/spec.md` gives every other encoding, and the checks without which no answer of a proof
+    server should be believed.
+
+    Batch numbers and ids are unsigned 64-bit integers, and may pass 2^53. Amounts are strings.
+    Answers may gain fields. Every server speaks HTTP/1.1, and answers a path that it does not have
+    with 404. Any call may get 503 from a server that is at its limit of connections, and any call to a
+    ledger node 403 if the caller's key is not in the roster.
+  license:
+    name: Apache 2.0
+    identifier: Apache-2.0
+tags:
+  - name: ledger
+    description: On each ledger node's port, over TLS 1.3 with a client certificate.
+  - name: proofs
+    description: On each proof server's public port. It needs no credentials, and any web page may call it.
+servers:
+  - url: "{proofServer}"
+    description: A proof server's public port.
+    variables:
+      proofServer:
+        default: https://proofs.example
+        description: Its `public_url` in `roster.toml`.
+security: []
+
+paths:
+  /v1/ticket:
+    servers: &ledger
+      - url: https://{address}
+        description: A ledger node. Its certificate is from `ca.pem`, for its name and its host.
+        variables:
+          address:
+            default: ledger-1.example:7000
+            description: Its `address` in `roster.toml`.
+    post:
+      operationId: getTicket
+      tags: [ledger]
+      summary: Find the leader, and get leave to submit
+      description: Only the leader answers 200. It changes nothing, so it is safe to repeat.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {$ref: "#/components/schemas/Id"}
+                term:
+                  type: [integer, "null"]
+                  minimum: 0
+                  description: The term in which you last saw this node lead. With any other, it first checks with a majority that it leads.
+            example: {id: 42, term: 3}
+      responses:
+        "200":
+          description: This node leads.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Ticket"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+
+  /v1/submit:
+    servers: *ledger
+    post:
+      operationId: submit
+      tags: [ledger]
+      summary: Submit a batch
+      description: |
+        The status line comes once the request is in the log, and the body once it is decided. So 200
+        does not mean saved: only the body does. A refusal says that this attempt is in no log, and
+        nothing about earlier ones.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        description: The request of `docs/ledger-api.md`.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "507": {$ref: "#/components/responses/DiskFull"}
+
+  /v1/outcome:
+    servers: *ledger
+    post:
+      operationId: getOutcome
+      tags: [ledger]
+      summary: Learn for certain what became of an id
+      description: |
+        Unless the id is saved, this ends every submit of it that is under way, so "rejected" is safe
+        to act on. It does not compare rows. It is safe to repeat.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {$ref: "#/components/schemas/Id"}
+            example: {id: 42}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "507": {$ref: "#/components/responses/DiskFull"}
+
+  /v1/signing-key:
+    servers: *ledger
+    post:
+      operationId: changeSigningKey
+      tags: [ledger]
+      summary: Have the next header hand over to another key
+      description: It is safe to repeat.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties:
+                key: {$ref: "#/components/schemas/Bytes32"}
+      responses:
+        "204":
+          description: The next header will name this key.
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "409":
+          description: A ledger node lacks the key's private half, or the key has been retired.
+          content: &refusal
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "507": {$ref: "#/components/responses/DiskFull"}
+
+  /v1/status:
+    servers: *ledger
+    get:
+      operationId: getStatus
+      tags: [ledger]
+      summary: This node's position
+      description: A halted node answers too. A follower may be behind, so `id` is never above the last saved id, but may be below it.
+      security: [member: []]
+      responses:
+        "200":
+          description: Its position.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+
+  /v1/seal:
+    servers: *ledger
+    get:
+      operationId: getSeal
+      tags: [ledger]
+      summary: The newest batch whose seal is in this node's log
+      description: No batch later than the greatest of a majority's answers has been published.
+      security: [member: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      responses:
+        "200":
+          description: The batch number, as 8 big-endian bytes.
+          content:
+            application/octet-stream: {}
+        "503":
+          description: The node is not voting yet, or has halted.
+          content: *refusal
+
+  /v1/proofs:
+    post:
+      operationId: getProof
+      tags: [proofs]
+      summary: Prove balances or their absence
+      description: The answer has the form of the request. It changes nothing, and is a POST only to keep tags out of logs.
+      parameters:
+        - name: catch_up
+          in: query
+          description: With no `batch`, first wait up to 1 s for every batch that was published before the request.
+          schema: {type: boolean, default: false}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ProofRequest"}
+            example: {tags: [8dfe37b64411a025aa92f414b9ba63c275ab9266a74c4f463e13c0382b65f7fe]}
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: One proof for all the tags.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ProofAnswer"}
+            application/octet-stream: {}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotYet"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "431":
+          description: The headers are over about 32 KiB. Any call on this port may get this.
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+  /v1/roots/{batch}:
+    get:
+      operationId: getRoot
+      tags: [proofs]
+      summary: A batch's header, with its cosignatures
+      description: "The answer is JSON, unless `Accept` is exactly `application/octet-stream`."
+      parameters:
+        - name: batch
+          in: path
+          required: true
+          description: A batch number, or `latest`.
+          schema: {type: string, pattern: "^([0-9]+|latest)$"}
+        - name: cosigners
+          in: query
+          description: Wait until this many auditors cover every slice. The answer may still have fewer.
+          schema: {type: integer, minimum: 0, default: 0}
+        - name: wait_ms
+          in: query
+          description: How long to wait for the batch and its cosigners. More than 10,000 counts as 10,000.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        "200":
+          description: The attested header.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Attested"}
+            application/octet-stream: {}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotYet"}
+        "410": {$ref: "#/components/responses/TooOld"}
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+  /v1/trust:
+    get:
+      operationId: getTrust
+      tags: [proofs]
+      summary: The server's copy of the trust file
+      description: It is only as honest as the server, so get yours from somewhere else.
+      responses:
+        "200":
+          description: The trust file.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Trust"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [proofs]
+      summary: Whether the process serves HTTP
+      responses:
+        "200":
+          description: It does.
+          content: &text
+            text/plain:
+              schema: {type: string}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [proofs]
+      summary: Whether a load balancer should send users here
+      responses:
+        "200":
+          description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale.
+          content: *text
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+components:
+  securitySchemes:
+    exchange:
+      type: mutualTLS
+      description: "`exchange/cert.pem` and `exchange/key.pem`."
+    member:
+      type: mutualTLS
+      description: The certificate and key of anyone in the roster.
+
+  parameters:
+    Seen:
+      name: rootbook-seen
+      in: header
+      description: |
+        The `header` of the newest saved batch that you were ever answered with. A ledger that has lost
+        that batch halts, and answers 503, where it would otherwise sign a second history. A value that
+        the ledger did not sign is ignored.
+      schema: {$ref: "#/components/schemas/SignedHeader"}
+
+  responses:
+    Answer:
+      description: The ledger's word.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Answer"}
+    Malformed:
+      description: The same request will never work. From `submit`, also a bad checksum or a ticket that was never issued.
+      content: *refusal
+    NotTheExchange:
+      description: The caller's certificate is not the exchange's.
+      content: *refusal
+    NotYet:
+      description: The batch is not here yet. Ask again, or ask another server.
+      content: *refusal
+    TooSlow:
+      description: The body took over 10 s, and 1 s more for each MB.
+      content: *refusal
+    TooOld:
+      description: The batch is no longer provable. Ask for a newer one.
+      content: *refusal
+    TooLarge:
+      description: The body is over 4 KiB of JSON for the ledger, `max_rows` rows for `submit`, or 128 KiB for a proof server.
+      content: *refusal
+    QueueFull:
+      description: The ledger's queue is full. Pause, and send it again.
+      content: *refusal
+    NotTheLeader:
+      description: The node does not lead in that term, is starting, or has halted. Find the leader again.
+      content: *refusal
+    AskAnother:
+      description: The server is catching up, at a limit, repairing damage or halted. Ask another.
+      content: *refusal
+    DiskFull:
+      description: The leader's disk is full, and no other node could take over. It works again once there is room.
+      content: *refusal
+
+  schemas:
+    Id:
+      type: integer
+      minimum: 0
+      maximum: 18446744073709551615
+      description: The exchange's own number for a batch. It rises, and may skip.
+    BatchNumber:
+      type: integer
+      minimum: 0
+      maximum: 18446744073709551615
+      description: The ledger's number for a batch. Genesis is 0, and there are no gaps.
+    Count: {type: integer, minimum: 0}
+    Hex: {type: string, pattern: "^([0-9a-f]{2})+$"}
+    Bytes32: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+    SignedHeader:
+      type: string
+      pattern: "^52424801[0-9a-f]{714}$"
+      description: A header and the ledger's signature on it.
+    Amount:
+      type: string
+      pattern: '^(0|[1-9][0-9]{0,20})(\.[0-9]{0,17}[1-9])?$'
+      description: An exact decimal. Never read it into a float.
+    Refusal:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string, maxLength: 1000, description: For people. Act on the status.}
+
+    Ticket:
+      type: object
+      required: [ticket, term, max_rows, fenced_ms_ago]
+      properties:
+        ticket: {$ref: "#/components/schemas/Count", description: Keep a submit's first ticket for all of its retries.}
+        term: {$ref: "#/components/schemas/Count", description: Send each attempt with the term of the leader that it goes to.}
+        max_rows: {type: integer, minimum: 1, maximum: 1000000}
+        fenced_ms_ago:
+          type: [integer, "null"]
+          minimum: 0
+          description: At least this long has passed since `outcome` last called the id rejected. If your submit began before that, use ticket 0.
+
+    Answer:
+      oneOf:
+        - $ref: "#/components/schemas/Saved"
+        - $ref: "#/components/schemas/Rejected"
+        - $ref: "#/components/schemas/Retry"
+      discriminator:
+        propertyName: outcome
+        mapping:
+          saved: "#/components/schemas/Saved"
+          rejected: "#/components/schemas/Rejected"
+          retry: "#/components/schemas/Retry"
+    Saved:
+      type: object
+      description: The root is published, and a majority of ledger nodes holds the batch durably.
+      required: [outcome, batch, root, header]
+      properties:
+        outcome: {type: string, const: saved}
+        batch: {$ref: "#/components/schemas/BatchNumber"}
+        root: {$ref: "#/components/schemas/Bytes32"}
+        header: {$ref: "#/components/schemas/SignedHeader", description: Keep the newest for `rootbook-seen`.}
+    Rejected:
+      type: object
+      description: Nothing changed, and no attempt with this ticket can ever apply.
+      required: [outcome, reason]
+      properties:
+        outcome: {type: string, const: rejected}
+        reason: {$ref: "#/components/schemas/Reason"}
+    Retry:
+      type: object
+      description: This attempt decided nothing. Find the leader, and send it again with the same ticket.
+      required: [outcome]
+      properties:
+        outcome: {type: string, const: retry}
+    Reason:
+      type: object
+      description: "`docs/ledger-api.md` gives the rule behind each code, and its fields."
+      required: [code]
+      properties:
+        code:
+          type: string
+          enum: [overdraft, overflow, duplicate, bad_account, bad_asset, negative_balance, too_many_assets,
+            too_many_rows, unreadable, saved_with_other_rows, id_too_low, not_after, after_rejected, fenced]
+        row: {$ref: "#/components/schemas/Count", description: "The row at fault, from 0."}
+        first_row: {$ref: "#/components/schemas/Count", description: The row that `row` repeats.}
+        limit: {$ref: "#/components/schemas/Count"}
+        batch: {$ref: "#/components/schemas/BatchNumber", description: What the id is saved as.}
+        after: {$ref: "#/components/schemas/Id", description: The id that the request had to follow.}
+        last_id: {$ref: "#/components/schemas/Id", description: The last saved id.}
+
+    Status:
+      type: object
+      required: [name, role, state, batch, root, id, leader, detail, term, archived, signing_keys, timings]
+      properties:
+        name: {type: string}
+        role: {type: string, const: ledger}
+        state: {type: string, enum: [joining, ready, stale, halted]}
+        batch: {type: [integer, "null"], description: The newest published batch that it holds.}
+        root: {type: [string, "null"], pattern: "^[0-9a-f]{64}$"}
+        id: {type: [integer, "null"]}
+        leader: {type: boolean}
+        detail: {type: [string, "null"], description: "Why it is in its state, for people."}
+        term: {$ref: "#/components/schemas/Count"}
+        archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
+        signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+        timings:
+          type: array
+          description: The newest batches first.
+          items:
+            type: object
+            required: [batch, stages_us]
+            properties:
+              batch: {$ref: "#/components/schemas/BatchNumber"}
+              stages_us:
+                type: object
+                description: Microseconds from the first stage that this node saw.
+                additionalProperties: {$ref: "#/components/schemas/Count"}
+
+    ProofRequest:
+      type: object
+      required: [tags]
+      additionalProperties: false
+      properties:
+        tags: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Bytes32"}}
+        batch: {type: [integer, "null"], minimum: 0, description: "Left out, the newest."}
+    ProofAnswer:
+      type: object
+      required: [batch, root, stale, balances, proof]
+      properties:
+        batch: {$ref: "#/components/schemas/BatchNumber"}
+        root: {$ref: "#/components/schemas/Bytes32"}
+        stale: {type: boolean, description: The server could not tell that it was within 2 batches of the ledger.}
+        balances:
+          type: array
+          description: 'One for each tag, in order. "0" means absent.'
+          items: {$ref: "#/components/schemas/Amount"}
+        proof: {$ref: "#/components/schemas/Hex"}
+    Attested:
+      type: object
+      required: [header, handovers, cosignatures]
+      properties:
+        header: {$ref: "#/components/schemas/SignedHeader"}
+        handovers:
+          type: array
+          description: The headers that changed the ledger's key, oldest first.
+          items: {$ref: "#/components/schemas/SignedHeader"}
+        cosignatures: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+    Trust:
+      type: object
+      description: "`docs/spec.md` says what each field demands."
+      required: [version, ledger, ledger_keys, auditors, require]
+      properties:
+        version: {type: integer, const: 1}
+        ledger: {$ref: "#/components/schemas/Bytes32"}
+        ledger_keys:
+          type: array
+          items:
+            type: object
+            required: [key]
+            properties:
+              key: {$ref: "#/components/schemas/Bytes32"}
+              last_batch: {$ref: "#/components/schemas/BatchNumber"}
+              certifies: {type: boolean}
+        auditors:
+          type: array
+          items:
+            type: object
+            required: [name, key, form]
+            properties:
+              name: {type: string}
+              key: {$ref: "#/components/schemas/Bytes32"}
+              form: {type: string, enum: [open, blind]}
+              groups: {type: array, items: {type: string}}
+              last_batch: {$ref: "#/components/schemas/BatchNumber"}
+        require:
+          type: array
+          items:
+            type: object
+            required: [at_least]
+            properties:
+              at_least: {$ref: "#/components/schemas/Count"}
+              open: {type: boolean}
+              group: {type: string}

@@ -1,0 +1,184 @@
+"""Provokes every documented status of every operation. The tests run in this order."""
+
+import json
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from contract import BINARY, DOCS, DOCUMENTED, JSON, PROVOKED, Server, call
+from manual import BALANCES, ONE, Row, credential, request
+from servers import LEDGERS, MAX_ROWS, SECRET, Cluster, eventually, rootbook
+
+TAG = "8dfe37b64411a025aa92f414b9ba63c275ab9266a74c4f463e13c0382b65f7fe"
+EXCHANGE_CALLS = ["getTicket", "submit", "getOutcome", "changeSigningKey"]
+# These need a disk that is full or stuck, which the ledger's own tests have.
+NEED_A_BAD_DISK = {
+    ("submit", 507),
+    ("getOutcome", 507),
+    ("changeSigningKey", 507),
+    ("changeSigningKey", 429),
+}
+
+
+@pytest.fixture(scope="module")
+def unstarted(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path_factory.mktemp("api"))
+    yield cluster
+    cluster.stop()
+
+
+@pytest.fixture
+def cluster(unstarted: Cluster) -> Cluster:
+    unstarted.start_all()
+    return unstarted
+
+
+@pytest.fixture
+def leader(cluster: Cluster) -> Server:
+    return cluster.member(cluster.leader_name())
+
+
+def submit(leader: Server, id: int, rows: list[Row], after: int | None = None, **more: int) -> Any:
+    leave = call(leader, "getTicket", {"id": id, "term": None}).expect(200)
+    follows = None if after is None else (after, leave["ticket"])
+    body = request(id, leave["ticket"], leave["term"], rows, follows, **more)
+    return call(leader, "submit", body).expect(200)
+
+
+def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
+    ledger, public = unstarted.member("ledger-1"), unstarted.public
+    unstarted.start("prover-1")
+    eventually(lambda: call(public, "getHealth").expect(200))
+    call(public, "getReadiness").expect(503)
+    call(public, "getProof", {"tags": [TAG]}).expect(503)
+    call(public, "getRoot", batch="latest").expect(503)
+    unstarted.start("ledger-1")
+    eventually(lambda: call(ledger, "getStatus").expect(200))
+    call(ledger, "getSeal").expect(503)
+    for name in EXCHANGE_CALLS:
+        call(ledger, name, b"").expect(503)
+
+
+def test_a_batch_is_saved_once(leader: Server) -> None:
+    rows: list[Row] = [(f"user-{n}", "ETH", n + 1) for n in range(513)]
+    saved = submit(leader, 5, rows, after=0)
+    assert (saved["outcome"], saved["batch"]) == ("saved", 1)
+    assert submit(leader, 5, rows[::-1]) == saved
+    seen = {"rootbook-seen": saved["header"]}
+    assert call(leader, "getOutcome", {"id": 5}, seen).expect(200) == saved
+    assert call(leader, "getStatus").expect(200)["id"] == 5
+    assert call(leader, "getSeal", None, seen).expect(200) == (1).to_bytes(8)
+
+
+def test_each_rejection_has_its_fields(leader: Server) -> None:
+    def reason(*arguments: Any, **more: Any) -> Any:
+        return submit(leader, *arguments, **more)["reason"]
+
+    kim: Row = ("kim", "BTC", 1)
+    assert reason(6, [kim, ("1001", "BTC", -ONE)]) == {"code": "overdraft", "row": 1}
+    assert reason(6, [("1001", "BTC", 2**128 - 1)]) == {"code": "overflow", "row": 0}
+    assert reason(6, [kim, kim], kind=BALANCES) == {"code": "duplicate", "row": 1, "first_row": 0}
+    assert reason(6, [("", "BTC", 1)]) == {"code": "bad_account", "row": 0}
+    assert reason(6, [("kim", "btc", 1)]) == {"code": "bad_asset", "row": 0}
+    assert reason(6, [("kim", "X", -1)], kind=BALANCES) == {"code": "negative_balance", "row": 0}
+    assert reason(6, [("kim", "BTC", 2**128)]) == {"code": "unreadable"}
+    assert reason(6, [kim], after=4) == {"code": "not_after", "after": 4, "last_id": 5}
+    assert reason(5, [kim]) == {"code": "saved_with_other_rows", "batch": 1}
+    assert reason(4, [kim]) == {"code": "id_too_low", "last_id": 5}
+
+
+def test_outcome_ends_a_submit_and_the_one_behind_it(leader: Server) -> None:
+    leave = call(leader, "getTicket", {"id": 7}).expect(200)
+    ticket, term = leave["ticket"], leave["term"]
+    assert call(leader, "getOutcome", {"id": 7}).expect(200)["reason"] == {"code": "fenced"}
+    assert call(leader, "getTicket", {"id": 7}).expect(200)["fenced_ms_ago"] is not None
+    late = call(leader, "submit", request(7, ticket, term, [])).expect(200)
+    assert late["reason"] == {"code": "fenced"}
+    behind = call(leader, "submit", request(8, ticket, term, [], (7, ticket))).expect(200)
+    assert behind["reason"] == {"code": "after_rejected", "after": 7}
+
+
+def test_the_ledger_refuses_what_it_cannot_take(cluster: Cluster, leader: Server) -> None:
+    leader_name = cluster.leader_name()
+    follower = cluster.member(next(name for name in LEDGERS if name != leader_name))
+    for name in EXCHANGE_CALLS:
+        call(leader, name, b"nonsense").expect(400)
+        call(cluster.member(leader_name, caller="relay-1"), name, b"").expect(403)
+        call(leader, name, b"", {"Content-Length": str(1 << 30)}).expect(413)
+        call(follower, name, b"").expect(503)
+    leave = call(leader, "getTicket", {"id": 9}).expect(200)
+    ticket, term = leave["ticket"], leave["term"]
+    call(leader, "submit", request(9, ticket + 1000, term, [])).expect(400)
+    call(leader, "submit", request(9, ticket, term + 1, [])).expect(503)
+    call(leader, "submit", request(9, ticket, term, [("a", "B", 1)] * (MAX_ROWS + 1))).expect(413)
+
+
+def test_stalled_bodies_fill_the_queue_and_then_time_out(cluster: Cluster, leader: Server) -> None:
+    def stall(server: Server, name: str) -> Any:
+        return call(server, name, b"{", {"Content-Length": "100"})
+
+    slow = [stall(leader, name) for name in EXCHANGE_CALLS] + [stall(cluster.public, "getProof")]
+    crowd = [stall(leader, "submit") for _ in range(40)]
+    eventually(lambda: call(leader, "getOutcome", {"id": 5}).finish()[0] == 429)
+    for stalled in slow:
+        stalled.expect(408)
+    assert {stalled.finish()[0] for stalled in crowd} == {408, 429}
+
+
+def test_only_a_key_that_every_node_holds_can_sign(leader: Server) -> None:
+    [held] = call(leader, "getStatus").expect(200)["signing_keys"]
+    call(leader, "changeSigningKey", {"key": held}).expect(204)
+    other = Ed25519PrivateKey.generate().public_key().public_bytes_raw().hex()
+    call(leader, "changeSigningKey", {"key": other}).expect(409)
+
+
+def test_proofs_and_roots_come_in_both_forms(cluster: Cluster) -> None:
+    public = cluster.public
+    answer = call(public, "getProof", {"tags": [TAG, "00" * 32]}, catch_up="true").expect(200)
+    assert (answer["batch"], answer["balances"]) == (1, ["0.5", "0"])
+    binary = b"RBQ\x01\x00" + (1).to_bytes(4) + bytes.fromhex(TAG)
+    assert call(public, "getProof", binary).expect(200).startswith(b"RBR\x01")
+    attested = call(public, "getRoot", batch=1, cosigners=1, wait_ms=10_000).expect(200)
+    assert answer["root"] in attested["header"] and len(attested["cosignatures"]) == 1
+    encoded = call(public, "getRoot", None, {"Accept": BINARY}, batch="latest").expect(200)
+    assert bytes.fromhex(attested["header"]) in encoded
+    trust = json.loads((cluster.path / "trust.json").read_text())
+    assert call(public, "getTrust").expect(200) == trust
+
+
+def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: Server) -> None:
+    public = cluster.public
+    call(public, "getProof", b'{"tags": []}', {"Content-Type": JSON}).expect(400)
+    call(public, "getProof", {"tags": [TAG], "batch": 1000}).expect(404)
+    call(public, "getProof", b"", {"Content-Length": str(1 << 20)}).expect(413)
+    call(public, "getProof", b"", {f"X-{n}": "x" for n in range(200)}).expect(431)
+    call(public, "getRoot", batch="first").expect(400)
+    call(public, "getRoot", batch=1000).expect(404)
+    for id in range(10, 120):
+        assert submit(leader, id, [])["outcome"] == "saved"
+    eventually(lambda: call(public, "getRoot", batch=1).finish()[0] == 410)
+    call(public, "getProof", {"tags": [TAG], "batch": 1}).expect(410)
+
+
+def test_a_key_issued_by_the_manual_is_the_commands(unstarted: Cluster) -> None:
+    ledger = bytes.fromhex(json.loads((unstarted.path / "trust.json").read_text())["ledger"])
+    key = load_pem_private_key((unstarted.path / "exchange/signing-key-1.pem").read_bytes(), None)
+    assert isinstance(key, Ed25519PrivateKey)
+    issued = credential(ledger, SECRET, key, "Zoë")
+    assert issued.hex() == rootbook("key", "-c", unstarted.path, "Zoë")
+
+
+def test_the_manuals_worked_examples_are_right() -> None:
+    manual = re.sub(r"\s", "", (DOCS / "ledger-api.md").read_text())
+    rows: list[Row] = [("1001", "BTC", -ONE // 4), ("1002", "BTC", ONE // 4)]
+    assert request(42, 977, 3, rows, (41, 977)).hex() in manual
+    key = Ed25519PrivateKey.from_private_bytes(b"\x22" * 32)
+    assert credential(b"\x11" * 32, SECRET, key, "1001").hex() in manual
+
+
+def test_every_documented_status_was_provoked() -> None:
+    assert DOCUMENTED - PROVOKED == NEED_A_BAD_DISK
