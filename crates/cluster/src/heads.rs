@@ -74,7 +74,7 @@ impl Heads {
                     continue;
                 }
             }
-            keyring.learn(signed.header.next_key);
+            keyring.introduce(signed.header.key_id, signed.header.next_key);
         }
         if let Some(signed) = unheld {
             let feed = self.feed()?;

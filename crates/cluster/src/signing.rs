@@ -41,8 +41,9 @@ impl Cluster {
     }
 
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
-    /// keys before it. Returns the batch of the handover.
-    pub async fn retire_signing_keys(&self) -> Result<u64> {
+    /// keys before it. Returns the batch of the handover. If any of them `was_stolen`, their
+    /// certificates go too.
+    pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<u64> {
         let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
         let mut handovers = None;
         let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
@@ -68,8 +69,9 @@ impl Cluster {
         trust.ledger_keys.retain(|known| known.key != key);
         for old in &mut trust.ledger_keys {
             old.last_batch.get_or_insert(last);
+            old.certifies &= !was_stolen;
         }
-        trust.ledger_keys.push(LedgerKey { key, last_batch: None });
+        trust.ledger_keys.push(LedgerKey::new(key));
         self.publish(&self.roster()?, &trust)?;
         Ok(last)
     }

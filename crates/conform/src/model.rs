@@ -28,7 +28,7 @@ pub fn trust() -> Trust {
     };
     let mut trust =
         Trust::new(LEDGER, key(LEDGER_SEEDS[0]).public(), (1..=3).map(auditor).collect());
-    trust.ledger_keys.push(LedgerKey { key: key(LEDGER_SEEDS[1]).public(), last_batch: None });
+    trust.ledger_keys.push(LedgerKey::new(key(LEDGER_SEEDS[1]).public()));
     trust
 }
 

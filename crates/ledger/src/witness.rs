@@ -61,7 +61,11 @@ pub async fn hear(node: &Node, seen: SignedHeader) -> Result<(), Refusal> {
     let is_known = !beyond_history(view.newest.header.batch)
         && node.history.archive.header(batch).await.map_err(Refusal::unavailable)?.header
             == seen.header;
-    if is_known || !is_signed() {
+    // The history has gone past a retired key, so a header under it that differs is a thief's.
+    let is_superseded = || {
+        !beyond_history(view.newest.header.batch) && node.keyring().is_retired(seen.header.key_id)
+    };
+    if is_known || !is_signed() || is_superseded() {
         return Ok(());
     }
     let halt = Halt::Contradicted { batch };

@@ -20,14 +20,21 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// A retired key's certificates still hold, since users keep theirs for years.
+    /// A retired key's certificates still hold, since users keep theirs for years, until the trust
+    /// file withdraws them.
     #[must_use]
     pub fn is_signed(&self, keyring: &Keyring) -> bool {
         let message = self.message();
         self.ledger == keyring.ledger()
             && keyring
                 .with_id(self.key_id)
-                .any(|known| known.key.verifies(&message, &self.signature))
+                .any(|known| known.certifies && known.key.verifies(&message, &self.signature))
+    }
+
+    /// Whether it is under a key that the trust file marks as stolen.
+    #[must_use]
+    pub fn is_withdrawn(&self, keyring: &Keyring) -> bool {
+        keyring.with_id(self.key_id).any(|known| !known.certifies)
     }
 
     #[must_use]

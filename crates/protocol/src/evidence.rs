@@ -122,7 +122,7 @@ fn check_pair(
 ) -> Result<Result<(), LinkError>, Unfounded> {
     let before = keyring.check(before)?;
     let mut keyring = keyring.clone();
-    keyring.learn(before.next_key);
+    keyring.introduce(before.key_id, before.next_key);
     match keyring.check(after)?.check_follows(before) {
         Err(LinkError::NotNext) => Err(Unfounded::Unrelated),
         link => Ok(link),

@@ -99,7 +99,10 @@ impl JointReceipt {
                         .iter()
                         .all(|claim| proof_key.nonce(&claim.asset) == claim.nonce);
                 if !is_certified {
-                    return Err(ReceiptError::Uncertified);
+                    return Err(match certificate.is_withdrawn(&trusted.keyring) {
+                        true => ReceiptError::Withdrawn,
+                        false => ReceiptError::Uncertified,
+                    });
                 }
             }
             _ => return Err(ReceiptError::Shape),

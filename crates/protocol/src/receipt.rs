@@ -54,6 +54,8 @@ pub enum ReceiptError {
     Shape,
     #[error("the ledger has not certified this proof key and nonce for this account")]
     Uncertified,
+    #[error("the proof key's certificate is withdrawn: ask the exchange for the key again")]
+    Withdrawn,
     #[error(transparent)]
     Answer(#[from] AnswerError),
 }

@@ -29,6 +29,21 @@ pub struct LedgerKey {
     /// Set once the key is retired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_batch: Option<u64>,
+    /// False once a retired key is known to be stolen. Nothing dates a certificate, so the thief's
+    /// cannot be told from the true ones, and all of them go.
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub certifies: bool,
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl LedgerKey {
+    /// A key in use.
+    pub fn new(key: PublicKey) -> Self {
+        Self { key, last_batch: None, certifies: true }
+    }
 }
 
 /// One key of an auditor. Keys that share a name count once.
@@ -63,6 +78,8 @@ pub enum TrustError {
     Version(u32),
     #[error("the trust file lists the auditor's key {0} twice")]
     RepeatedKey(PublicKey),
+    #[error("the trust file withdraws the certificates of the key {0}, and has not retired it")]
+    NotRetired(PublicKey),
     #[error("the header belongs to another ledger than the trust file")]
     OtherLedger,
     #[error("the header of batch {batch} is not signed by a trusted ledger key")]
@@ -119,7 +136,7 @@ impl Trust {
 
     /// Asks for two thirds of the auditors, with at least one open if there is one.
     pub fn new(ledger: LedgerId, ledger_key: PublicKey, auditors: Vec<Auditor>) -> Self {
-        let ledger_keys = vec![LedgerKey { key: ledger_key, last_batch: None }];
+        let ledger_keys = vec![LedgerKey::new(ledger_key)];
         let require = Self::default_requirements(&auditors);
         Self { version: Self::VERSION, ledger, ledger_keys, auditors, require }
     }
@@ -139,6 +156,10 @@ impl Trust {
         if self.version != Self::VERSION {
             return Err(TrustError::Version(self.version));
         }
+        let is_unended = |known: &&LedgerKey| !known.certifies && known.last_batch.is_none();
+        if let Some(known) = self.ledger_keys.iter().find(is_unended) {
+            return Err(TrustError::NotRetired(known.key));
+        }
         let mut seen = BTreeSet::new();
         let repeated = self.auditors.iter().find(|auditor| !seen.insert(auditor.key));
         repeated.map_or(Ok(()), |auditor| Err(TrustError::RepeatedKey(auditor.key)))
@@ -157,12 +178,19 @@ impl Trust {
     /// Checks every signature, then that there are enough.
     pub fn check(&self, attested: &Attested) -> Result<Trusted, TrustError> {
         self.validate()?;
-        let keyring = self.keyring().after(&attested.handovers)?;
-        let header = *keyring.check(&attested.header)?;
-        if !attested.cosignatures.iter().all(|one| one.is_about(&header) && one.is_signed()) {
+        let Attested { header: signed, handovers, cosignatures } = attested;
+        // Auditors cosign no header under a thief's key, so they confirm the key that signed this.
+        let is_confirmed = |key: &PublicKey| {
+            key.id() == signed.header.key_id
+                && signed.is_signed_by(key)
+                && self.cosigners(&signed.header, cosignatures) > 0
+        };
+        let keyring = self.keyring().after_confirmed(handovers, is_confirmed)?;
+        let header = *keyring.check(signed)?;
+        if !cosignatures.iter().all(|one| one.is_about(&header) && one.is_signed()) {
             return Err(TrustError::BadCosignature);
         }
-        let cosigners = self.count_cosigners(&header, &attested.cosignatures)?;
+        let cosigners = self.count_cosigners(&header, cosignatures)?;
         Ok(Trusted { header, cosigners, keyring })
     }
 
@@ -209,7 +237,16 @@ impl Trust {
 impl Keyring {
     /// Follows changes of key. Those that no known key signed are passed over, since a trust file
     /// may be newer than they are.
-    pub fn after(mut self, handovers: &[SignedHeader]) -> Result<Self, TrustError> {
+    pub fn after(self, handovers: &[SignedHeader]) -> Result<Self, TrustError> {
+        self.after_confirmed(handovers, |_| false)
+    }
+
+    /// Also follows a retired key's handover to a key that `is_confirmed`.
+    fn after_confirmed(
+        mut self,
+        handovers: &[SignedHeader],
+        is_confirmed: impl Fn(&PublicKey) -> bool,
+    ) -> Result<Self, TrustError> {
         let mut newest = None;
         for signed in handovers {
             let Header { batch, key_id, next_key, .. } = signed.header;
@@ -218,17 +255,36 @@ impl Keyring {
             }
             if self.with_id(key_id).next().is_some() {
                 self.check(signed)?;
-                self.learn(next_key);
+                self.introduce(key_id, next_key);
+                if !self.holds(next_key) && is_confirmed(&next_key) {
+                    self.learn(next_key);
+                }
             }
         }
         Ok(self)
     }
 
-    /// Adds the key that an accepted header names for the next.
-    pub fn learn(&mut self, key: PublicKey) {
-        if self.keys.iter().all(|known| known.key != key) {
-            self.keys.push(LedgerKey { key, last_batch: None });
+    /// Adds the key that a trusted header names for the next, unless a retired key signed that
+    /// header: its thief could have, under any date.
+    pub fn introduce(&mut self, signer: KeyId, next_key: PublicKey) {
+        if !self.is_retired(signer) {
+            self.learn(next_key);
         }
+    }
+
+    /// Adds a key that is known to be the ledger's without any header's word.
+    pub fn learn(&mut self, key: PublicKey) {
+        if !self.holds(key) {
+            self.keys.push(LedgerKey::new(key));
+        }
+    }
+
+    pub fn is_retired(&self, id: KeyId) -> bool {
+        self.with_id(id).any(|known| known.last_batch.is_some())
+    }
+
+    fn holds(&self, key: PublicKey) -> bool {
+        self.keys.iter().any(|known| known.key == key)
     }
 
     pub fn check<'a>(&self, signed: &'a SignedHeader) -> Result<&'a Header, TrustError> {

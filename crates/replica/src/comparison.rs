@@ -42,7 +42,9 @@ impl Held {
 
     /// Adds the keys that the accepted headers name.
     pub fn teach(&self, keyring: &mut Keyring) {
-        self.by_batch.values().for_each(|signed| keyring.learn(signed.header.next_key));
+        for SignedHeader { header, .. } in self.by_batch.values() {
+            keyring.introduce(header.key_id, header.next_key);
+        }
     }
 
     /// Needs nothing from the exchange.

@@ -8,6 +8,7 @@ mod entries;
 mod proofs;
 mod receipts;
 mod signatures;
+mod stolen_keys;
 
 use crate::Case;
 
@@ -27,7 +28,7 @@ macro_rules! suite {
     };
 }
 
-pub const SUITES: [Suite; 7] = [
+pub const SUITES: [Suite; 8] = [
     suite!("entries.jsonl", entries::cases),
     suite!("signatures.jsonl", signatures::cases),
     suite!("proofs.jsonl", proofs::cases),
@@ -35,6 +36,7 @@ pub const SUITES: [Suite; 7] = [
     suite!("golden-chains.jsonl", chains::golden),
     suite!("pieces.jsonl", chains::pieces),
     suite!("forged-chains.jsonl", chains::forged),
+    suite!("stolen-keys.jsonl", stolen_keys::cases),
 ];
 
 pub fn released() -> impl Iterator<Item = Case> {

@@ -7,14 +7,14 @@ use crate::model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Write, key, trust};
 use crate::{Case, Expected, Request};
 
 /// A ledger at batch 2. Batch 1 hands over to a key that the trust file lacks.
-struct Scene {
+pub(super) struct Scene {
     model: Model,
-    handover: SignedHeader,
-    head: SignedHeader,
+    pub handover: SignedHeader,
+    pub head: SignedHeader,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut model = Model::new(2);
         let half = Amount::ONE.0 / 2;
         model.commit(&["1001", "1002", "Zoë"].map(|account| Write::row(account, "BTC", half)));
@@ -28,7 +28,7 @@ impl Scene {
         Cosignature::new(&self.head.header, form, slices, 1, &key(auditor))
     }
 
-    fn receipt(&self, credential: &Credential, asset: &str) -> Value {
+    pub fn receipt(&self, credential: &Credential, asset: &str) -> Value {
         let asset = asset.parse().expect("it is an asset");
         let path = credential.proof_key.nonce(&asset).tag(credential.account(), &asset).path();
         let answer = ProofAnswer {
@@ -45,12 +45,12 @@ impl Scene {
     }
 }
 
-fn credential(account: &str, secret: Secret, signer: u8) -> Credential {
+pub(super) fn credential(account: &str, secret: Secret, signer: u8) -> Credential {
     Credential::issue(LEDGER, &secret, account.parse().expect("it is an account"), &key(signer))
 }
 
 /// A receipt and a trust file, with edits at JSON pointers. The string "gone" removes a field.
-fn request(receipt: &Value, edits: &[(&str, Value)]) -> Request {
+pub(super) fn request(receipt: &Value, edits: &[(&str, Value)]) -> Request {
     let mut both = json!({"trust": trust(), "receipt": receipt});
     for (pointer, value) in edits {
         let (parent, field) = pointer.rsplit_once('/').expect("a pointer has a slash");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rootbook_host::Lane;
-use rootbook_protocol::{Encoded, Evidence, Keyring, PublicKey, Published};
+use rootbook_protocol::{Encoded, Evidence, KeyId, Keyring, PublicKey, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
 use rootbook_wire::{CallError, Peer};
 
@@ -18,8 +18,9 @@ const REMEMBERED: usize = 128;
 #[derive(Default)]
 pub(super) struct Seen {
     headers: BTreeMap<u64, SignedHeader>,
-    /// Keys that signed headers have handed over to.
-    keys: BTreeSet<PublicKey>,
+    /// The keys that signed headers have named, each after its header's signer, whom the trust file
+    /// may yet retire.
+    keys: BTreeSet<(KeyId, PublicKey)>,
 }
 
 impl FeedClient {
@@ -38,14 +39,14 @@ impl FeedClient {
         if known.header != signed.header {
             return Err(Evidence::Fork(Box::new([known, *signed])));
         }
-        seen.keys.insert(signed.header.next_key);
+        seen.keys.insert((signed.header.key_id, signed.header.next_key));
         Ok(())
     }
 
     /// The trust file's keys, and those that they are known to have handed over to.
     pub fn keyring(&self) -> Keyring {
         let mut keyring = self.0.trust.borrow().keyring();
-        self.0.seen.lock().keys.iter().for_each(|key| keyring.learn(*key));
+        self.0.seen.lock().keys.iter().for_each(|&(signer, key)| keyring.introduce(signer, key));
         keyring
     }
 
@@ -133,7 +134,7 @@ impl FeedClient {
 /// Checks every header after the first.
 fn check_run(mut keyring: Keyring, run: &[SignedHeader]) -> Result<(), Miss> {
     for pair in run.windows(2) {
-        keyring.learn(pair[0].header.next_key);
+        keyring.introduce(pair[0].header.key_id, pair[0].header.next_key);
         keyring.check(&pair[1]).map_err(malformed)?;
         if pair[1].header.check_follows(&pair[0].header).is_err() {
             return Err(Miss::Ledger(Evidence::BrokenLink(Box::new([pair[0], pair[1]]))));

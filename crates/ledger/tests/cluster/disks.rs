@@ -226,6 +226,22 @@ async fn a_follower_that_shows_another_header_for_a_batch_halts_the_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_thief_of_a_retired_key_cannot_halt_a_node() {
+    let mut cluster = Cluster::found(1);
+    cluster.machines[0].keys.signing.push(key(2));
+    cluster.trust.ledger_keys[0].last_batch = Some(1);
+    cluster.start_all().await;
+    cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
+    cluster.trade(3).await;
+    let mut other = cluster.headers(0).await[1].header;
+    other.post_root.0[0] ^= 1;
+    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
+    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster.status(0).await.unwrap().node.state, State::Ready);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_that_is_merely_ahead_of_a_node_does_not_halt_it() {
     let mut cluster = Cluster::start(3).await;
     let slow = cluster.others(cluster.leader().await)[0];

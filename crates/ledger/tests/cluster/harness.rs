@@ -62,6 +62,8 @@ pub struct Cluster {
     pub archives_are_stuck: Arc<AtomicBool>,
     /// How long each compute job takes on nodes that boot from now on.
     pub hashing_time: Duration,
+    /// For nodes that boot from now on.
+    pub trust: Trust,
     pub submitter: Submitter,
     pub books: Books,
     /// The newest batch that the books include, and its id.
@@ -118,6 +120,7 @@ impl Cluster {
             clock: Arc::default(),
             archives_are_stuck: Arc::default(),
             hashing_time: Duration::ZERO,
+            trust: Trust::new(LEDGER, key(1).public(), Vec::new()),
             submitter: Submitter::new(exchange.clone(), SubmitterSettings::default()),
             books: Books::genesis(),
             batch: 0,
@@ -152,7 +155,7 @@ impl Cluster {
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
         let workers = Arc::new(SlowHashing(self.hashing_time));
         let host = Host { network, workers, clock: self.clock.clone(), ..Host::inline(disk) };
-        let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(1).public(), Vec::new()))).1;
+        let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
         let replica = Replica::new(host.clone(), settings.replica.clone());
         let reader = replica.reader();

@@ -16,7 +16,14 @@ pub enum SigningKey {
     /// Second, once every ledger node has restarted with it: have the next batch hand over to it
     Use(Step),
     /// Third, after that batch: list the new key in trust.json, and end the old one there
-    Retire(Step),
+    Retire {
+        #[command(flatten)]
+        cluster: ClusterFlag,
+        /// An old key may be in other hands: withdraw the certificates of every old key. Users
+        /// then need their proof key issued again to prove an absence
+        #[arg(long)]
+        stolen: bool,
+    },
 }
 
 #[derive(Args)]
@@ -44,11 +51,17 @@ impl SigningKey {
                 );
                 output.print(json!({ "key": key }), text)
             }
-            Self::Retire(Step { cluster }) => {
-                let last_batch = cluster.open()?.retire_signing_keys().await?;
+            Self::Retire { cluster, stolen } => {
+                let last_batch = cluster.open()?.retire_signing_keys(stolen).await?;
+                let certificates = match stolen {
+                    true => "Its certificates are withdrawn: give users their proof keys again",
+                    false => {
+                        "Its certificates still hold: destroy it, or repeat this with --stolen"
+                    }
+                };
                 let text = format!(
-                    "The old key counts up to batch {last_batch}. Copy trust.json to nodes on other \
-                     machines, and publish it."
+                    "The old key counts up to batch {last_batch}. {certificates}.\nCopy trust.json \
+                     to nodes on other machines, and publish it."
                 );
                 output.print(json!({ "last_batch": last_batch }), text)
             }

@@ -76,5 +76,13 @@ fn followers_and_receipts_cross_a_change_of_key() {
     }
     let newest: serde_json::Value = serde_json::from_str(receipts.last().unwrap()).unwrap();
     assert_eq!((&newest["batch"], newest["handovers"].as_array().unwrap().len()), (&4.into(), 1));
+
+    // The old key turns out to be stolen. Balances stand, and absences need a new certificate.
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    shell.run("signing-key retire -c c").succeeds();
+    shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+    shell.run("prove -c c kim BTC --proof-key old-key").succeeds();
+    shell.run("prove -c c kim ETH --proof-key old-key").fails_with("withdrawn");
+    shell.run("prove -c c kim ETH").succeeds();
     assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
 }

@@ -1,0 +1,97 @@
+//! What the thief of a retired ledger key can sign, and what an ordinary change of key must keep.
+
+use rootbook_protocol::*;
+use serde_json::{Value, json};
+
+use super::receipts::{Scene, credential, request};
+use crate::model::{LEDGER_SEEDS, Model, SECRET, key};
+use crate::script::{Delivery, accepted};
+use crate::{Case, Expected, Request};
+
+const RETIRED: u8 = LEDGER_SEEDS[0];
+const CURRENT: u8 = LEDGER_SEEDS[2];
+const THIEF: u8 = 0x99;
+
+pub fn cases() -> Vec<Case> {
+    let mut cases = receipts();
+    cases.extend([true, false].map(auditor_meets_a_handover));
+    cases
+}
+
+#[rustfmt::skip]
+fn receipts() -> Vec<Case> {
+    let scene = Scene::new();
+    let with_old_key = |old: Value| ("/trust/ledger_keys", json!([old, {"key": key(CURRENT).public()}]));
+    let old = key(RETIRED).public();
+    let retired = || with_old_key(json!({"key": old, "last_batch": 1}));
+    let stolen = || with_old_key(json!({"key": old, "last_batch": 1, "certifies": false}));
+    let no_successor = || ("/trust/ledger_keys", json!([{"key": old, "last_batch": 1}]));
+    let no_auditors = || [("/trust/require", json!([])), ("/receipt/cosignatures", json!([]))];
+
+    let to_thief = |batch| {
+        Header { batch, next_key: key(THIEF).public(), ..scene.handover.header }.sign(&key(RETIRED))
+    };
+    let handovers = |list: &[SignedHeader]| ("/receipt/handovers", json!(list));
+    let thiefs_header = || {
+        let thief = key(THIEF).public();
+        let header = Header { key_id: thief.id(), next_key: thief, ..scene.head.header };
+        ("/receipt/header", json!(header.sign(&key(THIEF))))
+    };
+
+    let present = &scene.receipt(&credential("1001", SECRET, RETIRED), "BTC");
+    let absent = &scene.receipt(&credential("1001", SECRET, RETIRED), "ETH");
+    let renewed = &scene.receipt(&credential("1001", SECRET, CURRENT), "ETH");
+    // The account does hold this asset, under its true proof key.
+    let false_by_retired = &scene.receipt(&credential("1001", Secret::ZERO, RETIRED), "BTC");
+    let false_by_thief = &scene.receipt(&credential("1001", Secret::ZERO, THIEF), "BTC");
+
+    let mut cases = Vec::new();
+    let mut holds = |name: &str, receipt: &Value, edits: &[(&str, Value)]| {
+        let expect = Expected::Ok(json!({
+            "account": receipt["account"], "asset": receipt["asset"], "balance": receipt["balance"],
+            "batch": receipt["batch"], "root": receipt["root"], "cosigners": 2,
+        }));
+        cases.push(Case::single(format!("retired key: {name}"), request(receipt, edits), expect));
+    };
+    holds("its certificate, after an ordinary change", absent, &[retired()]);
+    holds("its certificate, with certifies spelt out", absent, &[with_old_key(json!({"key": old, "last_batch": 1, "certifies": true}))]);
+    holds("a balance, once it is stolen", present, &[stolen()]);
+    holds("the same proof key certified again, once it is stolen", renewed, &[stolen()]);
+    holds("its handover to the signer of a cosigned header", renewed, &[no_successor()]);
+    holds("a thief's handover changes nothing", present, &[retired(), handovers(&[to_thief(0), scene.handover])]);
+
+    let mut fails = |name: &str, receipt: &Value, edits: &[(&str, Value)]| {
+        cases.push(Case::single(format!("stolen key: {name}"), request(receipt, edits), Expected::Refused));
+    };
+    fails("a false absence that it certifies", false_by_retired, &[stolen()]);
+    fails("a true absence that it certifies", absent, &[stolen()]);
+    fails("a false absence through a backdated handover", false_by_thief, &[retired(), handovers(&[to_thief(0), scene.handover])]);
+    fails("a false absence through a handover at its last batch", false_by_thief, &[stolen(), handovers(&[to_thief(1)])]);
+    fails("a false absence beside the true handover", false_by_thief, &[no_successor(), handovers(&[to_thief(0), scene.handover])]);
+    fails("the thief's own header, where no auditor is required", present, &[[retired(), handovers(&[to_thief(1)]), thiefs_header()].as_slice(), &no_auditors()].concat());
+    fails("its handover to the signer of a header with no cosigner", present, &[[no_successor()].as_slice(), &no_auditors()].concat());
+    fails("certifies is false with no last batch", present, &[with_old_key(json!({"key": old, "certifies": false}))]);
+    fails("certifies is null", present, &[with_old_key(json!({"key": old, "last_batch": 1, "certifies": null}))]);
+    cases
+}
+
+/// Batch 1 is a handover by a retired key, and the key that it names signs batch 2.
+fn auditor_meets_a_handover(is_listed: bool) -> Case {
+    let (form, mut model) = (Form::Blind, Model::new(0));
+    let genesis = model.commit(&[]);
+    let mut start = Delivery::of(&genesis, form).into_start(form, accepted(&genesis, form, 0));
+    if let Request::Start { trust, .. } = &mut start.request {
+        trust.ledger_keys[0].last_batch = Some(1);
+        trust.ledger_keys.push(LedgerKey::new(key(CURRENT).public()));
+    }
+    model.next_signer = if is_listed { CURRENT } else { THIEF };
+    let mut steps = vec![start];
+    for draft in [model.commit(&[]), model.commit(&[])] {
+        steps.push(Delivery::of(&draft, form).into_batch(accepted(&draft, form, 0)));
+    }
+    if is_listed {
+        return Case { name: "retired key: an auditor crosses its true handover".into(), steps };
+    }
+    steps[2].expect = Expected::Refused;
+    Case { name: "stolen key: an auditor does not follow the thief's key".into(), steps }
+}
