@@ -16,14 +16,17 @@ pub enum SigningKey {
     /// Second, once every ledger node has restarted with it: have the next batch hand over to it
     Use(Step),
     /// Third, after that batch: list the new key in trust.json, and end the old one there
-    Retire {
-        #[command(flatten)]
-        cluster: ClusterFlag,
-        /// An old key may be in other hands: withdraw the certificates of every old key. Users
-        /// then need their proof key issued again to prove an absence
-        #[arg(long)]
-        stolen: bool,
-    },
+    Retire(Retire),
+}
+
+#[derive(Args)]
+pub struct Retire {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// An old key may be in other hands: withdraw the certificates of every old key. Users then
+    /// need their proof key issued again to prove an absence
+    #[arg(long)]
+    stolen: bool,
 }
 
 #[derive(Args)]
@@ -51,7 +54,7 @@ impl SigningKey {
                 );
                 output.print(json!({ "key": key }), text)
             }
-            Self::Retire { cluster, stolen } => {
+            Self::Retire(Retire { cluster, stolen }) => {
                 let last_batch = cluster.open()?.retire_signing_keys(stolen).await?;
                 let certificates = match stolen {
                     true => "Its certificates are withdrawn: give users their proof keys again",
