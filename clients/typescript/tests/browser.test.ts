@@ -1,19 +1,12 @@
 import assert from "node:assert/strict";
-import { existsSync, readFileSync } from "node:fs";
-import { delimiter, join } from "node:path";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { chromium } from "playwright-core";
 import type * as Verifier from "../src/verifier/index.js";
+import { launchChromium } from "./chromium.js";
 import { okOf, receiptSteps, toJson } from "./vectors.js";
 
 test("the bundle judges every receipt vector in Chromium, with no network", async (t) => {
-  const executablePath = process.env.PATH?.split(delimiter)
-    .map((folder) => join(folder, "chromium"))
-    .find(existsSync);
-  assert.ok(executablePath, "chromium is not on PATH");
-  // Playwright passes --no-sandbox unless told otherwise. Only root needs it.
-  const chromiumSandbox = process.getuid?.() !== 0;
-  const browser = await chromium.launch({ executablePath, chromiumSandbox, args: ["--disable-background-networking"] });
+  const browser = await launchChromium();
   t.after(() => browser.close());
   const page = await browser.newPage({ offline: true });
 

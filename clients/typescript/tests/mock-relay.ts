@@ -25,6 +25,11 @@ export class MockRelay {
   /** Batches after this one have not reached the relay. */
   cutOffAt = Infinity;
   damagesSlices = false;
+  withholdsSlices = false;
+  keepsHeaders = true;
+  /** How many requests for headers it has answered with 410. */
+  headersRefused = 0;
+  mostCosignaturesAtOnce = Infinity;
   private readonly server = createServer({ key: SERVER.toPem(), cert: CA_PEM }, (request, response) => {
     this.serve(request, response).catch(() => response.destroy());
   });
@@ -61,7 +66,16 @@ export class MockRelay {
       else this.stream(response, first as Form, from);
       return;
     }
-    if (call === "cosignatures") this.cosignatures.push(...decodeJoined(body, readCosignature));
+    if (call === "headers" && !this.keepsHeaders) {
+      this.headersRefused++;
+      response.writeHead(410).end();
+      return;
+    }
+    if (call === "cosignatures") {
+      const posted = decodeJoined(body, readCosignature);
+      if (posted.length > this.mostCosignaturesAtOnce) response.writeHead(413);
+      else this.cosignatures.push(...posted);
+    }
     if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
     if (call === "evidence") this.evidence = body;
     if (call === "head") response.write(this.batches.at(-1)?.published);
@@ -87,6 +101,7 @@ export class MockRelay {
       send(FRAME.head, uint(8, this.batches.length - 1));
       for (const { published, slices } of this.batches.slice(next)) {
         send(FRAME.published, published);
+        if (this.withholdsSlices) return;
         if (form === "open" && next === from) send(FRAME.assets, ASSET_LIST);
         for (const slice of slices[form]) send(FRAME.slice, this.damagesSlices ? slice.subarray(1) : slice);
         next++;

@@ -167,3 +167,47 @@ test("halts when a relay that it does not follow shows a fork", async (t) => {
   await until(() => first.evidence);
   assert.deepEqual(verdictAt(first), { fault: "fork" });
 });
+
+// Steps 1 to 4 once ran only when a batch was whole, so a ledger could hide a broken link by sending no slices.
+test("halts on a broken link without waiting for the batch's slices", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  const other = new ModelLedger(2, 60);
+  for (const amount of [3, 4]) other.publish([[1, amount]]);
+  for (const relay of [first, second]) relay.withholdsSlices = true;
+  ledger.batches.push(...other.batches.slice(2));
+  await until(() => first.evidence);
+  assert.deepEqual(verdictAt(first), { fault: "broken link" });
+});
+
+// A 410 for the headers was once only logged, so relays could move an auditor to another history by sending it.
+test("cosigns nothing from pieces that it cannot link to its saved header", async (t) => {
+  const { ledger, first, second, start, stop } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  await stop();
+
+  const other = new ModelLedger(2, 60);
+  for (const amount of [3, 4, 5]) other.publish([[1, amount]]);
+  for (const relay of [first, second])
+    Object.assign(relay, { ledger: other, pieces: other.pieces(), keepsHeaders: false });
+  start();
+  await until(() => first.headersRefused >= 3 || cosigned(first, 3n));
+  assert.equal(cosigned(first, 3n), undefined);
+  first.keepsHeaders = true;
+  await until(() => first.evidence);
+  assert.deepEqual(verdictAt(first), { fault: "broken link" });
+});
+
+// A 413 was once taken for a lost connection, so the same oversized body was sent for ever.
+test("posts cosignatures singly to a relay that finds them too large together", async (t) => {
+  const { ledger, first, start } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  Object.assign(first, { cosignatures: [], mostCosignaturesAtOnce: 1 }).dropConnections();
+  await until(() => cosigned(first, 0n) && cosigned(first, 1n));
+});

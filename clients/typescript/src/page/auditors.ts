@@ -51,7 +51,7 @@ export function auditorsCard({ header, votes, tallies }: Attested, trust: Trust)
   return card(
     "auditors",
     "Auditors",
-    html("p", {}, "Each one replays every change to the books, and cosigns only if it reaches the same root."),
+    html("p", {}, "Each one replays the changes to the books, and cosigns only if it reaches the same root."),
     tallyList(tallies),
     list,
   );

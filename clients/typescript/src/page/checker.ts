@@ -4,7 +4,7 @@ import { Refusal, unlessRefused } from "../verifier/refusal.js";
 import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
 import { Failure } from "./failure.js";
 import { parseAssets, parseLink, type Link } from "./link.js";
-import { failureView, progress, prompt } from "./notices.js";
+import { failureView, progress, prompt, trustFilePrompt } from "./notices.js";
 import { MOST_JSON_BYTES } from "./receipts.js";
 import { resultView } from "./result.js";
 import { fetchReceipt, fetchTrustFile } from "./server.js";
@@ -129,12 +129,7 @@ export class Checker {
         "Open the link that your exchange gave you, or a receipt that you saved. The check runs on this device, and your proof key never leaves it.",
       );
     }
-    if (trustFile === null || trustFile === "faulty") {
-      return prompt(
-        "Now choose your trust file",
-        "It says whose signatures to believe, so nothing can be checked without it.",
-      );
-    }
+    if (trustFile === null || trustFile === "faulty") return trustFilePrompt();
     if (typeof subject === "string") {
       const receipt = asObject(parseJson(subject), "the receipt");
       const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));

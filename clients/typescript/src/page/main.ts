@@ -12,7 +12,9 @@ function show(view: HTMLElement, { subject, trustFile }: State): void {
   const link = typeof subject === "object" ? subject : null;
   const file = trustFile === "faulty" ? null : trustFile;
   outcome.replaceChildren(view);
-  byId("trust-in-use", HTMLElement).replaceChildren(html("div", { class: "prose" }, ...trustView(file, home !== null)));
+  byId("trust-in-use", HTMLElement).replaceChildren(
+    html("div", { class: "prose" }, ...trustView(trustFile, home !== null)),
+  );
   byId("assets-form", HTMLElement).hidden = link === null;
   // What the user typed stays, so that a slip can be mended.
   if (link && assets.value === "") assets.value = link.assets.join(", ");

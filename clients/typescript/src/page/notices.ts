@@ -1,7 +1,7 @@
 import { TooFewCosigners } from "../verifier/attested.js";
 import { Refusal } from "../verifier/refusal.js";
 import { tallyList } from "./auditors.js";
-import { button, html, quoted, verdict } from "./dom.js";
+import { button, byId, html, quoted, verdict, type Child } from "./dom.js";
 import { causeOf, EXPLANATIONS, Failure, type Explanation } from "./failure.js";
 
 /** What can be done about a link that failed. */
@@ -10,8 +10,19 @@ export interface Retries {
   newest: () => void;
 }
 
-export function prompt(title: string, text: string): HTMLElement {
-  return html("section", { class: "opening" }, html("h1", { tabindex: -1 }, title), html("p", {}, text));
+export function prompt(title: string, text: string, action: Child = null): HTMLElement {
+  return html("section", { class: "opening" }, html("h1", { tabindex: -1 }, title), html("p", {}, text), action);
+}
+
+export function trustFilePrompt(): HTMLElement {
+  const choose = button("Choose it", "primary", () => {
+    byId("trust-file", HTMLInputElement).click();
+  });
+  return prompt(
+    "Now choose your trust file",
+    "It says whose signatures to believe, so nothing can be checked without it.",
+    choose,
+  );
 }
 
 export function progress(): HTMLElement {

@@ -80,14 +80,14 @@ function draw({ tree }: Proven, { asset, balance, path }: ProvenEntry): HTMLElem
       height: 14,
       rx: 4,
     }),
-    svg("text", { class: "label", x: endX, y: endY + 27 }, balance === null ? "Not here" : "Your balance"),
+    svg("text", { class: "label", x: endX, y: endY + 27 }, balance === null ? "Not here" : "Balance"),
     end.kind === "leaf" ? hashAt(endY, end.hash) : null,
   );
   const found = end.kind === "leaf" ? "another entry" : "nothing";
   const start =
     balance === null
-      ? `The only place where your ${asset} could be holds ${found}.`
-      : `Your ${asset} balance is at the bottom.`;
+      ? `The only place where a balance of ${asset} could be holds ${found}.`
+      : `The ${asset} balance is at the bottom.`;
   const caption = `${start} This device hashed it together with everyone else's, the grey triangles, and in ${steps} reached the root that was signed.`;
   return html("figure", {}, drawing, html("figcaption", {}, caption));
 }

@@ -103,9 +103,10 @@ function summaryCard(result: Result): HTMLElement {
     html(
       "dl",
       {},
-      fact("Batch", `${header.batch}, of ${moment(header.timeMs)}`),
+      fact("Batch", `${header.batch}`),
+      fact("Time", moment(header.timeMs)),
       isDoubtful ? null : fact("Freshness", text),
-      fact("Root", html("code", {}, toHex(header.postRoot))),
+      fact("Root", html("code", { class: "root" }, toHex(header.postRoot))),
     ),
   );
 }
@@ -151,10 +152,13 @@ function receiptCard({ proven, receipt }: Result): HTMLElement {
 
 export function resultView(result: Result): HTMLElement {
   const { proven, trustFile, subject } = result;
+  const receipt = subject === "file" ? null : receiptCard(result);
   return html(
     "div",
     { class: "result" },
-    html("div", { class: "stack" }, summaryCard(result), subject === "file" ? null : receiptCard(result)),
-    html("div", { class: "stack" }, auditorsCard(proven, trustFile.trust), pathCard(proven)),
+    summaryCard(result),
+    pathCard(proven),
+    auditorsCard(proven, trustFile.trust),
+    receipt,
   );
 }

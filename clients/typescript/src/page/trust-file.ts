@@ -26,15 +26,20 @@ export function demandsNoAuditor(trust: Trust): boolean {
   return trust.require.every(({ atLeast }) => atLeast === 0n);
 }
 
-export function trustView(file: TrustFile | null, isServed: boolean): Child[] {
-  if (file === null)
+export function trustView(file: TrustFile | "faulty" | null, isServed: boolean): Child[] {
+  if (file === null || file === "faulty") {
+    const next =
+      file === null && isServed
+        ? "The exchange's will be used unless you choose your own."
+        : "Get it from an auditor or regulator.";
     return [
       note(
         "quiet",
         html("b", {}, "No trust file yet."),
-        " It lists the exchange's keys and the auditors who must cosign. Get it from an auditor or regulator.",
+        ` It lists the exchange's keys and the auditors who must cosign. ${next}`,
       ),
     ];
+  }
   const { trust, source, isOwn } = file;
   const auditors = count(new Set(trust.auditors.map(({ name }) => name)).size, "auditor");
   const demands = trust.require.flatMap((each, index) => [index === 0 ? "at least " : ", and ", ...requirement(each)]);
@@ -48,7 +53,7 @@ export function trustView(file: TrustFile | null, isServed: boolean): Child[] {
     : note(
         "caution",
         html("b", {}, "The exchange's trust file is in use"),
-        `, from ${source}. So is the exchange's page, and both are only as honest as the exchange.`,
+        `. It came from ${source} with this page, and both are only as honest as the exchange.`,
       );
   return [
     whose,

@@ -2,20 +2,22 @@ import { fromHex } from "./bytes.js";
 import { demand, Refusal } from "./refusal.js";
 
 // JSON.parse rounds integers above 2^53, and batch numbers go up to 2^64. So long integers travel
-// through it as strings inside a wrapper object. Strings are matched only to step over them.
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+// through it as strings inside a wrapper object. Strings are matched only to step over them, and
+// the closing quote is optional so that an unfinished one is not searched again from each quote inside it.
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"?|-?\d[\d.eE+-]*/g;
 const LONG_INTEGER = /^[1-9]\d{15,19}$/;
 const WRAPPER = "\0integer";
 
 /** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint. */
 export function parseJson(text: string): unknown {
-  const wrapped = text.replace(STRING_OR_NUMBER, (token) =>
-    LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token,
-  );
+  const namesWrapper = text.includes("\\u0000integer");
   try {
+    const wrapped = text.replace(STRING_OR_NUMBER, (token) =>
+      LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token,
+    );
     return JSON.parse(wrapped, (key, value: unknown) => {
       if (typeof value !== "object" || value === null || !(WRAPPER in value)) return value;
-      demand(!text.includes("\\u0000integer"), `${key} has a reserved field`);
+      demand(!namesWrapper, `${key} has a reserved field`);
       return BigInt(value[WRAPPER] as string);
     });
   } catch (error) {

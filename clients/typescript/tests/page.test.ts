@@ -1,0 +1,391 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { parseTrust, Refusal, verifyJointReceipt, verifyReceipt } from "../src/verifier/index.js";
+import { launchChromium } from "./chromium.js";
+import { Cluster, rootbook, type Row } from "./cluster.js";
+import { COMMITTED_PAGE, SCREENS, Visit } from "./visit.js";
+
+const HOSTILE = `<img src=x onerror=alert(1)>"&=+# \u202Egnp.é${"W".repeat(70)}`;
+const HOSTILE_AS_SHOWN = HOSTILE.replace("\u202E", "‹U+202E›");
+const LARGEST = "340282366920938463463.374607431768211455";
+const MANY = Array.from({ length: 1_000 }, (_, index): Row => ["whale", `A${index}`, `${index}.5`]);
+const KIM = [
+  ["BTC", "0.5"],
+  ["USDT", "1250.75"],
+  ["ETH", "No balance"],
+];
+
+const browser = await launchChromium();
+const cluster = new Cluster(
+  [["kim", "BTC", "0.5"], ["kim", "USDT", "1250.75"], [HOSTILE, "W".repeat(20), LARGEST], ...MANY],
+  6,
+);
+after(() => Promise.all([browser.close(), cluster.close()]));
+await cluster.settle();
+
+const link = cluster.link("kim", { assets: "BTC,usdt,ETH" });
+const proofKey = cluster.key("kim").slice(8, 72);
+const scratch = (name: string) => join(cluster.scratch, name);
+
+/** What `rootbook verify` makes of a receipt. */
+function verified(receipt: string, trust = cluster.trustPath): Record<string, unknown> {
+  const { status, stdout, stderr } = rootbook(["verify", receipt, "--trust", trust, "--json"]);
+  assert.equal(status, 0, stderr);
+  return JSON.parse(stdout) as Record<string, unknown>;
+}
+
+for (const [screen, options] of Object.entries(SCREENS)) {
+  test(`on ${screen}, a link shows the balances and saves receipts, and its key is never sent`, async (t) => {
+    const visit = await Visit.begin(t, browser, options);
+    assert.equal(await visit.open(link), "Your balances are in the books");
+    assert.deepEqual(await visit.balances(), KIM);
+    assert.match(await visit.text("#summary"), /Account kim .* Batch 0 Time \d+ \w+ 20\d\d.* Up to date/);
+    assert.match(
+      await visit.text("#auditors"),
+      /At least 4 auditors 6 cosigned .* auditor-1 checked root and totals auditor-2 checked root /,
+    );
+    assert.match(await visit.text("#trust"), /The exchange's trust file is in use/);
+    assert.match(await visit.text("#receipt"), /must carry your proof key/);
+    assert.equal(await visit.page.evaluate(() => document.activeElement?.tagName), "H1");
+    await visit.assertFitsScreen();
+
+    const trust = await visit.save("Save this one", scratch("saved-trust.json"));
+    const balances = await visit.save("Save receipt", scratch("balances.json"));
+    const whole = await visit.save("Save receipt with proof key", scratch("whole.json"));
+    const held = [
+      { asset: "BTC", balance: "0.5" },
+      { asset: "USDT", balance: "1250.75" },
+    ];
+    assert.deepEqual(verified(balances, trust).entries, held);
+    assert.deepEqual(verified(whole, trust).entries, [...held, { asset: "ETH", balance: null }]);
+    assert.deepEqual(
+      [balances, whole].map((path) => readFileSync(path, "utf8").includes(proofKey)),
+      [false, true],
+    );
+
+    // The drawing starts at the signed root, and ends as the entry does.
+    const hashes = await visit.page.locator("#path .hash").allTextContents();
+    assert.equal(hashes[0], String(verified(whole).root).slice(0, 8));
+    assert.match(await visit.text("#path"), new RegExp(`BTC balance is at the bottom.* in ${hashes.length - 1} steps`));
+    await visit.page.locator("#path select").selectOption("ETH");
+    assert.match(await visit.text("#path"), /Not here .*only place where a balance of ETH could be/);
+
+    assert.deepEqual(
+      visit.sent.map(({ url }) => url.replace(cluster.url, "/").split("?")[0]),
+      ["/", "/v1/trust", "/v1/proofs", "/v1/roots/0"],
+    );
+    for (const { whole } of visit.sent) assert.doesNotMatch(await whole, new RegExp(`${proofKey}|kim|USDT`, "i"));
+    const session = await visit.page.context().newCDPSession(visit.page);
+    const { entries } = await session.send("Page.getNavigationHistory");
+    assert.deepEqual(
+      entries.map(({ url }) => url),
+      ["about:blank", cluster.url],
+    );
+    assert.deepEqual(await visit.page.context().storageState({ indexedDB: true }), { cookies: [], origins: [] });
+    assert.ok(!(await visit.page.content()).includes(proofKey));
+    await visit.page.reload();
+    assert.equal(await visit.heading(), "Is your balance in the books?");
+  });
+
+  test(`on ${screen}, hostile names stay text, and the largest amount fits`, async (t) => {
+    const visit = await Visit.begin(t, browser, options);
+    const trust = cluster.trust();
+    const auditors = trust.auditors.map((auditor, index) => ({
+      ...auditor,
+      name: HOSTILE + String(index),
+      groups: [HOSTILE],
+    }));
+    const own = cluster.write("<b>trust.json", { ...trust, auditors, require: [{ at_least: 6, group: HOSTILE }] });
+    await visit.open(cluster.link(HOSTILE, { assets: "W".repeat(20) }));
+    assert.equal(await visit.choose("your own trust file", own), "Your balance is in the books");
+    assert.deepEqual(await visit.balances(), [["W".repeat(20), LARGEST]]);
+    assert.equal(await visit.text(".account"), `Account ${HOSTILE_AS_SHOWN}`);
+    assert.ok((await visit.text("#auditors")).includes(`${HOSTILE_AS_SHOWN}5 ${HOSTILE_AS_SHOWN}`));
+    assert.match(
+      await visit.text("#trust"),
+      /Your own trust file is in use: <b>trust.json. The page itself still came from the exchange/,
+    );
+    assert.equal(await visit.page.locator("img").count(), 0);
+    await visit.assertFitsScreen();
+    assert.equal(verified(await visit.save("Save receipt", scratch("hostile.json")), own).account, HOSTILE);
+  });
+}
+
+test("the page's policy shuts out markup, other scripts and outside resources", async (t) => {
+  const page = await browser.newPage({ offline: true });
+  t.after(() => page.close());
+  await page.goto(COMMITTED_PAGE.href);
+  await assert.rejects(
+    page.evaluate(() => (document.body.innerHTML = "<b></b>")),
+    /TrustedHTML/,
+  );
+  await assert.rejects(page.addScriptTag({ content: "document.title = 'taken'" }));
+  const breached = await page.evaluate(
+    (source) =>
+      new Promise((resolve) => {
+        addEventListener("securitypolicyviolation", (event) => {
+          if (event.blockedURI === source) resolve(event.effectiveDirective);
+        });
+        new Image().src = source;
+      }),
+    `${cluster.url}healthz`,
+  );
+  assert.equal(breached, "img-src");
+});
+
+test("a link with no assets asks for them, and a second link in the same tab replaces the first", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  assert.equal(await visit.open(cluster.link("kim")), "Which assets do you hold?");
+  await visit.enter("Assets of this account", "BTC, €");
+  assert.equal(await visit.failure(), "bad assets");
+  assert.equal(await visit.enter("Assets of this account", "doge doge"), "The books show no balance");
+  const absence = verified(await visit.save("Save receipt with proof key", scratch("absence.json")));
+  assert.deepEqual([absence.asset, absence.balance], ["DOGE", null]);
+
+  await visit.open(cluster.link("whale", { assets: MANY.map(([, asset]) => asset).join() }));
+  await visit.page.getByText("988 more assets").waitFor();
+  assert.deepEqual(
+    await visit.balances(),
+    MANY.map((row) => row.slice(1)),
+  );
+  assert.equal(visit.page.url(), cluster.url);
+  assert.equal(visit.sent.filter(({ url }) => url.includes("/v1/proofs")).length, 2);
+  assert.equal((verified(await visit.save("Save receipt", scratch("many.json"))).entries as unknown[]).length, 1_000);
+});
+
+test("the saved page asks the server, and uses no trust file but the user's own", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  const saved = await visit.save("Saving this copy", scratch("rootbook.html"));
+  assert.ok(readFileSync(saved).equals(readFileSync(COMMITTED_PAGE)), "the server has another page: run cargo build");
+  await visit.open(pathToFileURL(saved));
+  visit.sent.length = 0;
+  assert.equal(await visit.paste(link), "Now choose your trust file");
+  assert.equal(visit.sent.length, 0);
+  await visit.choose("your own trust file", cluster.trustPath);
+  assert.deepEqual(await visit.balances(), KIM);
+  assert.match(await visit.text("#summary"), /against your own trust file/);
+  assert.deepEqual(
+    visit.sent.map(({ url }) => new URL(url).pathname),
+    ["/v1/proofs", "/v1/roots/0"],
+  );
+
+  await visit.choose("your own trust file", cluster.write("lax.json", { ...cluster.trust(), require: [] }));
+  assert.match(await visit.text("#summary"), /demands no auditor/);
+});
+
+test("offline, the saved page checks receipts that are chosen or dropped, and explains those that fail", async (t) => {
+  const visit = await Visit.begin(t, browser, { offline: true });
+  const [single, trust] = [cluster.receipt("kim", "BTC"), cluster.trust()];
+  await visit.open(COMMITTED_PAGE);
+  assert.equal(
+    await visit.drop({ "a.json": cluster.receipt("kim", "BTC", "USDT", "ETH"), "b.json": JSON.stringify(trust) }),
+    "This receipt holds",
+  );
+  assert.deepEqual(await visit.balances(), KIM);
+  assert.equal(await visit.choose("receipt", cluster.write("single.json", `\uFEFF${single}`)), "This receipt holds");
+  assert.deepEqual(await visit.balances(), KIM.slice(0, 1));
+
+  for (const [cause, text] of [
+    ["false receipt", single.replace('"0.5"', '"5"')],
+    ["false receipt", single.replace('"kim"', '"lee"')],
+    ["bad file", single.slice(0, -9)],
+    ["bad file", `"${'\\"'.repeat(1 << 20)}`],
+    ["bad file", single + " ".repeat(16 << 20)],
+  ] as const) {
+    await visit.choose("receipt", cluster.write("faulty.json", text));
+    assert.equal(await visit.failure(), cause);
+  }
+  await visit.drop({ "single.json": single });
+  for (const [cause, change] of Object.entries({
+    "other ledger": { ledger: "11".repeat(32) },
+    untrusted: { ledger_keys: [{ key: trust.auditors[0]?.key }] },
+    "too few cosigners": { require: [{ at_least: 7 }] },
+    "bad trust file": { requires: [] },
+  })) {
+    await visit.choose("your own trust file", cluster.write("faulty-trust.json", { ...trust, ...change }));
+    assert.equal(await visit.failure(), cause);
+  }
+  assert.deepEqual(visit.sent, []);
+});
+
+test("a faulty trust file of the user's is not replaced by the exchange's", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  await visit.choose("your own trust file", cluster.write("empty.json", ""));
+  assert.equal(await visit.paste(link), "Now choose your trust file");
+});
+
+test("a faulty link is explained, and nothing is asked", async (t) => {
+  const visit = await Visit.begin(t, browser, { offline: true });
+  await visit.open(COMMITTED_PAGE);
+  await visit.choose("your own trust file", cluster.trustPath);
+  for (const faulty of [
+    link.slice(0, 200),
+    link.replace("account=kim", "account=Kim"),
+    link.replace(proofKey, "0".repeat(64)),
+    link.replace("key=", "k="),
+    `${link}&batch=-1`,
+    cluster.link("kim", { assets: ["BTC", ...MANY.map(([, asset]) => asset)].join() }),
+    cluster.key("kim"),
+  ]) {
+    await visit.paste(faulty);
+    assert.equal(await visit.failure(), "bad link");
+    assert.ok(!(await visit.page.content()).includes(proofKey));
+  }
+  await visit.paste(link.replace(cluster.url, "http://proofs.test/"));
+  assert.equal(await visit.failure(), "insecure server");
+  assert.deepEqual(visit.sent, []);
+});
+
+test("a server that lies or fails shows no balance", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  for (const [cause, status, change] of [
+    ["false answer", 200, { balances: ["0.4", "1250.75", "0"] }],
+    ["false answer", 200, { balances: ["0", "1250.75", "0"] }],
+    ["false answer", 200, { balances: ["0.5", "1250.75", "1"] }],
+    ["false answer", 200, { root: "11".repeat(32) }],
+    ["bad answer", 200, { balances: ["0.5"] }],
+    ["bad answer", 200, { batch: 1 }],
+    ["unreachable", 503, {}],
+    ["batch gone", 410, {}],
+  ] as const) {
+    await visit.page.route(
+      "**/v1/proofs",
+      async (route) => {
+        const honest = (await (await route.fetch()).json()) as object;
+        await route.fulfill({ status, json: { ...honest, ...change } });
+      },
+      { times: 1 },
+    );
+    await visit.paste(`${link}&batch=0`);
+    assert.equal(await visit.failure(), cause);
+  }
+  assert.equal(await visit.press("Check the newest batch"), "Your balances are in the books");
+  await visit.paste(`${link}&batch=999`);
+  assert.equal(await visit.failure(), "batch to come");
+});
+
+test("a made-up proof key proves no absence", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  const madeUp = Buffer.alloc(32, 7);
+  const digest = async (key: Buffer<ArrayBuffer>) =>
+    Buffer.from(await crypto.subtle.digest("SHA-256", key)).toString("hex");
+  await visit.open(
+    link
+      .replace(proofKey, madeUp.toString("hex"))
+      .replace(await digest(Buffer.from(proofKey, "hex")), await digest(madeUp)),
+  );
+  assert.equal(await visit.failure(), "uncertified");
+});
+
+test("a browser that cannot check says what to do", async (t) => {
+  const plain = await Visit.begin(t, browser, { offline: true });
+  await plain.page.route("**/*", (route) =>
+    route.fulfill({ contentType: "text/html", body: readFileSync(COMMITTED_PAGE) }),
+  );
+  await plain.open(link.replace(cluster.url, "http://proofs.test/"));
+  assert.equal(await plain.failure(), "insecure context");
+  assert.equal(plain.page.url(), "http://proofs.test/");
+
+  for (const flaw of [
+    "crypto.subtle.importKey = () => Promise.reject(new DOMException('', 'NotSupportedError'))",
+    "crypto.subtle.verify = async () => true",
+  ]) {
+    const visit = await Visit.begin(t, browser);
+    await visit.page.addInitScript(flaw);
+    await visit.open(link);
+    assert.equal(await visit.failure(), "no ed25519");
+  }
+});
+
+test("an old batch is doubted, though the server calls it current", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.page.clock.setFixedTime(Date.now() + 3 * 86_400_000);
+  assert.match(await visit.open(link), /but may be out of date/);
+  assert.match(await visit.text("#summary"), /calls this batch current, but it is 3 days old/);
+});
+
+test("the package and `rootbook verify` agree on joint receipts, sound and forged", () => {
+  const trust = parseTrust(cluster.trust());
+  type Joint = { entries: Record<string, unknown>[] };
+  const joint = JSON.parse(cluster.receipt("kim", "BTC", "USDT", "ETH")) as Joint;
+  const held = JSON.parse(cluster.receipt("kim", "BTC", "USDT")) as Joint;
+  const [btc, usdt, eth] = joint.entries;
+  const withoutKey = { reveals_proof_key: false, proof_key: null, certificate: null };
+  for (const sound of [joint, held, { ...joint, entries: [eth, btc, usdt, btc] }]) {
+    assert.deepEqual(verifyJointReceipt(trust, sound).entries, verified(cluster.write("joint.json", sound)).entries);
+    assert.throws(() => verifyReceipt(trust, sound), /verifyJointReceipt/);
+  }
+  for (const [name, forged] of Object.entries({
+    "no entries": { ...held, entries: [] },
+    "an entry left out": { ...joint, entries: [btc, eth] },
+    "another balance": { ...joint, entries: [btc, { ...usdt, balance: "1" }, eth] },
+    "a balance denied": { ...joint, entries: [btc, { ...usdt, balance: null }, eth] },
+    "a balance left out": { ...joint, entries: [btc, usdt, { ...eth, balance: undefined }] },
+    "a balance of zero": { ...joint, entries: [btc, usdt, { ...eth, balance: "0" }] },
+    "an unknown field": { ...joint, entries: [btc, usdt, { ...eth, note: "" }] },
+    "both shapes": { ...joint, ...btc },
+    "an absence with no key": { ...joint, ...withoutKey },
+    "a key with no absence": { ...held, proof_key: proofKey },
+  })) {
+    assert.throws(() => verifyJointReceipt(trust, forged), Refusal, name);
+    assert.equal(
+      rootbook(["verify", cluster.write("joint.json", forged), "--trust", cluster.trustPath]).status,
+      1,
+      name,
+    );
+  }
+});
+
+// The rest change the cluster, so they come last.
+
+test("a trust file can demand 2 regulators and 3 market makers", async (t) => {
+  const trust = cluster.trust();
+  const own = cluster.write("groups.json", {
+    ...trust,
+    auditors: trust.auditors.map((auditor, index) => ({
+      ...auditor,
+      groups: [index < 2 ? "regulators" : "market makers"],
+    })),
+    require: [
+      { at_least: 2, group: "regulators" },
+      { at_least: 3, group: "market makers" },
+    ],
+  });
+  const visit = await Visit.begin(t, browser);
+  await visit.open(COMMITTED_PAGE);
+  await visit.choose("your own trust file", own);
+  await Promise.all([cluster.stop("auditor-2"), cluster.stop("auditor-6")]);
+  const batch = cluster.submit([["kim", "ETH", "3"]]);
+  await visit.paste(link);
+  assert.equal(await visit.failure(), "too few cosigners");
+  assert.match(await visit.text("#failure"), /At least 2 auditors from regulators 1 cosigned/);
+
+  cluster.start("auditor-2");
+  await cluster.settle(5);
+  assert.equal(await visit.press("Try again"), "Your balances are in the books");
+  assert.match(
+    await visit.text("#auditors"),
+    /regulators 2 cosigned .* market makers 3 cosigned .* auditor-2 regulators .* auditor-6 not in this receipt/,
+  );
+  assert.equal(verified(await visit.save("Save receipt", scratch("groups-receipt.json")), own).batch, batch);
+
+  await visit.paste(`${link}&batch=0`);
+  assert.deepEqual(await visit.balances(), KIM);
+  assert.match(await visit.text("#summary"), /The link asked for this batch/);
+});
+
+test("with the ledger down the answer is stale, and with the server down there is none", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await cluster.stop("ledger-1");
+  assert.match(await visit.open(link), /but may be out of date/);
+  assert.match(await visit.text("#summary"), /This answer is stale/);
+  await cluster.stop("prover-1");
+  await visit.paste(link);
+  assert.equal(await visit.failure(), "unreachable");
+});
