@@ -55,11 +55,12 @@ export class Cluster {
 
   /** Waits until the proof server has this many cosignatures on the newest root. */
   async settle(cosigners = this.auditors): Promise<void> {
-    for (const deadline = Date.now() + 120_000; ; await sleep(50)) {
+    for (const deadline = Date.now() + 120_000; ;) {
       const answer = await fetch(`${this.url}v1/roots/${this.lastId}`).catch(() => null);
       const { cosignatures = [] } = ((await answer?.json()) ?? {}) as { cosignatures?: string[] };
       if (cosignatures.length >= cosigners && (await fetch(`${this.url}readyz`)).ok) return;
       assert.ok(Date.now() < deadline, "the cluster did not settle");
+      await sleep(50);
     }
   }
 

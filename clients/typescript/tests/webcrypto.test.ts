@@ -7,7 +7,7 @@ import { concat, fromHex, toHex, uint, ZEROS } from "../src/verifier/bytes.js";
 import { parseJson } from "../src/verifier/json.js";
 import { verifySignature } from "../src/verifier/signature.js";
 import { launchChromium } from "./chromium.js";
-import { readCases, toJson } from "./vectors.js";
+import { readCases, toJson, VECTOR_FILES } from "./vectors.js";
 import type * as Subject from "./webcrypto-subject.js";
 
 test("on Chromium's own cryptography, the verifier agrees with every signature, proof and receipt vector", async (t) => {
@@ -20,15 +20,16 @@ test("on Chromium's own cryptography, the verifier agrees with every signature, 
   const { outputFiles } = buildSync({ entryPoints, bundle: true, globalName: "subject", write: false });
   await page.addScriptTag({ content: outputFiles.map(({ text }) => text).join("") });
 
-  const cases = ["signatures.jsonl", "proofs.jsonl", "receipts.jsonl"].flatMap(readCases);
+  const operations = new Set<unknown>(["signature", "proof", "receipt"]);
+  const cases = VECTOR_FILES.flatMap(readCases);
   const steps = cases
     .flatMap(({ name, steps }) => steps.map((step) => ({ name, ...step })))
-    .filter(({ request }) => request.op !== "root");
+    .filter(({ request }) => operations.has(request.op));
   const answers = await page.evaluate(
     (lines) => Promise.all(lines.map((globalThis as unknown as { subject: typeof Subject }).subject.answer)),
     steps.map(({ request }) => toJson(request)),
   );
-  assert.deepEqual(new Set(steps.map(({ request }) => request.op)), new Set(["signature", "proof", "receipt"]));
+  assert.deepEqual(new Set(steps.map(({ request }) => request.op)), operations);
   for (const [index, { name, expect }] of steps.entries())
     assert.deepEqual(parseJson(answers[index] ?? ""), expect, name);
   t.diagnostic(`${steps.length} vectors`);

@@ -51,7 +51,7 @@ export class Auditor {
     }
     this.last = batches.reduce((a, b) => (b.header.batch < a.header.batch ? b : a));
     this.since = batches.reduce((newest, { header }) => (header.batch > newest ? header.batch : newest), 0n);
-    this.keyring = keyring.withKey(this.header.nextKey);
+    this.keyring = keyring.introducedBy(this.header);
   }
 
   /** The last accepted header. */
@@ -105,7 +105,7 @@ export class Auditor {
         : this.replay(piece, published, slice, slices[slice] as Uint8Array, names),
     );
     this.last = published;
-    this.keyring = this.keyring.withKey(b.nextKey);
+    this.keyring = this.keyring.introducedBy(b);
     this.held.set(b.batch, toBinary(b.bytes));
     if (b.batch > this.headersKept) this.held.delete(b.batch - BigInt(this.headersKept));
   }

@@ -38,7 +38,7 @@ export class Join {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
       const handovers = decodeJoined(await relay.get("/v1/handovers", this.signal), readSignedHeader);
       const keyring = Keyring.of(this.trust).withHandovers(handovers);
-      this.keyring = saved ? keyring.withKey(saved.nextKey) : keyring;
+      this.keyring = saved ? keyring.introducedBy(saved) : keyring;
       this.keyring.checkHeader(head.header);
       return head.rows.length;
     });

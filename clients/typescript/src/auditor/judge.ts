@@ -22,7 +22,7 @@ export interface Verdict {
 
 function checkPair(keyring: Keyring, a: SignedHeader, b: SignedHeader): void {
   keyring.checkHeader(a);
-  keyring.withKey(a.nextKey).checkHeader(b);
+  keyring.introducedBy(a).checkHeader(b);
   demand(b.batch === a.batch + 1n, "the batches are not in a row");
 }
 

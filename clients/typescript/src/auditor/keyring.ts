@@ -13,8 +13,8 @@ export class Keyring {
     return new Keyring(LedgerKeys.of(trust));
   }
 
-  withKey(key: Uint8Array): Keyring {
-    return new Keyring(this.keys.withKey(key));
+  introducedBy(header: Header): Keyring {
+    return new Keyring(run(this.keys.introducedBy(header)));
   }
 
   withHandovers(handovers: readonly Header[]): Keyring {

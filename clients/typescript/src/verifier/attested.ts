@@ -67,8 +67,6 @@ export function* verifyAttestedHeader(trust: Trust, fields: Record<string, unkno
   const asHeader = (value: unknown) => decode(asBytes(value, "a header"), readHeader);
   const header = yield* withHash(asHeader(fields.header));
   demand(equal(header.ledger, trust.ledger), "the header is of another ledger", "other ledger");
-  const keyring = yield* LedgerKeys.of(trust).withHandovers(asList(fields.handovers, "handovers").map(asHeader));
-  demand(yield* keyring.trustsHeader(header), `the header of batch ${header.batch} is not trusted`, "untrusted");
 
   const auditors = new Map(trust.auditors.map((auditor) => [toHex(auditor.key), auditor]));
   const listed = asList(fields.cosignatures, "cosignatures");
@@ -76,11 +74,17 @@ export function* verifyAttestedHeader(trust: Trust, fields: Record<string, unkno
     const auditor = auditors.get(toHex(cosignature.key));
     return auditor && coversBatch(auditor, header.batch) ? [{ auditor, cosignature }] : [];
   });
+  const cosigners = fewestNamesOnAnySlice(votes, header.sliceBits);
+
+  const handovers = asList(fields.handovers, "handovers").map(asHeader);
+  const keyring = yield* LedgerKeys.of(trust).withHandovers(handovers, cosigners > 0 ? header : null);
+  demand(yield* keyring.trustsHeader(header), `the header of batch ${header.batch} is not trusted`, "untrusted");
+
   const tallies = trust.require.map((requirement) => {
     const counted = votes.filter((vote) => countsFor(requirement, vote));
     return { ...requirement, names: fewestNamesOnAnySlice(counted, header.sliceBits) };
   });
   const unmet = tallies.find(({ names, atLeast }) => names < atLeast);
   if (unmet) throw new TooFewCosigners(unmet, tallies);
-  return { header, keyring, cosigners: fewestNamesOnAnySlice(votes, header.sliceBits), votes, tallies };
+  return { header, keyring, cosigners, votes, tallies };
 }

@@ -4,37 +4,39 @@ import { isHandover, type Header } from "./header.js";
 import { demand } from "./refusal.js";
 import { keyIdOf, verifySignature } from "./signature.js";
 import type { Steps } from "./steps.js";
-import { coversBatch, type Trust, type TrustedKey } from "./trust.js";
+import { coversBatch, type Trust, type LedgerKey } from "./trust.js";
 
 /** The ledger's trusted keys. Immutable, so that a refused input cannot leave a key behind. */
 export class LedgerKeys {
   private constructor(
     private readonly ledger: Uint8Array,
-    private readonly keys: readonly TrustedKey[],
+    private readonly keys: readonly LedgerKey[],
   ) {}
 
   static of(trust: Trust): LedgerKeys {
     return new LedgerKeys(trust.ledger, trust.ledgerKeys);
   }
 
-  /** A key that is already there keeps its `last_batch`. */
-  withKey(key: Uint8Array): LedgerKeys {
-    if (this.keys.some((known) => equal(known.key, key))) return this;
-    return new LedgerKeys(this.ledger, [...this.keys, { key, lastBatch: null }]);
+  /** The keyring after a trusted header. A thief can date a header at will, so a retired key names no successor. */
+  *introducedBy(header: Header): Steps<LedgerKeys> {
+    const isRetired = (yield* this.keysWithId(header.keyId)).some(({ lastBatch }) => lastBatch !== null);
+    return isRetired ? this : this.withKey(header.nextKey);
   }
 
-  *withHandovers(handovers: readonly Header[]): Steps<LedgerKeys> {
+  /** @param cosigned A header that a trusted auditor has cosigned, which confirms any handover to its signer. */
+  *withHandovers(handovers: readonly Header[], cosigned: Header | null = null): Steps<LedgerKeys> {
     let keyring = new LedgerKeys(this.ledger, this.keys);
     for (const [index, handover] of handovers.entries()) {
+      const { batch, keyId, nextKey } = handover;
       demand(yield* isHandover(handover), "a listed handover does not change the key");
-      demand(handover.batch > (handovers[index - 1]?.batch ?? -1n), "the handovers' batches do not rise");
-      if ((yield* keyring.keysWithId(handover.keyId)).length === 0) continue;
-      demand(
-        yield* keyring.trustsHeader(handover),
-        `the handover at batch ${handover.batch} is not trusted`,
-        "untrusted",
-      );
-      keyring = keyring.withKey(handover.nextKey);
+      demand(batch > (handovers[index - 1]?.batch ?? -1n), "the handovers' batches do not rise");
+      if ((yield* keyring.keysWithId(keyId)).length === 0) continue;
+      demand(yield* keyring.trustsHeader(handover), `the handover at batch ${batch} is not trusted`, "untrusted");
+      const isConfirmed =
+        cosigned !== null &&
+        equal(yield* keyIdOf(nextKey), cosigned.keyId) &&
+        (yield* verifySignature(nextKey, cosigned.message, cosigned.signature));
+      keyring = isConfirmed ? keyring.withKey(nextKey) : yield* keyring.introducedBy(handover);
     }
     return keyring;
   }
@@ -45,16 +47,23 @@ export class LedgerKeys {
   }
 
   *trustsCertificate(certificate: Certificate): Steps<boolean> {
-    return yield* this.isSignedBy(yield* this.keysWithId(certificate.keyId), certificate);
+    const keys = (yield* this.keysWithId(certificate.keyId)).filter(({ certifies }) => certifies);
+    return yield* this.isSignedBy(keys, certificate);
   }
 
-  private *keysWithId(id: Uint8Array): Steps<TrustedKey[]> {
-    const found: TrustedKey[] = [];
+  /** A key that is already there keeps its limits. */
+  private withKey(key: Uint8Array): LedgerKeys {
+    if (this.keys.some((known) => equal(known.key, key))) return this;
+    return new LedgerKeys(this.ledger, [...this.keys, { key, lastBatch: null, certifies: true }]);
+  }
+
+  private *keysWithId(id: Uint8Array): Steps<LedgerKey[]> {
+    const found: LedgerKey[] = [];
     for (const known of this.keys) if (equal(yield* keyIdOf(known.key), id)) found.push(known);
     return found;
   }
 
-  private *isSignedBy(keys: TrustedKey[], signed: Header | Certificate): Steps<boolean> {
+  private *isSignedBy(keys: LedgerKey[], signed: Header | Certificate): Steps<boolean> {
     if (!equal(signed.ledger, this.ledger)) return false;
     for (const { key } of keys) if (yield* verifySignature(key, signed.message, signed.signature)) return true;
     return false;

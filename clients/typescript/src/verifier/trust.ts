@@ -9,6 +9,11 @@ export interface TrustedKey {
   lastBatch: bigint | null;
 }
 
+export interface LedgerKey extends TrustedKey {
+  /** False for a stolen key. */
+  certifies: boolean;
+}
+
 export interface TrustedAuditor extends TrustedKey {
   name: string;
   form: Form;
@@ -23,7 +28,7 @@ export interface Requirement {
 
 export interface Trust {
   ledger: Uint8Array;
-  ledgerKeys: TrustedKey[];
+  ledgerKeys: LedgerKey[];
   auditors: TrustedAuditor[];
   require: Requirement[];
 }
@@ -42,6 +47,13 @@ function parseKey(fields: Record<string, unknown>): TrustedKey {
     key: asBytes(fields.key, "key", 32),
     lastBatch: isAbsent(fields.last_batch) ? null : asU64(fields.last_batch, "last_batch"),
   };
+}
+
+function parseLedgerKey(value: unknown): LedgerKey {
+  const fields = asObject(value, "a ledger key", ["key", "last_batch", "certifies"]);
+  const certifies = fields.certifies === undefined || asBoolean(fields.certifies, "certifies");
+  demand(certifies || !isAbsent(fields.last_batch), "a key that no longer certifies must have a last_batch");
+  return { ...parseKey(fields), certifies };
 }
 
 function parseAuditor(value: unknown): TrustedAuditor {
@@ -73,9 +85,7 @@ export function parseTrust(file: unknown): Trust {
   demand(new Set(auditors.map(({ key }) => toHex(key))).size === auditors.length, "an auditor key is listed twice");
   return {
     ledger: asBytes(fields.ledger, "ledger", 32),
-    ledgerKeys: asList(fields.ledger_keys, "ledger_keys").map((key) =>
-      parseKey(asObject(key, "a ledger key", ["key", "last_batch"])),
-    ),
+    ledgerKeys: asList(fields.ledger_keys, "ledger_keys").map(parseLedgerKey),
     auditors,
     require: asList(fields.require, "require").map(parseRequirement),
   };
