@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
+import { chromium } from "playwright-core";
 import { parseTrust, Refusal, verifyJointReceipt, verifyReceipt } from "../src/verifier/index.js";
-import { launchChromium } from "./chromium.js";
+import { launchChromium, launchOptions } from "./chromium.js";
 import { Cluster, rootbook, type Row } from "./cluster.js";
 import { COMMITTED_PAGE, SCREENS, Visit } from "./visit.js";
 
@@ -52,7 +53,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     assert.equal(await visit.page.evaluate(() => document.activeElement?.tagName), "H1");
     await visit.assertFitsScreen();
 
-    const trust = await visit.save("Save this one", scratch("saved-trust.json"));
+    const trust = await visit.save("Save this trust file", scratch("saved-trust.json"));
     const balances = await visit.save("Save receipt", scratch("balances.json"));
     const whole = await visit.save("Save receipt with proof key", scratch("whole.json"));
     const held = [
@@ -113,6 +114,27 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     assert.equal(verified(await visit.save("Save receipt", scratch("hostile.json")), own).account, HOSTILE);
   });
 }
+
+// A browser records a link that it opens before any script runs. So the page advises pasting, which must then be safe.
+test("a pasted link's key is nowhere in the browser's profile", async () => {
+  const context = await chromium.launchPersistentContext(scratch("profile"), launchOptions());
+  try {
+    const page = await context.newPage();
+    await page.goto(`${cluster.url}#opened-from-the-address-bar`);
+    await page.getByText("history list may keep it").waitFor();
+    await page.fill("#link", link);
+    await page.press("#link", "Enter");
+    await page.waitForSelector("#summary");
+  } finally {
+    await context.close();
+  }
+  const files = readdirSync(scratch("profile"), { recursive: true, withFileTypes: true }).filter((entry) =>
+    entry.isFile(),
+  );
+  const contents = files.map(({ parentPath, name }) => readFileSync(join(parentPath, name)));
+  const isKept = (text: string) => contents.some((bytes) => bytes.includes(text) || bytes.includes(text, 0, "utf16le"));
+  assert.deepEqual([isKept("opened-from-the-address-bar"), isKept(proofKey)], [true, false]);
+});
 
 test("the page's policy shuts out markup, other scripts and outside resources", async (t) => {
   const page = await browser.newPage({ offline: true });
@@ -183,10 +205,13 @@ test("offline, the saved page checks receipts that are chosen or dropped, and ex
   await visit.open(COMMITTED_PAGE);
   assert.equal(
     await visit.drop({ "a.json": cluster.receipt("kim", "BTC", "USDT", "ETH"), "b.json": JSON.stringify(trust) }),
-    "This receipt holds",
+    "This receipt is genuine",
   );
   assert.deepEqual(await visit.balances(), KIM);
-  assert.equal(await visit.choose("receipt", cluster.write("single.json", `\uFEFF${single}`)), "This receipt holds");
+  assert.equal(
+    await visit.choose("receipt", cluster.write("single.json", `\uFEFF${single}`)),
+    "This receipt is genuine",
+  );
   assert.deepEqual(await visit.balances(), KIM.slice(0, 1));
 
   for (const [cause, text] of [

@@ -35,6 +35,7 @@ function openLink(address: string): void {
 function takeLinkFromAddressBar(): void {
   const { href, hash, pathname, search } = location;
   history.replaceState(null, "", pathname + search);
+  byId("history-note", HTMLElement).hidden = hash === "";
   if (hash === "") checker.update();
   else openLink(href);
 }

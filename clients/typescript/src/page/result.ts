@@ -77,7 +77,8 @@ function summaryCard(result: Result): HTMLElement {
       : held === 1
         ? "Your balance is in the books"
         : "Your balances are in the books";
-  const title = (subject === "file" ? "This receipt holds" : finding) + (isDoubtful ? ", but may be out of date" : "");
+  const title =
+    (subject === "file" ? "This receipt is genuine" : finding) + (isDoubtful ? ", but may be out of date" : "");
   const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
   return html(
     "section",

@@ -55,7 +55,7 @@ export function fetchTrustFile(server: URL): Promise<string> {
   return ask(new URL("v1/trust", server), {});
 }
 
-/** The server counts cosigners by its own trust file and knows no groups, so its wait is only a first guess. */
+/** The server knows nothing of the user's trust file, so its wait for cosigners is only a first guess. */
 async function fetchAttestedHeader(server: URL, batch: bigint, trust: Trust): Promise<Record<string, unknown>> {
   const deadline = performance.now() + COSIGNATURE_WAIT_MS;
   const wanted = Math.min(trust.auditors.length, Math.max(0, ...trust.require.map(({ atLeast }) => Number(atLeast))));
