@@ -9,9 +9,17 @@ export function toHex(bytes: Uint8Array): string {
   return bytes.reduce((text, byte) => text + (HEX_OF_BYTE[byte] as string), "");
 }
 
+/** In ASCII a letter of either case has bit 6 set, and its low four bits count from 1 at "a". */
+function hexDigit(text: string, index: number): number {
+  const code = text.charCodeAt(index);
+  return (code & 15) + 9 * (code >> 6);
+}
+
 export function fromHex(text: string): Uint8Array {
   demand(text.length % 2 === 0 && !/[^0-9a-fA-F]/.test(text), "text is not hex");
-  return new Uint8Array(text.length / 2).map((_, index) => parseInt(text.slice(2 * index, 2 * index + 2), 16));
+  const bytes = new Uint8Array(text.length / 2);
+  for (let at = 0; at < bytes.length; at++) bytes[at] = 16 * hexDigit(text, 2 * at) + hexDigit(text, 2 * at + 1);
+  return bytes;
 }
 
 export function utf8(text: string): Uint8Array {
