@@ -18,7 +18,7 @@ A generator that nobody runs checks nothing, in silence. So no step returns void
 `trustsHeader`, whose verdict must go into `demand`, and a missing `yield*` is a type error.
 
 Hashes are awaited one at a time. We expected that to dominate 1,000 assets, and planned to batch each level. A
-profile put `digest` at about a sixth of the samples, with no other hot spot, so it stayed simple. Our first hex
+profile put `digest` at a sixth or less of the samples, with no other hot spot, so it stayed simple. Our first hex
 reader, with `parseInt`, took 272 ms of CPU for 4 MiB against `@noble`'s 48 to 73. With arithmetic it takes 54 to 80.
 
 ## Strict signatures on a browser's Ed25519
