@@ -36,6 +36,9 @@ mod answer;
 mod certificate;
 mod receipt;
 
+// What the exchange shows the public.
+mod liabilities;
+
 // What an auditor receives, and what it shows when the ledger is wrong.
 mod frame;
 mod witness;
@@ -58,6 +61,8 @@ pub use frame::FrameKind;
 pub use header::{Header, HeaderHash, LedgerId, LinkError, SignedHeader};
 pub use joint_receipt::{Claim, JointReceipt};
 pub use keys::{KeyId, PublicKey, Signature, SigningKey};
+pub use liabilities::{Endorsement, Liabilities, OpenedSlice, Opening, Owed};
+pub use liabilities::{TotalsError, TotalsStatement};
 pub use proof::{PathProof, Proof, ProofError};
 pub use published::{Crown, Published, SliceSummary};
 pub use receipt::{Receipt, ReceiptError, Statement};

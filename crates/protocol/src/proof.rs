@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{preamble, require};
 use crate::tree::split;
-use crate::{DecodeError, Hash, Leaf, Path, Reader, Root, ValueHash};
+use crate::{DecodeError, Hash, Leaf, Path, Reader, Root, Subtree, ValueHash};
 
 pub(crate) const KIND: u8 = b'P';
 
@@ -21,6 +21,18 @@ pub struct PathProof {
 }
 
 impl PathProof {
+    /// Walks `path` down leaves that are in path order, and whose top node is at `depth`.
+    pub fn through(mut leaves: &[Leaf], path: &Path, mut depth: usize) -> Self {
+        let mut siblings = Vec::new();
+        while leaves.len() > 1 {
+            let (left, right) = split(leaves, depth, |leaf| &leaf.path);
+            let (taken, other) = if path.goes_right(depth) { (right, left) } else { (left, right) };
+            (leaves, depth) = (taken, depth + 1);
+            siblings.push(Subtree::of(other, depth).hash);
+        }
+        Self { siblings, end: leaves.first().copied() }
+    }
+
     /// The hash that this walk gives its top node, which is at `depth`.
     pub fn hash(&self, path: &Path, depth: usize) -> Hash {
         let bottom = self.end.map_or(Hash::EMPTY, |leaf| leaf.hash());

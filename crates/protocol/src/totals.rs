@@ -1,9 +1,10 @@
 //! What a slice owes in each asset.
 
 use std::fmt;
+use std::str::FromStr;
 
 use crate::amount::write_units;
-use crate::codec::{preamble, require, sha256};
+use crate::codec::{preamble, require, serde_as_text, sha256};
 use crate::{Amount, AssetIndex, Blinder, DecodeError, Digest, Encoded, OpenRecord, Reader};
 
 const KIND: u8 = b'N';
@@ -54,6 +55,25 @@ impl fmt::Display for Total {
         write_units(formatter, &units)
     }
 }
+
+/// Reads only the shortest text, which is what `Display` gives.
+impl FromStr for Total {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        const MALFORMED: &str = "a total is a decimal in its shortest form, below 2^256 units";
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let units = format!("{whole}{fraction:0<18}");
+        require(units.bytes().all(|digit| digit.is_ascii_digit()), MALFORMED)?;
+        let total = units.bytes().fold(Self::default(), |total, digit| {
+            (0..10).fold(Amount((digit - b'0').into()).into(), |sum: Self, _| sum.plus(total))
+        });
+        // Too many digits, on either side of the point, come back as other text.
+        require(total.to_string() == text, MALFORMED).map(|()| total)
+    }
+}
+
+serde_as_text!(Total);
 
 /// A total for each asset.
 #[derive(Clone, Debug, Default)]

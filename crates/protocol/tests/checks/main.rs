@@ -6,3 +6,4 @@ mod ledger;
 mod proofs;
 mod receipts;
 mod spec;
+mod totals;
