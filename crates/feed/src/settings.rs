@@ -38,7 +38,8 @@ pub struct ArchiveSettings {
 impl Default for ArchiveSettings {
     fn default() -> Self {
         Self {
-            keep_ms: 7 * 24 * HOUR_MS,
+            // Seven days of batches to rebuild, and up to one more back to the pin before them.
+            keep_ms: 8 * 24 * HOUR_MS,
             keep_bytes: 4 << 40,
             leave_free_bytes: 512 * MIB,
             cache_bytes: 32 * MIB,

@@ -38,6 +38,8 @@ pub struct Listed {
     pub root: Root,
     /// How many auditors cover every slice.
     pub cosigners: usize,
+    /// Whether the cosignatures on its disk are all that its trust file demands.
+    pub is_cosigned: bool,
     /// The earliest time at which it may go.
     pub until_ms: u64,
     /// Those that are on this server's disk, with no damage found.
@@ -67,6 +69,9 @@ pub struct Order {
 }
 
 impl Order {
+    /// The end of the year 9999, which every JSON reader holds exactly.
+    pub const FOR_EVER: u64 = 253_402_300_800_000;
+
     /// Once this returns, the order is on the server's disk.
     pub async fn give(&self, server: &Peer) -> Result<(), CallError> {
         server.post_json(PATH, self).repeatable().timeout(TIMEOUT).send().await.map(drop)

@@ -2,11 +2,15 @@
 //!
 //! A slice at any batch is an earlier copy of it, the *base*, with the deltas since laid over it.
 //! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
+//! A proof server's [`Pins`] are such rebuilds kept on disk, and are the bases for later ones.
 
 mod catalog;
 mod past;
+mod pins;
 mod rebuild;
+mod vouching;
 
 pub use catalog::{Catalog, Front, Listed, Order};
 pub use past::{Past, PastError};
+pub use pins::{Keeper, Pin, PinSettings, Pins, check};
 pub use rebuild::{Entry, Rebuild, Sink};

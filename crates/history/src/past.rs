@@ -24,6 +24,9 @@ pub enum PastError {
     /// Final, unless a proof server that is down holds an earlier pin.
     #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
     NoBase { batch: u64, slice: usize },
+    /// Try again if auditors were down. Those that began after the batch can never vouch for it.
+    #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
+    NotVouched { batch: u64, cause: String },
     /// Try again later.
     #[error("{0}")]
     Unavailable(String),
@@ -52,13 +55,17 @@ impl PastError {
 pub struct Past {
     pub(crate) workers: Arc<dyn Workers>,
     pub(crate) transport: Transport,
+    pub(crate) trust: LiveTrust,
     pub(crate) feed: FeedClient,
 }
 
 impl Past {
     pub fn new(workers: Arc<dyn Workers>, transport: Transport, trust: LiveTrust) -> Self {
-        let host = Host { workers, ..Host::inline(MemoryDisk::default()) };
-        Self::on(&host, transport, trust, ClientSettings::default())
+        Self::on(&Self::diskless(workers), transport, trust, ClientSettings::default())
+    }
+
+    pub(crate) fn diskless(workers: Arc<dyn Workers>) -> Host {
+        Host { workers, ..Host::inline(MemoryDisk::default()) }
     }
 
     pub(crate) fn on(
@@ -68,8 +75,8 @@ impl Past {
         settings: ClientSettings,
     ) -> Self {
         let sources = Sources::RelaysThenLedgers;
-        let feed = FeedClient::new(host, transport.clone(), trust, sources, settings);
-        Self { workers: host.workers.clone(), transport, feed }
+        let feed = FeedClient::new(host, transport.clone(), trust.clone(), sources, settings);
+        Self { workers: host.workers.clone(), transport, trust, feed }
     }
 
     pub async fn newest(&self) -> Result<Header, PastError> {
@@ -122,6 +129,15 @@ impl Past {
         let catalogs = self.catalogs().await;
         let front = self.front(batch, &catalogs).await?;
         Ok(Rebuild::new(self.clone(), front, catalogs, Vec::new()))
+    }
+
+    /// Whether the archive still has the delta after `batch`, so that a replay can start there.
+    pub async fn replays_from(&self, batch: u64) -> Result<bool, PastError> {
+        match self.feed.published(batch + 1).await {
+            Ok(_) | Err(FeedError::NotYet) => Ok(true),
+            Err(FeedError::Gone) => Ok(false),
+            Err(error) => Err(PastError::of(batch, error)),
+        }
     }
 
     /// Of the proof servers that answer.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootbook_protocol::{Attested, Encoded, ProofRequest};
+use rootbook_protocol::{Attested, Cosignature, Encoded, ProofRequest};
 use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
 use rootbook_wire::{declared_bytes, parse, query, read_body, reply};
@@ -26,6 +26,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/proofs") => proofs(&prover, request).await,
         (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
+        (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pinned.pins.shown())),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),
         (&Method::GET, "/readyz") => {
             prover.readiness().map(|()| reply::typed("text/plain", "ready\n"))
@@ -56,8 +57,13 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
 
     let (mut answer, verdict) = if let Some(batch) = batch {
         // Proved before the round, during which the oldest root could leave the window.
-        let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
-        (routing::prove(prover, pinned, tags, Leeway::None).await?, prover.verdict(catch_up).await)
+        let answer = if let Some(pin) = prover.pinned.pins.get(batch) {
+            Box::pin(routing::prove_pinned(prover, pin, tags)).await?
+        } else {
+            let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
+            routing::prove(prover, pinned, tags, Leeway::None).await?
+        };
+        (answer, prover.verdict(catch_up).await)
     } else {
         let verdict = prover.verdict(catch_up).await;
         if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
@@ -86,18 +92,29 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let wait_ms = query(request.uri(), "wait_ms")?.unwrap_or(0).min(LONGEST_WAIT_MS);
     let _waiting = if wait_ms == 0 { None } else { Some(prover.root_waits.enter()?) };
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
-    let signed = match batch {
-        "latest" => prover.newest()?.published().signed,
-        number => prover.pin_by(parse(number, "the batch")?, deadline).await?.published().signed,
+    let batch = (batch != "latest").then(|| parse(batch, "the batch")).transpose()?;
+    let pin = batch.and_then(|batch| prover.pinned.pins.get(batch));
+    let signed = match (batch, &pin) {
+        (_, Some(pin)) => pin.published().signed,
+        (Some(batch), _) => prover.pin_by(batch, deadline).await?.published().signed,
+        (None, _) => prover.newest()?.published().signed,
     };
     let header = &signed.header;
     let handovers = timeout(prover.batch_wait, prover.handovers.leading_to(header)).await;
     let handovers = handovers.map_err(|_| catching_up())?;
-    let enough = prover.board.wait_for(header, |held| {
+    let is_enough = |held: &[Cosignature]| {
         held.len() >= cosigners && prover.trust.borrow().cosigners(header, held) >= cosigners
+    };
+    // A pin keeps the cosignatures that the board has let go.
+    let with_pinned = |held: Vec<_>| match &pin {
+        Some(pin) => pin.cosignatures_with(held),
+        None => held,
+    };
+    let enough = prover.board.wait_for(header, |held| {
+        is_enough(held) || (pin.is_some() && is_enough(&with_pinned(held.to_vec())))
     });
-    let cosignatures =
-        timeout_at(deadline, enough).await.unwrap_or_else(|_| prover.board.cosignatures(header));
+    let held = timeout_at(deadline, enough).await;
+    let cosignatures = with_pinned(held.unwrap_or_else(|_| prover.board.cosignatures(header)));
     let attested = Attested { header: signed, handovers, cosignatures };
     Ok(Format::named_by(request, header::ACCEPT).reply(&attested, None))
 }

@@ -1,4 +1,4 @@
-//! Serves proofs under the latest roots.
+//! Serves proofs under the latest roots, and under pinned ones.
 //!
 //! A proof server is a follower with a port for users. It answers once it has caught up, checks
 //! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
@@ -19,10 +19,11 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
+use rootbook_history::{Keeper, Pins};
 use rootbook_host::Host;
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_replica::Follower;
-use rootbook_wire::{Caller, Exposure, Method, PublicServer, Refusal, Request};
+use rootbook_wire::{Caller, Exposure, Method, PublicServer, Request};
 use rootbook_wire::{Role, Transport, reply};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,8 +49,13 @@ pub async fn run(
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
+    let pins = Pins::open(&host, trust.clone()).await?;
+    let live = (follower.reader(), settings.replica.slices);
+    let pinning = (settings.pins, settings.feed);
+    let keeper = Keeper::new(&host, transport.clone(), pins.clone(), live, board.clone(), pinning);
+    let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
     let prover =
-        Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), &settings));
+        Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), pins, &settings));
     let (watched, name) = (prover.clone(), transport.name().to_owned());
     let _answering = transport.vitals().answer_from(move || {
         let (prover, name) = (watched.clone(), name.clone());
@@ -92,7 +98,7 @@ pub async fn run(
                         caller.require(&[Role::Prover])?;
                         routing::serve_share(&prover, request).await
                     }
-                    _ => Err(Refusal::no_route()),
+                    _ => prover.pinned.pins.handle(caller, request).await,
                 }
             }
         }

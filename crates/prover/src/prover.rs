@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust};
+use rootbook_history::Pins;
 use rootbook_host::{Host, Lane, Turns};
 use rootbook_protocol::{SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
@@ -17,7 +18,7 @@ use crate::gate::Gate;
 use crate::handovers::Handovers;
 use crate::meters::Meters;
 use crate::proving::{Proved, prove};
-use crate::routing::Holders;
+use crate::routing::{Holders, PinnedProofs};
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -33,6 +34,7 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness: Freshness,
     pub holders: Holders,
+    pub pinned: PinnedProofs,
     pub trust: LiveTrust,
     pub requests: Gate,
     pub large_requests: Gate,
@@ -52,6 +54,7 @@ impl Prover {
         trust: LiveTrust,
         follower: &Follower,
         board: Board,
+        pins: Pins,
         settings: &Settings,
     ) -> Self {
         Self {
@@ -60,6 +63,7 @@ impl Prover {
             handovers: Handovers::default(),
             freshness: Freshness::default(),
             holders: Holders::new(transport.clone(), settings.routing),
+            pinned: PinnedProofs::new(host, pins, settings.pinned_requests_at_once),
             trust,
             slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
@@ -152,7 +156,7 @@ impl Prover {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
-                Refusal::gone(format!("batch {batch} is too old to prove: {error}"))
+                Refusal::gone(format!("batch {batch} is too old to prove, and not pinned: {error}"))
             }
             // It may well be among the latest roots, and another server will have it.
             PinError::TooOld { .. } | PinError::Empty => catching_up(),
@@ -196,7 +200,7 @@ impl Prover {
             root: header.map(|header| header.post_root.to_hex()),
             id: header.map(|header| header.id),
             time_ms: header.map(|header| header.time_ms),
-            detail: self.progress.borrow().detail.clone(),
+            detail: self.progress.borrow().detail.clone().or_else(|| self.pinned.pins.trouble()),
             ..NodeStatus::new(name, Role::Prover, state)
         }
     }

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use rootbook_feed::{BoardSettings, ClientSettings};
+use rootbook_history::PinSettings;
 use rootbook_wire::Limits;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ pub struct Settings {
     pub large_requests_at_once: usize,
     /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
+    /// Requests for proofs that read a pinned batch from the disk. More get 503.
+    pub pinned_requests_at_once: usize,
+    pub pins: PinSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
     pub limits: Limits,
@@ -36,6 +40,8 @@ impl Default for Settings {
             requests_at_once: 8_192,
             large_requests_at_once: 128,
             root_waits_at_once: 4_096,
+            pinned_requests_at_once: 256,
+            pins: PinSettings::default(),
             rounds: RoundSettings::default(),
             routing: RoutingSettings::default(),
             limits: Limits::default(),

@@ -11,13 +11,15 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rootbook_host::Lane;
-use rootbook_protocol::{AssetList, OpenRecord, Path, Published, SliceRange};
+use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
 use rootbook_wire::Peer;
+use tokio::time::sleep;
 
-pub(crate) use self::base::Stored;
 use self::base::{Base, Reading};
+pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
 use self::changes::Changes;
 use self::merge::{Merge, MergeError};
+use crate::pins::time_for;
 use crate::{Catalog, Front, Past, PastError};
 
 /// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
@@ -58,6 +60,7 @@ pub struct Rebuild {
     catalogs: Arc<[(Peer, Catalog)]>,
     stored: Arc<[Arc<dyn Stored>]>,
     at_once: usize,
+    bytes_per_s: Option<u64>,
 }
 
 /// One slice, and what to make it from.
@@ -76,7 +79,18 @@ impl Rebuild {
         stored: Vec<Arc<dyn Stored>>,
     ) -> Self {
         let at_once = past.workers.compute_threads().min(8);
-        Self { past, front, catalogs: catalogs.into(), stored: stored.into(), at_once }
+        Self {
+            past,
+            front,
+            catalogs: catalogs.into(),
+            stored: stored.into(),
+            at_once,
+            bytes_per_s: None,
+        }
+    }
+
+    pub(crate) fn paced(self, bytes_per_s: u64) -> Self {
+        Self { bytes_per_s: Some(bytes_per_s), ..self }
     }
 
     pub fn published(&self) -> &Arc<Published> {
@@ -223,7 +237,11 @@ impl Rebuild {
         let workers = &self.past.workers;
         let mut next = reading.next(&self.past).await?;
         while let Some(records) = next {
+            let bytes = (records.len() * OpenRecord::BYTES) as u64;
             let merging = workers.run(Lane::Compute, move || merge.push(&records));
+            if let Some(bytes_per_s) = self.bytes_per_s {
+                sleep(time_for(bytes, bytes_per_s)).await;
+            }
             next = reading.next(&self.past).await?;
             merge = match merging.await {
                 Ok(merge) => merge,

@@ -5,6 +5,7 @@
 //! A holder answers only from its own slices, so a request takes one hop and cannot loop.
 
 mod holders;
+mod pinned;
 mod share;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use self::holders::Holder;
 pub use self::holders::Holders;
+pub use self::pinned::{PinnedProofs, prove as prove_pinned};
 pub use self::share::{PATH as SHARES_PATH, serve as serve_share};
 use self::share::{Question, Share};
 use crate::prover::Prover;

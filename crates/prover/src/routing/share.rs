@@ -94,6 +94,8 @@ pub async fn serve(prover: &Prover, request: Request) -> Result<Response, Refusa
     let newest = prover.newest()?.published().batch();
     let share = if newest < batch {
         Share::Behind { newest }
+    } else if let (Err(_), Some(pin)) = (prover.reader.pin(batch), prover.pinned.pins.get(batch)) {
+        Share::Proved(prover.pinned.share(pin, tags).await?)
     } else {
         Share::Proved(prover.prove(prover.pin(batch)?, tags).await?)
     };

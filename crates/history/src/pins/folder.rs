@@ -1,0 +1,127 @@
+//! The folder `data/pins/` as a whole: reading it at the start, sweeping it, and checking it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use rootbook_feed::Damage;
+use rootbook_host::Disk;
+use tokio::sync::Notify;
+
+use super::note::{self, Found};
+use super::pin::Pin;
+use super::slice_file::{Check, Draft, SliceFile};
+use crate::Order;
+
+pub const FOLDER: &str = "pins";
+const ORDERS: &str = "orders";
+
+pub type Orders = BTreeMap<u64, Order>;
+
+fn batch_of(file: &str) -> Option<u64> {
+    file.split_once('.')?.0.parse().ok()
+}
+
+fn front_name(batch: u64) -> String {
+    format!("{batch}{}", Pin::SUFFIX)
+}
+
+pub fn save_front(disk: &dyn Disk, batch: u64, contents: &[u8]) -> io::Result<()> {
+    note::write(disk, &front_name(batch), contents)
+}
+
+pub fn save_orders(disk: &dyn Disk, orders: &Orders) -> io::Result<()> {
+    note::write(disk, ORDERS, &serde_json::to_vec(&Vec::from_iter(orders.values()))?)
+}
+
+/// It reads only the small files, so a start takes no longer for large pins.
+pub fn recover(
+    disk: &Arc<dyn Disk>,
+    to_write: &Arc<Notify>,
+) -> io::Result<(BTreeMap<u64, Arc<Pin>>, Orders)> {
+    remove_drafts(&**disk)?;
+    let batches: BTreeSet<_> = disk.list()?.iter().filter_map(|name| batch_of(name)).collect();
+    let mut pins = BTreeMap::new();
+    for &batch in &batches {
+        // Without its front, a pin's slices wait to be found again when the front is fetched.
+        if let Found::Sound { contents, is_twice } = note::read(&**disk, &front_name(batch))
+            && let Ok((promised_ms, front)) = Pin::decode_note(&contents)
+        {
+            let pin = Pin::new(disk.clone(), to_write.clone(), front);
+            pin.promise(promised_ms);
+            pin.state().is_saved = is_twice;
+            find_slices(&**disk, &pin);
+            pins.insert(batch, Arc::new(pin));
+        }
+    }
+    Ok((pins, recover_orders(&**disk, batches)))
+}
+
+fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> Orders {
+    let (read, is_twice) = match note::read(disk, ORDERS) {
+        Found::Missing => return Orders::new(),
+        Found::Sound { contents, is_twice } => (serde_json::from_slice(&contents).ok(), is_twice),
+        Found::Damaged => (None, false),
+    };
+    let orders: Vec<Order> = read.unwrap_or_else(|| {
+        tracing::error!("the orders to pin are damaged, so every pin is kept until it is unpinned");
+        // Any real order that another server remembers outranks these.
+        on_disk
+            .into_iter()
+            .map(|batch| Order { batch, revision: 0, until_ms: Order::FOR_EVER })
+            .collect()
+    });
+    let orders = orders.into_iter().map(|order| (order.batch, order)).collect();
+    if !is_twice && let Err(error) = save_orders(disk, &orders) {
+        tracing::warn!(%error, "cannot mend the orders to pin");
+    }
+    orders
+}
+
+pub fn find_slices(disk: &dyn Disk, pin: &Pin) {
+    for slice in 0..pin.published().table.len() {
+        let file = pin.file(slice);
+        if let Ok(size) = disk.open(&file.name()).and_then(|found| found.size()) {
+            pin.state().written.insert(slice);
+            if size != file.bytes() {
+                pin.found_damage(slice, &"it has the wrong length");
+            }
+        }
+    }
+}
+
+/// No draft may be under way.
+pub fn remove_drafts(disk: &dyn Disk) -> io::Result<()> {
+    remove_where(disk, |name| name.ends_with(Draft::SUFFIX))
+}
+
+pub fn remove_all_but(disk: &dyn Disk, kept: &BTreeSet<u64>) -> io::Result<()> {
+    remove_where(disk, |name| batch_of(name).is_some_and(|batch| !kept.contains(&batch)))
+}
+
+/// A removal that a crash undoes is simply made again, so none is synced.
+fn remove_where(disk: &dyn Disk, goes: impl Fn(&str) -> bool) -> io::Result<()> {
+    disk.list()?.iter().filter(|name| goes(name)).try_for_each(|name| disk.remove(name))
+}
+
+/// Reads every byte of the pins in a stopped proof server's data folder.
+pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
+    let disk = data.folder(FOLDER)?;
+    let check_file = |name: &str| {
+        if name.ends_with(SliceFile::SUFFIX) {
+            let mut check = Some(Check::start(&*disk, name)?);
+            while let Some(unfinished) = check {
+                check = unfinished.step()?;
+            }
+        } else if note::name_of(name) == ORDERS || note::name_of(name).ends_with(Pin::SUFFIX) {
+            let bytes = disk.read(name)?.unwrap_or_default();
+            note::contents(&bytes).ok_or(io::Error::other("it fails its checksum"))?;
+        }
+        io::Result::Ok(())
+    };
+    let damage = |name: String| {
+        let problem = check_file(&name).err()?.to_string();
+        Some(Damage { file: format!("{FOLDER}/{name}"), offset: 0, problem })
+    };
+    Ok(disk.list()?.into_iter().filter_map(damage).collect())
+}

@@ -1,0 +1,221 @@
+//! Deciding which batches are pinned, and keeping all of each but its slices.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rootbook_feed::{Board, ClientSettings};
+use rootbook_host::{Clock, Disk, Gauge, Host};
+use rootbook_protocol::{Cosignature, SliceRange};
+use rootbook_replica::Reader;
+use rootbook_wire::{Peer, Transport};
+use tokio::time::{sleep, timeout};
+
+use super::schedule::Schedule;
+use super::settings::pause;
+use super::{Pin, PinSettings, Pins, Unhurried, folder};
+use crate::rebuild::Stored;
+use crate::{Catalog, Front, Past, PastError};
+
+/// Looks after a proof server's [`Pins`].
+pub struct Keeper {
+    pub(super) pins: Pins,
+    pub(super) past: Past,
+    pub(super) settings: PinSettings,
+    /// The server's key range.
+    pub(super) range: Option<SliceRange>,
+    /// Whether the folder may hold files of a batch that is not pinned.
+    pub(super) needs_sweep: AtomicBool,
+    reader: Reader,
+    board: Board,
+    clock: Arc<dyn Clock>,
+    failing: Gauge,
+    /// The batches that should be pinned, each with the schedule's promise for it.
+    wanted: Mutex<BTreeMap<u64, u64>>,
+}
+
+impl Keeper {
+    pub fn new(
+        host: &Host,
+        transport: Transport,
+        pins: Pins,
+        (reader, range): (Reader, Option<SliceRange>),
+        board: Board,
+        (settings, feed): (PinSettings, ClientSettings),
+    ) -> Self {
+        let host = Host { workers: Arc::new(Unhurried(host.workers.clone())), ..host.clone() };
+        let past = Past::on(&host, transport, pins.0.trust.clone(), feed);
+        let (needs_sweep, wanted) = (AtomicBool::new(true), Mutex::default());
+        let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
+        let clock = host.clock;
+        Self { pins, past, settings, range, needs_sweep, reader, board, clock, failing, wanted }
+    }
+
+    /// Runs until it is dropped.
+    pub async fn run(self) {
+        let tend = self.tend().boxed();
+        futures::future::join_all([
+            tend,
+            self.sync().boxed(),
+            self.write().boxed(),
+            self.scrub().boxed(),
+        ])
+        .await;
+    }
+
+    /// All that must happen while a batch is recent. It waits for no other proof server.
+    async fn tend(&self) {
+        let mut schedule = Schedule::default();
+        loop {
+            if let Some(newest) = self.reader.newest().map(|newest| *newest.published().header()) {
+                // Either clock may jump ahead, and it takes both to end a pin.
+                let now_ms = newest.time_ms.min(self.clock.unix_ms());
+                let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
+                self.want(&schedule, now_ms).await;
+                match advanced {
+                    Ok(()) => self.expire(now_ms).await,
+                    Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
+                }
+            }
+            for pin in self.pins.all() {
+                pin.add_cosignatures(self.board.cosignatures(pin.header()));
+                self.save(&pin).await;
+            }
+            let failing = self.pins.all().into_iter().filter(|pin| pin.state().trouble.is_some());
+            self.failing.set(failing.count() as f64);
+            sleep(pause(self.settings.tend_ms)).await;
+        }
+    }
+
+    async fn want(&self, schedule: &Schedule, now_ms: u64) {
+        let orders = self.pins.0.orders.lock().clone().into_values();
+        let ordered = orders.filter(|order| order.until_ms > now_ms).map(|order| (order.batch, 0));
+        let wanted: BTreeMap<_, _> = ordered.chain(schedule.marks.clone()).collect();
+        let before = std::mem::replace(&mut *self.wanted.lock(), wanted.clone());
+        for (batch, promised_ms) in wanted {
+            let pin = match (self.pins.get(batch), self.reader.pin(batch)) {
+                (Some(pin), _) => pin,
+                (None, Ok(recent)) => {
+                    let (published, assets) = (recent.published().clone(), recent.assets().clone());
+                    self.adopt(Front { published, assets, cosignatures: Vec::new() }).await
+                }
+                (None, Err(_)) if before.contains_key(&batch) => continue,
+                (None, Err(_)) => {
+                    self.pins.0.to_sync.notify_one();
+                    continue;
+                }
+            };
+            if promised_ms > 0 {
+                pin.promise(promised_ms);
+            }
+        }
+    }
+
+    async fn adopt(&self, front: Front) -> Arc<Pin> {
+        let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.to_write.clone(), front);
+        pin.state().segments = self.segments(&pin);
+        let find = move |disk: &dyn Disk| {
+            folder::find_slices(disk, &pin);
+            Arc::new(pin)
+        };
+        let pin = self.pins.in_background(find).await;
+        let pin = self.pins.0.pins.lock().entry(pin.batch()).or_insert(pin).clone();
+        self.pins.0.to_write.notify_one();
+        pin
+    }
+
+    /// The live store's segments that have not been folded past the pin's batch.
+    pub(super) fn segments(&self, pin: &Pin) -> Vec<Arc<dyn Stored>> {
+        let segments = (0..pin.published().table.len()).filter_map(|it| self.reader.segment(it));
+        let usable = segments.filter(|segment| segment.batch() <= pin.batch());
+        usable.map(|segment| Arc::new(segment) as _).collect()
+    }
+
+    async fn save(&self, pin: &Arc<Pin>) {
+        if pin.state().is_saved {
+            return;
+        }
+        let (batch, contents) = (pin.batch(), pin.encode_note());
+        let write =
+            move |disk: &dyn Disk| folder::save_front(disk, batch, &contents).map(|()| contents);
+        match self.pins.in_background(write).await {
+            Ok(saved) if saved == pin.encode_note() => pin.state().is_saved = true,
+            Ok(_changed_meanwhile) => {}
+            Err(error) => tracing::debug!(batch, %error, "cannot save a pin's cosignatures yet"),
+        }
+    }
+
+    async fn expire(&self, now_ms: u64) {
+        let mut kept: BTreeSet<_> = self.wanted.lock().keys().copied().collect();
+        for pin in self.pins.all() {
+            if pin.state().promised_ms > now_ms {
+                kept.insert(pin.batch());
+            } else if !kept.contains(&pin.batch()) {
+                tracing::info!(batch = pin.batch(), "a batch is no longer pinned");
+                self.pins.0.pins.lock().remove(&pin.batch());
+                self.needs_sweep.store(true, Relaxed);
+            }
+        }
+        if self.needs_sweep.swap(false, Relaxed) {
+            let swept = self.pins.in_background(move |disk| folder::remove_all_but(disk, &kept));
+            self.needs_sweep.fetch_or(swept.await.is_err(), Relaxed);
+        }
+    }
+
+    /// Learns what this server missed: orders, batches that are no longer recent, and cosignatures.
+    async fn sync(&self) {
+        // Batches that the archive has lost, which only another server can bring back.
+        let mut gone = BTreeSet::new();
+        loop {
+            let catalogs = self.past.catalogs().await;
+            let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone()).collect();
+            if let Err(error) = self.pins.take_orders(orders).await {
+                tracing::warn!(%error, "cannot save the orders to pin");
+            }
+            let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();
+            gone.retain(|batch| wanted.contains(batch));
+            for batch in wanted.into_iter().filter(|&batch| self.pins.get(batch).is_none()) {
+                let is_listed = catalogs.iter().any(|(_, catalog)| catalog.pin(batch).is_some());
+                if gone.contains(&batch) && !is_listed {
+                    continue;
+                }
+                match self.past.front(batch, &catalogs).await {
+                    Ok(front) => drop(self.adopt(front).await),
+                    Err(PastError::Gone { .. }) if gone.insert(batch) => {
+                        tracing::warn!(batch, "a batch to pin is in no archive and on no server");
+                    }
+                    Err(error) => tracing::debug!(batch, %error, "cannot pin a batch yet"),
+                }
+            }
+            for (server, catalog) in &catalogs {
+                self.copy_cosignatures(server, catalog).await;
+            }
+            let _ = timeout(pause(self.settings.sync_ms), self.pins.0.to_sync.notified()).await;
+        }
+    }
+
+    async fn copy_cosignatures(&self, server: &Peer, catalog: &Catalog) {
+        let trust = self.pins.0.trust.borrow().clone();
+        for theirs in &catalog.pins {
+            let Some(pin) = self.pins.get(theirs.batch) else { continue };
+            let ours = pin.listed(&trust, 0);
+            if (theirs.cosigners > ours.cosigners || (theirs.is_cosigned && !ours.is_cosigned))
+                && let Ok(Front { mut cosignatures, .. }) = Front::fetch(server, ours.batch).await
+            {
+                let trust = trust.clone();
+                let check = move |_: &dyn Disk| {
+                    let holds = |one: &Cosignature| {
+                        one.is_about(pin.header())
+                            && trust.auditor_of(one).is_some()
+                            && one.is_signed()
+                    };
+                    cosignatures.retain(holds);
+                    pin.add_cosignatures(cosignatures);
+                };
+                self.pins.in_background(check).await;
+            }
+        }
+    }
+}

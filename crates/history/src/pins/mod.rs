@@ -1,0 +1,152 @@
+//! A proof server's pinned batches. `docs/regulators.md` has the rules and costs.
+//!
+//! A pin is written by an ordinary [`Rebuild`](crate::Rebuild), from whichever base is nearest: the
+//! live store's segments, another server's copy, or an earlier pin. So pinning on time, catching up
+//! and repair are one procedure, and none of them holds a version of the live tree.
+
+mod folder;
+mod keeper;
+mod note;
+mod pin;
+mod schedule;
+mod serve;
+mod settings;
+mod slice_file;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rootbook_feed::LiveTrust;
+use rootbook_host::{Disk, Host, Job, Lane, Workers};
+use rootbook_protocol::Header;
+use serde_json::json;
+use tokio::sync::Notify;
+
+use self::folder::Orders;
+pub use self::folder::check;
+pub use self::keeper::Keeper;
+pub use self::pin::Pin;
+pub use self::settings::PinSettings;
+pub(crate) use self::settings::time_for;
+use crate::{Catalog, Order};
+
+/// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
+#[derive(Clone)]
+pub struct Pins(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    workers: Arc<dyn Workers>,
+    trust: LiveTrust,
+    pins: Mutex<BTreeMap<u64, Arc<Pin>>>,
+    /// As they are on disk.
+    orders: Mutex<Orders>,
+    /// Held while they are written.
+    ordering: Arc<tokio::sync::Mutex<()>>,
+    to_sync: Notify,
+    to_write: Arc<Notify>,
+}
+
+impl Pins {
+    pub async fn open(host: &Host, trust: LiveTrust) -> io::Result<Self> {
+        let (data, workers) = (host.disk.clone(), host.workers.clone());
+        let recover = move || {
+            let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
+            let (pins, orders) = folder::recover(&disk, &to_write)?;
+            let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
+            let (ordering, to_sync) = Default::default();
+            Ok(Shared { disk, workers, trust, pins, orders, ordering, to_sync, to_write })
+        };
+        host.workers.run(Lane::Disk, recover).await.map(|shared| Self(Arc::new(shared)))
+    }
+
+    pub fn get(&self, batch: u64) -> Option<Arc<Pin>> {
+        self.0.pins.lock().get(&batch).cloned()
+    }
+
+    pub fn catalog(&self) -> Catalog {
+        let trust = self.0.trust.borrow().clone();
+        let pins = self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin))).collect();
+        Catalog { pins, orders: self.0.orders.lock().values().copied().collect() }
+    }
+
+    /// For users: which batches they can name, and nothing about this server.
+    pub fn shown(&self) -> serde_json::Value {
+        let show = |pin: Arc<Pin>| {
+            let Header { batch, time_ms, post_root, .. } = pin.header();
+            let until_ms = self.ordered_ms(&pin).max(pin.state().promised_ms);
+            json!({ "batch": batch, "time_ms": time_ms, "root": post_root, "until_ms": until_ms })
+        };
+        json!({ "pins": Vec::from_iter(self.all().into_iter().map(show)) })
+    }
+
+    /// Why some pin is not being written, for the operator.
+    pub fn trouble(&self) -> Option<String> {
+        self.all().iter().rev().find_map(|pin| {
+            let trouble = pin.state().trouble.clone()?;
+            Some(format!("cannot pin batch {}: {trouble}", pin.batch()))
+        })
+    }
+
+    fn ordered_ms(&self, pin: &Pin) -> u64 {
+        self.0.orders.lock().get(&pin.batch()).map_or(0, |order| order.until_ms)
+    }
+
+    /// Oldest first.
+    fn all(&self) -> Vec<Arc<Pin>> {
+        self.0.pins.lock().values().cloned().collect()
+    }
+
+    /// Durably keeps those that outrank the orders here.
+    async fn take_orders(&self, mut offered: Vec<Order>) -> io::Result<()> {
+        let turn = self.0.ordering.clone().lock_owned().await;
+        let mut orders = self.0.orders.lock().clone();
+        offered.retain(|order| orders.get(&order.batch) < Some(order));
+        if offered.is_empty() {
+            return Ok(());
+        }
+        offered.sort();
+        orders.extend(offered.into_iter().map(|order| (order.batch, order)));
+        let shared = self.0.clone();
+        // The job keeps the turn, since it runs on if the caller hangs up.
+        let save = move || {
+            let _turn = turn;
+            folder::save_orders(&*shared.disk, &orders)?;
+            *shared.orders.lock() = orders;
+            shared.to_sync.notify_one();
+            Ok(())
+        };
+        self.0.workers.run(Lane::Disk, save).await
+    }
+
+    fn in_background<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&dyn Disk) -> T + Send + 'static,
+    {
+        let disk = self.0.disk.clone();
+        self.0.workers.run(Lane::Background, move || job(&*disk))
+    }
+}
+
+/// Runs every job on the background lane, one slice at a time, so that no batch or proof waits.
+struct Unhurried(Arc<dyn Workers>);
+
+impl Workers for Unhurried {
+    fn spawn(&self, _lane: Lane, job: Job) {
+        self.0.spawn(Lane::Background, job);
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(task);
+    }
+
+    fn compute_threads(&self) -> usize {
+        1
+    }
+}

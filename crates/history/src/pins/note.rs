@@ -1,0 +1,49 @@
+//! Small files that may exist nowhere else, and so are checksummed and written twice.
+
+use std::io;
+
+use rootbook_host::Disk;
+
+const PREAMBLE: &[u8; 4] = b"RBn\x01";
+const COPY: &str = ".copy";
+
+pub enum Found {
+    Missing,
+    /// `is_twice` unless one copy is damaged or out of date, and the note should be written again.
+    Sound {
+        contents: Vec<u8>,
+        is_twice: bool,
+    },
+    Damaged,
+}
+
+/// A crash leaves the old contents or the new.
+pub fn write(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
+    let mut bytes = [PREAMBLE, contents].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+    disk.replace(name, &bytes)?;
+    disk.replace(&format!("{name}{COPY}"), &bytes)
+}
+
+pub fn read(disk: &dyn Disk, name: &str) -> Found {
+    let copies = [disk.read(name), disk.read(&format!("{name}{COPY}"))];
+    if copies.iter().all(|copy| matches!(copy, Ok(None))) {
+        return Found::Missing;
+    }
+    let [first, second] = copies.each_ref().map(|copy| contents(copy.as_ref().ok()?.as_ref()?));
+    match first.or(second) {
+        Some(contents) => Found::Sound { contents: contents.to_vec(), is_twice: first == second },
+        None => Found::Damaged,
+    }
+}
+
+/// `None` if the bytes of one copy are damaged.
+pub fn contents(bytes: &[u8]) -> Option<&[u8]> {
+    let (summed, sum) = bytes.split_last_chunk()?;
+    summed.strip_prefix(PREAMBLE).filter(|_| crc32fast::hash(summed).to_be_bytes() == *sum)
+}
+
+/// The name of the note that a file is a copy of, or else the file's own.
+pub fn name_of(file: &str) -> &str {
+    file.strip_suffix(COPY).unwrap_or(file)
+}

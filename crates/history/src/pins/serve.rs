@@ -1,0 +1,59 @@
+//! The routes in [`crate::catalog`], on the members' port.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::ready;
+use futures::{StreamExt, TryFutureExt, stream};
+use rootbook_protocol::{Blinder, Encoded, SliceHead};
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
+use rootbook_wire::{parse, read_json, reply, segments};
+
+use super::{Pin, Pins};
+use crate::Order;
+use crate::rebuild::{STRETCH_RECORDS, Stored};
+
+const ORDER_LIMIT_BYTES: usize = 1024;
+/// A pin holds tags, assets and amounts.
+const READERS: &[Role] = &[Role::Prover, Role::OpenAuditor, Role::Exchange];
+
+impl Pins {
+    /// Answers any request, with 404 for a path that is not about pins. So mount it last.
+    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        let (method, uri) = (request.method().clone(), request.uri().clone());
+        let pin = |batch| {
+            caller.require(READERS)?;
+            let pin = self.get(parse(batch, "the batch")?);
+            pin.ok_or_else(|| Refusal::not_found("that batch is not pinned here"))
+        };
+        match (method, &segments(&uri)[..]) {
+            (Method::GET, ["v1", "pins"]) => Ok(reply::json(&self.catalog())),
+            (Method::POST, ["v1", "pins"]) => {
+                caller.require(&[Role::Exchange])?;
+                let order: Order = read_json(request, ORDER_LIMIT_BYTES).await?;
+                let unsaved = |error| Refusal::unavailable(format!("cannot save it: {error}"));
+                self.take_orders(vec![order]).await.map(|()| reply::empty()).map_err(unsaved)
+            }
+            (Method::GET, ["v1", "pins", batch]) => Ok(reply::bytes(pin(batch)?.front().encode())),
+            (Method::GET, ["v1", "pins", batch, slice]) => {
+                self.piece(pin(batch)?, parse(slice, "the slice")?)
+            }
+            _ => Err(Refusal::no_route()),
+        }
+    }
+
+    /// Unchecked, since whoever asks rehashes it.
+    fn piece(&self, pin: Arc<Pin>, slice: usize) -> Result<Response, Refusal> {
+        if !pin.holds(slice) {
+            return Err(Refusal::not_found("that slice of the batch is not here"));
+        }
+        let (pins, file) = (self.clone(), pin.file(slice));
+        let (batch, count) = (pin.batch(), file.count());
+        let head = SliceHead { batch, slice, count, blinder: Some(Blinder::ZERO) };
+        let chunks = stream::iter((0..count).step_by(STRETCH_RECORDS)).map(move |first| {
+            let file = file.clone();
+            pins.in_background(move |_| file.encoded(first, STRETCH_RECORDS)).map_ok(Bytes::from)
+        });
+        Ok(reply::stream(stream::once(ready(Ok(head.encode().into()))).chain(chunks.buffered(2))))
+    }
+}

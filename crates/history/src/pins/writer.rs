@@ -1,0 +1,121 @@
+//! Keeping the slices of every pin on disk and sound: writing what is missing, and scrubbing.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::TryStreamExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::settings::{pause, time_for};
+use super::slice_file::Check;
+use super::{Keeper, Pin, folder};
+use crate::rebuild::Stored;
+use crate::{PastError, Rebuild};
+
+/// The live store folds only while the disk has room for two slices.
+const SLICES_LEFT_FREE: u64 = 4;
+const MOST_DOUBLINGS: u32 = 6;
+
+impl Keeper {
+    /// One pin at a time, the newest first: only for that one are the live segments still of use.
+    pub(super) async fn write(&self) {
+        // For each pin that failed, how often, and when to try again.
+        let mut failed = BTreeMap::<u64, (u32, Instant)>::new();
+        let retry = pause(self.settings.sync_ms);
+        loop {
+            failed.retain(|&batch, _| self.pins.get(batch).is_some());
+            let is_due = |pin: &Arc<Pin>| {
+                failed.get(&pin.batch()).is_none_or(|(_, again)| *again <= Instant::now())
+                    && !pin.missing(self.range).is_empty()
+            };
+            let Some(pin) = self.pins.all().into_iter().rfind(is_due) else {
+                let _ = timeout(retry, self.pins.0.to_write.notified()).await;
+                continue;
+            };
+            let (batch, written) = (pin.batch(), self.write_pin(&pin).await);
+            let _swept_at_the_next_start = self.pins.in_background(folder::remove_drafts).await;
+            let trouble = written.err().map(|error| error.to_string());
+            if self.pins.get(batch).is_none() {
+                self.needs_sweep.store(true, Relaxed);
+            } else if let Some(trouble) = &trouble {
+                let times =
+                    failed.get(&batch).map_or(0, |(times, _)| times + 1).min(MOST_DOUBLINGS);
+                failed.insert(batch, (times, Instant::now() + retry * (1 << times)));
+                tracing::warn!(batch, trouble, "cannot write a pinned batch; will try again");
+            } else {
+                failed.remove(&batch);
+                tracing::info!(batch, "pinned");
+            }
+            pin.state().trouble = trouble;
+        }
+    }
+
+    async fn write_pin(&self, pin: &Arc<Pin>) -> Result<(), PastError> {
+        // Taken, so that a pin which cannot be written does not keep replaced segments on the disk.
+        let mut stored = std::mem::take(&mut pin.state().segments);
+        let slices = pin.missing(self.range);
+        self.require_room(pin, &slices).await?;
+        if stored.is_empty() {
+            stored = self.segments(pin);
+        }
+        for earlier in self.pins.all().iter().filter(|other| other.batch() < pin.batch()) {
+            let held = slices.iter().filter(|&&slice| earlier.holds(slice));
+            stored.extend(held.map(|&slice| Arc::new(earlier.file(slice)) as Arc<dyn Stored>));
+        }
+        let rebuild =
+            Rebuild::new(self.past.clone(), pin.front(), self.past.catalogs().await, stored);
+        let drafted = pin.clone();
+        let mut drafts = rebuild
+            .paced(self.settings.write_bytes_per_s)
+            .slices(slices, move |slice| drafted.file(slice).draft(drafted.assets().clone()));
+        while self.pins.get(pin.batch()).is_some()
+            && let Some((slice, draft)) = drafts.try_next().await?
+        {
+            let signed = pin.published().table[slice].subtree;
+            self.pins.in_background(move |_| draft.install(signed)).await?;
+            let mut state = pin.state();
+            state.written.insert(slice);
+            state.damaged.remove(&slice);
+        }
+        Ok(())
+    }
+
+    /// An older pin never makes way: it was promised, and the new one can be written later.
+    async fn require_room(&self, pin: &Pin, slices: &[usize]) -> io::Result<()> {
+        let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
+        let spare = self.settings.leave_free_bytes;
+        let needed = sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
+        let free = self.pins.in_background(|disk| disk.free_bytes()).await?;
+        match needed.saturating_add(spare).saturating_sub(free).div_ceil(1 << 20) {
+            0 => Ok(()),
+            short => Err(io::Error::other(format!("the disk needs {short} MiB more free"))),
+        }
+    }
+
+    pub(super) async fn scrub(&self) {
+        loop {
+            for pin in self.pins.all() {
+                let written = pin.state().written.clone();
+                for slice in written {
+                    if let Err(error) = self.scrub_file(pin.file(slice).name()).await
+                        && self.pins.get(pin.batch()).is_some()
+                    {
+                        pin.found_damage(slice, &error);
+                    }
+                }
+            }
+            sleep(pause(self.settings.scrub_pause_ms)).await;
+        }
+    }
+
+    async fn scrub_file(&self, name: String) -> io::Result<()> {
+        let mut check = Some(self.pins.in_background(move |disk| Check::start(disk, &name)).await?);
+        while let Some(unfinished) = check {
+            sleep(time_for(unfinished.step_bytes(), self.settings.scrub_bytes_per_s)).await;
+            check = self.pins.in_background(|_| unfinished.step()).await?;
+        }
+        Ok(())
+    }
+}
