@@ -210,7 +210,7 @@ fn listeners(roster: &Roster) -> impl Iterator<Item = &Member> {
 }
 
 /// The key in that file, which is made if it is missing.
-fn next_key(folder: &Folder, name: &str) -> Result<NodeKey> {
+pub(crate) fn next_key(folder: &Folder, name: &str) -> Result<NodeKey> {
     if !folder.file(name).exists() {
         folder.write(name, NodeKey::generate().to_pem(), Readers::Owner)?;
     }

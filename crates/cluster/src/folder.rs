@@ -74,7 +74,7 @@ impl Folder {
     }
 
     /// A folder with none gives 1, so that reading that key says what is missing.
-    fn signing_key_numbers(&self) -> Result<Vec<usize>> {
+    pub fn signing_key_numbers(&self) -> Result<Vec<usize>> {
         let entries = std::fs::read_dir(&self.0)
             .with_context(|| format!("cannot list {}", self.0.display()))?;
         let number = |entry: std::fs::DirEntry| {

@@ -9,6 +9,7 @@
 //! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
 //! [`Supervisor`] runs them all. `docs/files.md` lists every file.
 
+mod backup;
 mod certificates;
 mod check;
 mod cluster;
@@ -32,6 +33,7 @@ mod signing;
 mod spare;
 mod supervisor;
 
+pub use backup::{Backup, Restored, Restoring, verify_backup};
 pub use certificates::Rotated;
 pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;

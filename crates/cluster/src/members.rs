@@ -5,16 +5,17 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_client::status::status;
 use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
 use rootbook_wire::{Member, NodeKey, Part, Role, Roster};
 
-use crate::Cluster;
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::init::{dialling_member, listen_address};
 use crate::plan::{address, parse_address};
+use crate::{Cluster, reload};
 
 fn role_of(form: Form) -> Role {
     match form {
@@ -79,9 +80,43 @@ impl Cluster {
         Ok(pack.0)
     }
 
-    /// Shuts out an auditor with all its parts, or one part. Its cosignatures up to `last_batch` still count.
-    pub fn revoke(&self, name: &str, last_batch: u64, require: Option<usize>) -> Result<()> {
+    /// Shuts out an auditor with all its parts, or one part. Its cosignatures still count up to
+    /// `last_batch`, or else up to the last that it can have delivered. Returns that batch.
+    pub async fn revoke(
+        &self,
+        name: &str,
+        last_batch: Option<u64>,
+        require: Option<usize>,
+    ) -> Result<u64> {
         let _alone = self.lock()?;
+        let newest = async || {
+            let batch = status(&self.transport()?).await.batch;
+            batch.context("no node tells of the newest batch, so give --last-batch")
+        };
+        let last_batch = match last_batch {
+            Some(batch) => batch,
+            None => {
+                // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
+                let (roster, _) = self.without_auditor(name, newest().await?, require)?;
+                for hub in
+                    roster.hubs().map(|hub| self.folder(&hub.name)).filter(|it| it.0.is_dir())
+                {
+                    hub.write_roster(&roster)?;
+                }
+                tokio::time::sleep(2 * reload::PERIOD).await;
+                newest().await?
+            }
+        };
+        let (roster, trust) = self.without_auditor(name, last_batch, require)?;
+        self.publish(&roster, &trust).map(|()| last_batch)
+    }
+
+    fn without_auditor(
+        &self,
+        name: &str,
+        last_batch: u64,
+        require: Option<usize>,
+    ) -> Result<(Roster, Trust)> {
         let mut trust = self.trust()?;
         let mut members = self.roster()?.members().to_vec();
         let is_meant = |one: &mut Member| {
@@ -98,7 +133,7 @@ impl Cluster {
         }
         let roster = self.roster()?.with_members(members)?;
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
-        self.publish(&roster, &trust)
+        Ok((roster, trust))
     }
 
     /// Gives a ledger node or relay a new address and a new key. The old machine is then shut out,

@@ -15,7 +15,7 @@ use crate::config::Public;
 use crate::folder::{self, Folder};
 use crate::{Cluster, files};
 
-const PERIOD: Duration = Duration::from_millis(500);
+pub const PERIOD: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Keeps a long-lived [transport](Self::transport) in step with the exchange's roster and

@@ -1,12 +1,17 @@
-//! What an auditor tells a hub. Each call may safely be repeated.
+//! What an auditor tells a hub, and what a relay bears witness to. Each call may safely be repeated.
 
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
-use rootbook_wire::{Call, CallError, Peer, State};
+use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
+use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The most cosignatures in one post or one frame.
 pub const MAX_COSIGNATURES: usize = 1024;
+
+/// Gives a relay's newest signed header, or nothing if it knows of none.
+pub(crate) const SEEN_PATH: &str = "/v1/seen";
+/// Above a header with the longest slice table.
+const MAX_HEAD_BYTES: usize = 64 << 10;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,6 +50,22 @@ pub async fn post_report(hub: &Peer, report: &Report) -> Result<(), CallError> {
 /// Once this returns, the evidence is on the hub's disk.
 pub async fn post_evidence(hub: &Peer, evidence: &Evidence) -> Result<(), CallError> {
     deliver(hub.post("/v1/evidence", evidence.encode()), EVIDENCE_TIMEOUT).await
+}
+
+/// The newest header that a relay knows of, with or without its delta. It is not checked.
+pub async fn newest_seen(
+    relay: &Peer,
+    timeout: Duration,
+) -> Result<Option<SignedHeader>, CallError> {
+    let get = |path| relay.get(path).timeout(timeout).bytes(MAX_HEAD_BYTES);
+    let decoded = match get(SEEN_PATH).await {
+        // During an upgrade, a relay may know only of its newest whole batch.
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
+            Published::decode(&get("/v1/head").await?).map(|head| Some(head.signed))
+        }
+        answer => SignedHeader::decode_joined(&answer?).map(|mut headers| headers.pop()),
+    };
+    decoded.map_err(crate::frames::malformed)
 }
 
 async fn deliver(call: Call, timeout: Duration) -> Result<(), CallError> {

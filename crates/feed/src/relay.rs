@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
+use crate::hub::{SEEN_PATH, joined};
 use crate::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, LiveTrust, Pieces};
 use crate::{Sources, WriteError, seen_header};
 
@@ -168,6 +169,11 @@ impl Relay {
         }
         if let Some(seen) = seen_header(&request) {
             self.pass_on(seen);
+        }
+        if request.method() == Method::GET && request.uri().path() == SEEN_PATH {
+            let head = self.archive.head().map(|head| head.signed);
+            let known = head.into_iter().chain(self.ledgers.newest_seen());
+            return Ok(reply::bytes(joined(known.max_by_key(|it| it.header.batch).as_slice())));
         }
         self.server.handle(caller, request).await
     }

@@ -34,6 +34,7 @@ mod throne;
 
 // The outside.
 mod genesis;
+mod revival;
 mod routes;
 mod settings;
 mod status;
@@ -55,9 +56,11 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 pub use genesis::{Genesis, MAX_ROWS, found};
+pub use revival::{reenact, start_log};
 pub use settings::Settings;
 pub use status::Status;
 pub use timings::{BatchTimings, Stage};
+pub use witness::CONTRADICTION_FILE;
 
 use crate::halt::Halt;
 use crate::history::History;

@@ -9,7 +9,6 @@ use rootbook_protocol::{Keyring, SignedHeader};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
@@ -19,6 +18,7 @@ use crate::state::State;
 use crate::tally::Reports;
 use crate::throne::Throne;
 use crate::timings::Timings;
+use crate::witness::Witnesses;
 use crate::{Keys, Settings};
 
 /// How far the log has taken effect on this node.
@@ -49,8 +49,7 @@ pub struct Node {
     pub doorway: Semaphore,
     pub timings: Timings,
     pub fence_ages: FenceAges,
-    /// Fires once the relays have been asked for their newest header, and none contradicts ours.
-    pub canvassed: CancellationToken,
+    pub witnesses: Witnesses,
     trust: LiveTrust,
     /// `None` while the tree is being restored.
     view: watch::Sender<Option<Arc<View>>>,
@@ -82,7 +81,7 @@ impl Node {
             doorway,
             timings,
             fence_ages: FenceAges::default(),
-            canvassed: CancellationToken::new(),
+            witnesses: Witnesses::default(),
             trust,
             view,
             halted,

@@ -48,18 +48,22 @@ impl Routes {
         } else if let Some(reason) = node.halted() {
             return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
         }
-        let seen = seen_header(&request)
-            .filter(|seen| node.view().is_none_or(|view| view.newest != *seen));
+        // Another ledger node may only be showing what it has just read from an old disk.
+        let is_witness = caller.role != Role::Ledger;
+        let mut seen = seen_header(&request);
+        if seen.take_if(|seen| node.view().is_some_and(|view| view.newest == *seen)).is_some() {
+            node.witnesses.note_agreement(is_witness);
+        }
 
         // The exchange's next call could fork the ledger, so it waits while its header is examined.
         let admit_exchange = async || {
             caller.require(&[Role::Exchange])?;
             intake::leading(node)?;
             witness::until_canvassed(node).await?;
-            match seen {
-                Some(seen) => witness::hear(node, seen).await,
-                None => Ok(()),
+            if let Some(seen) = seen {
+                node.witnesses.note_agreement(witness::hear(node, seen).await?);
             }
+            node.witnesses.doubt().map_or(Ok(()), |doubt| Err(Refusal::unavailable(doubt)))
         };
         match (method, uri.path()) {
             (Method::POST, TICKET_PATH) => {
@@ -83,23 +87,27 @@ impl Routes {
                 Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
             }
             (Method::GET, SEAL_PATH) => {
-                self.hear_later(seen);
+                self.hear_later(seen, is_witness);
                 let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
                 Ok(reply::bytes(batch.to_be_bytes().to_vec()))
             }
             _ => {
-                self.hear_later(seen);
+                self.hear_later(seen, is_witness);
                 self.feed.handle(caller, request).await
             }
         }
     }
 
-    fn hear_later(&self, seen: Option<SignedHeader>) {
+    fn hear_later(&self, seen: Option<SignedHeader>, is_witness: bool) {
         if let Some(seen) = seen
             && let Ok(place) = self.hearings.clone().try_acquire_owned()
         {
             let node = self.node.clone();
-            tokio::spawn(async move { (witness::hear(&node, seen).await, place) }.map(drop));
+            tokio::spawn(async move {
+                let _until_heard = place;
+                let is_known = witness::hear(&node, seen).await.unwrap_or(false);
+                node.witnesses.note_agreement(is_witness && is_known);
+            });
         }
     }
 }

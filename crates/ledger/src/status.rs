@@ -20,8 +20,16 @@ pub struct Status {
     pub archived: Option<u64>,
     /// The public halves of the keys that the node can sign with.
     pub signing_keys: Vec<PublicKey>,
+    /// Whether somebody has vouched, since it started, that its history is not an old one.
+    #[serde(default = "is_taken_as_witnessed")]
+    pub witnessed: bool,
     /// The newest batches first.
     pub timings: Vec<BatchTimings>,
+}
+
+/// During an upgrade, a peer may not say.
+fn is_taken_as_witnessed() -> bool {
+    true
 }
 
 pub fn status(node: &Node) -> Status {
@@ -38,7 +46,7 @@ pub fn status(node: &Node) -> Status {
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(view) => {
             (State::Joining, Some("replaying the log".into()))
         }
-        _ => (State::Ready, node.history.archive.trouble()),
+        _ => (State::Ready, node.history.archive.trouble().or_else(|| node.witnesses.doubt())),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);
     let newest = view.map(|view| view.newest.header).or(archived);
@@ -55,6 +63,7 @@ pub fn status(node: &Node) -> Status {
         term: log.term,
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
+        witnessed: node.witnesses.have_vouched(),
         timings: node.timings.batches(),
     }
 }

@@ -2,54 +2,118 @@
 //!
 //! The roll call covers a minority of old disks. If most are old, no node can tell, so clients and
 //! followers present the newest signed header that they have seen, and each start asks the relays.
+//! After a stop of the whole ledger, nothing is signed until one of them has spoken.
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use rootbook_feed::hub::newest_seen;
 use rootbook_host::{Disk, Lane};
-use rootbook_protocol::{Encoded, Published, SignedHeader};
-use rootbook_wire::{Peer, Refusal, Role};
+use rootbook_protocol::{Encoded, SignedHeader};
+use rootbook_wire::{CallError, Peer, Refusal, Role, State, StatusCode};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::halt::Halt;
 use crate::node::Node;
+use crate::status::{STATUS_PATH, Status};
 
 /// Holds the header that halted the node. It stays halted for as long as the file is there.
-const CONTRADICTION_FILE: &str = "contradiction";
-/// Above a header with the longest slice table.
-const MAX_HEAD_BYTES: usize = 64 << 10;
+pub const CONTRADICTION_FILE: &str = "contradiction";
+/// A node that nobody has vouched for asks again this often in each `canvass_ms`.
+const ROUNDS_PER_CANVASS: u32 = 4;
+
+/// What others have said of this node's history since it started.
+#[derive(Default)]
+pub struct Witnesses {
+    /// Fires once the relays have been asked for their newest header, and none contradicts ours.
+    canvassed: CancellationToken,
+    has_agreement: AtomicBool,
+    /// The relays that answer do not know this node's key, as after a restore elsewhere.
+    is_shut_out: AtomicBool,
+}
+
+impl Witnesses {
+    /// `agrees` if somebody who outlasted this node's stop holds nothing that it lacks.
+    pub fn note_agreement(&self, agrees: bool) {
+        self.has_agreement.fetch_or(agrees, SeqCst);
+    }
+
+    pub fn have_vouched(&self) -> bool {
+        self.canvassed.is_cancelled() && self.doubt().is_none()
+    }
+
+    /// Why the node may sign nothing, once it has asked the relays.
+    pub fn doubt(&self) -> Option<String> {
+        let doubt = if self.is_shut_out.load(SeqCst) {
+            "the relays do not know its key, so the ledger may have been restored elsewhere"
+        } else if self.canvassed.is_cancelled() && !self.has_agreement.load(SeqCst) {
+            "every ledger node has restarted, so it takes no batch until a relay, a proof server or the exchange shows a header"
+        } else {
+            return None;
+        };
+        Some(doubt.into())
+    }
+}
 
 /// Hears the newest header that any relay holds. Followers speak up only now and then, so without
 /// this the first batch after a start could be signed before any of them had.
+///
+/// Silent relays hold up nothing if a peer has stayed up, since the roll call has heard that peer.
 pub async fn canvass(node: &Node) -> Infallible {
     // Relays that start together with the ledger are listening by the time it has a leader.
     drop(node.log.status().wait_for(|status| status.leader.is_some()).await);
-    let patience = Duration::from_millis(node.settings.canvass_ms);
-    let ask = async |relay: Peer| {
-        let head = relay.get("/v1/head").timeout(patience).bytes(MAX_HEAD_BYTES).await.ok()?;
-        let signed = Published::decode(&head).ok()?.signed;
-        node.keyring().check(&signed).is_ok().then_some(signed)
-    };
-    let heads = join_all(node.transport.peers(Role::Relay).into_iter().map(ask)).await;
-    if let Some(newest) = heads.into_iter().flatten().max_by_key(|signed| signed.header.batch) {
-        while hear(node, newest).await.is_err() {
-            sleep(Duration::from_millis(node.settings.consensus.heartbeat_ms)).await;
+    let (witnesses, patience) = (&node.witnesses, Duration::from_millis(node.settings.canvass_ms));
+    // A new ledger has nobody to ask, and looks just like one that was put back to genesis.
+    let is_new = node.newest_seal() == Some(0);
+    while !witnesses.have_vouched() {
+        let relays = node.transport.peers(Role::Relay);
+        let answers = join_all(relays.iter().map(|relay| newest_seen(relay, patience))).await;
+        let is_refusal = |error: &CallError| error.status() == Some(StatusCode::FORBIDDEN);
+        let is_shut_out = answers.iter().all(Result::is_err)
+            && answers.iter().any(|answer| answer.as_ref().is_err_and(is_refusal));
+        let heads = answers.into_iter().flatten().flatten();
+        let heads = heads.filter(|signed| node.keyring().check(signed).is_ok());
+        if let Some(newest) = heads.max_by_key(|signed| signed.header.batch) {
+            while hear(node, newest).await.is_err() {
+                sleep(Duration::from_millis(node.settings.consensus.heartbeat_ms)).await;
+            }
+            witnesses.note_agreement(true);
         }
+        witnesses.note_agreement(is_new || relays.is_empty());
+        witnesses.is_shut_out.store(is_shut_out, SeqCst);
+        witnesses.canvassed.cancel();
+
+        if !witnesses.have_vouched() && has_witnessed_peer(node, patience).await {
+            witnesses.note_agreement(true);
+            witnesses.is_shut_out.store(false, SeqCst);
+        }
+        sleep(patience / ROUNDS_PER_CANVASS).await;
     }
-    node.canvassed.cancel();
     std::future::pending().await
+}
+
+async fn has_witnessed_peer(node: &Node, patience: Duration) -> bool {
+    let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience).json::<Status>();
+    let answers: FuturesUnordered<_> = node.transport.peers(Role::Ledger).iter().map(ask).collect();
+    let vouches = |peer: Status| peer.witnessed && peer.node.state != State::Halted;
+    answers.any(|answer| ready(answer.is_ok_and(vouches))).await
 }
 
 /// Waits for [`canvass`], which a node that takes over as leader has long finished.
 pub async fn until_canvassed(node: &Node) -> Result<(), Refusal> {
-    let waited = timeout(node.settings.queue_wait(), node.canvassed.cancelled()).await;
+    let waited = timeout(node.settings.queue_wait(), node.witnesses.canvassed.cancelled()).await;
     waited.map_err(|_| Refusal::unavailable("the node is comparing its history with the relays'"))
 }
 
-/// Halts the node if the ledger signed `seen` and has no such header. It fails if it cannot tell.
-pub async fn hear(node: &Node, seen: SignedHeader) -> Result<(), Refusal> {
+/// Halts the node if the ledger signed `seen` and has no such header. It fails if it cannot tell,
+/// and otherwise says whether `seen` is in its history.
+pub async fn hear(node: &Node, seen: SignedHeader) -> Result<bool, Refusal> {
     let batch = seen.header.batch;
     let is_signed = || node.keyring().check(&seen).is_ok();
     let beyond_history = |newest: u64| batch > newest;
@@ -66,7 +130,7 @@ pub async fn hear(node: &Node, seen: SignedHeader) -> Result<(), Refusal> {
         !beyond_history(view.newest.header.batch) && node.keyring().is_retired(seen.header.key_id)
     };
     if is_known || !is_signed() || is_superseded() {
-        return Ok(());
+        return Ok(is_known);
     }
     let halt = Halt::Contradicted { batch };
     let disk = node.host.disk.clone();

@@ -30,7 +30,7 @@ pub use genesis::GenesisSlice;
 pub use pieces::Pieces;
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
-pub use restore::{PieceReader, RestoreError};
+pub use restore::{PieceReader, RestoreError, Stuck};
 pub use settings::{Hashing, Settings};
 pub use stage::{StageError, Staged, Update};
 

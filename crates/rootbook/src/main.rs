@@ -11,6 +11,7 @@ use clap::{Parser, Subcommand};
 use tokio::runtime::Builder;
 
 use commands::{auditor, books, check, explain, prove, prover, run, signing_key, status, submit};
+use commands::{backup, can_stop, certificates};
 use commands::{issue, reconcile, spool};
 use output::Output;
 
@@ -72,6 +73,15 @@ enum Command {
     /// Change the key that signs the ledger's headers
     #[command(subcommand)]
     SigningKey(signing_key::SigningKey),
+    /// Change members' TLS keys, or the cluster's authority, with no restart
+    #[command(subcommand)]
+    Certificates(certificates::Certificates),
+    /// Say whether the cluster can do without a node just now. Exits 0 if so
+    CanStop(can_stop::CanStop),
+    /// Copy a running ledger to a folder, bring such a copy up to date, or check one
+    Backup(backup::Backup),
+    /// Make new ledger nodes from a backup, level with all that was published
+    Restore(backup::Restore),
     /// Give a ledger node or relay a new address
     Move(run::Move),
     /// Make a ledger node's data on its own machine, after `init --no-data`
@@ -115,6 +125,10 @@ impl Command {
             Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
             Self::Prover(prover) => prover.run(output),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
+            Self::Certificates(step) => on_this_thread(step.run(output)),
+            Self::CanStop(question) => on_this_thread(question.run(output)),
+            Self::Backup(backup) => on_every_core(backup.run(output)),
+            Self::Restore(restore) => on_every_core(restore.run(output)),
             Self::Move(moving) => moving.run(output),
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Check(check) => check.run(output),

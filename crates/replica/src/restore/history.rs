@@ -1,10 +1,12 @@
 //! Where the past comes from: the node's own archive first, then the feed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
 use rootbook_protocol::{AssetList, Evidence, Form, Header, Published, SignedHeader, SliceRange};
+use tokio::time::timeout;
 
 use crate::edition::{Edition, require_link, require_same};
 
@@ -14,6 +16,8 @@ pub struct History<'a> {
     form: Form,
     /// The list last fetched, which nearly every other batch names too.
     assets: Mutex<Option<Arc<AssetList>>>,
+    /// How long to wait for one delta, if not for ever.
+    patience: Option<Duration>,
 }
 
 #[expect(clippy::boxed_local, reason = "the checks give their evidence boxed")]
@@ -23,7 +27,11 @@ fn contradiction(evidence: Box<Evidence>) -> FeedError {
 
 impl<'a> History<'a> {
     pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
-        Self { feed, archive, form, assets: Mutex::default() }
+        Self { feed, archive, form, assets: Mutex::default(), patience: None }
+    }
+
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self }
     }
 
     /// Any header of the ledger.
@@ -114,7 +122,7 @@ pub struct Deltas<'a> {
 
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
-        let History { feed, archive, form, .. } = *self.history;
+        let History { feed, archive, form, patience, .. } = *self.history;
         let batch = if let Some(archive) = archive
             && let Ok(batch) =
                 archive.batch(self.last.header.batch + 1, form, Some(self.range)).await
@@ -126,7 +134,11 @@ impl Deltas<'_> {
             // An archive takes only whole batches.
             let range = archive.is_none().then_some(self.range);
             let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
-            let batch = stream.next().await?;
+            let late = |_| FeedError::Unavailable("the next delta did not come in time".into());
+            let batch = match patience {
+                Some(patience) => timeout(patience, stream.next()).await.map_err(late)??,
+                None => stream.next().await?,
+            };
             self.history.keep(&batch).await?;
             batch
         };

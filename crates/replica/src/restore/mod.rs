@@ -9,6 +9,7 @@
 //! so after a crash at any point the same procedure starts again, with more to start from.
 
 mod base;
+mod bounded;
 mod history;
 mod piece;
 
@@ -24,6 +25,7 @@ use rootbook_store::Store;
 use tokio::time::sleep;
 
 use base::Bases;
+pub use bounded::Stuck;
 pub use history::History;
 pub use piece::PieceReader;
 

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_client::status::status;
 use rootbook_protocol::{Form, PublicKey, SliceRange};
 use rootbook_wire::Part;
 use serde_json::json;
@@ -138,12 +137,7 @@ pub struct Revoke {
 impl Revoke {
     async fn run(self, output: Output) -> Result<ExitCode> {
         let (cluster, name) = (self.cluster.open()?, &self.name);
-        let last_batch = match self.last_batch {
-            Some(batch) => batch,
-            None => (status(&cluster.transport()?).await.batch)
-                .context("no node tells of the newest batch, so give --last-batch")?,
-        };
-        cluster.revoke(name, last_batch, self.require)?;
+        let last_batch = cluster.revoke(name, self.last_batch, self.require).await?;
         let text = format!("Revoked {name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
         output.print(json!({ "name": name, "last_batch": last_batch }), text)
     }

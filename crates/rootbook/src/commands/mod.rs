@@ -1,7 +1,10 @@
 //! One module for each family of subcommands, and the arguments that they share.
 
 pub mod auditor;
+pub mod backup;
 pub mod books;
+pub mod can_stop;
+pub mod certificates;
 pub mod check;
 pub mod explain;
 mod heads;

@@ -1,0 +1,68 @@
+//! A restore for a command, which must end, and must not give up the copy that it started with.
+
+use std::time::Duration;
+
+use rootbook_feed::{Archive, FeedClient};
+use tokio::time::{Instant, sleep};
+
+use super::{Goal, History, Restore, RestoreError, Setback};
+use crate::{Pinned, Replica};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Stuck {
+    /// What was fetched is kept, so another try goes on from there.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Only a fresh copy will do.
+    #[error("no source keeps the next delta any more")]
+    Outdated,
+    #[error(transparent)]
+    Final(#[from] RestoreError),
+}
+
+impl Replica {
+    /// Once this returns, no fold is under way, and none begins before the next restore.
+    pub async fn stop_upkeep(&self) {
+        self.upkeep.tend_only(Vec::new()).await;
+    }
+
+    /// Like [`Self::restore`], but it fails once it has got no further for `patience`, and where
+    /// that would replace outdated slices.
+    pub async fn restore_within(
+        &mut self,
+        feed: &FeedClient,
+        archive: &Archive,
+        at_least: u64,
+        patience: Duration,
+    ) -> Result<Pinned, Stuck> {
+        let goal = Goal { batch: at_least, is_exact: false, anchor: None, is_outdated: false };
+        let history = History::new(feed, Some(archive), rootbook_protocol::Form::Open)
+            .with_patience(patience);
+        let mut restore = Restore {
+            replica: self,
+            history: &history,
+            goal: &goal,
+            tell: &drop,
+            failed_fetches: 0,
+            without_segment: Default::default(),
+            is_outdated: false,
+        };
+        let (mut reached, mut since) = (0, Instant::now());
+        loop {
+            let cause = match restore.attempt().await {
+                Ok(()) => return Ok(self.show()),
+                Err(Setback::Final(error)) => return Err(error.into()),
+                Err(Setback::Outdated) => return Err(Stuck::Outdated),
+                Err(Setback::Passing(cause)) => cause,
+            };
+            let now: u64 = restore.replica.slices.values().map(|slice| slice.batch() + 1).sum();
+            if now > reached {
+                (reached, since) = (now, Instant::now());
+            }
+            if since.elapsed() >= patience {
+                return Err(Stuck::Unavailable(cause));
+            }
+            sleep(restore.replica.settings.retry()).await;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! `backup` and `restore`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rootbook_books::read_batch;
+use rootbook_cluster::{Cluster, Restoring, read_trust, verify_backup};
+
+use super::{ClusterFlag, NotationFlag, name_of, read_headers};
+use crate::output::{Output, counted, time};
+
+#[derive(Args)]
+struct PatienceFlag {
+    /// How long to wait for nodes that do not answer, or do not get further
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    timeout: u32,
+}
+
+impl PatienceFlag {
+    fn get(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+}
+
+#[derive(Args)]
+pub struct Backup {
+    /// A new or empty folder, or an earlier backup to bring up to date
+    #[arg(value_name = "FOLDER")]
+    path: PathBuf,
+    /// The cluster folder
+    #[arg(
+        short,
+        long,
+        value_name = "DIR",
+        env = "ROOTBOOK_CLUSTER",
+        required_unless_present = "verify"
+    )]
+    cluster: Option<PathBuf>,
+    /// Only check every byte of the backup, with no cluster
+    #[arg(long)]
+    verify: bool,
+    /// The trust file to check it against [default: the backup's own]
+    #[arg(long, value_name = "FILE", requires = "verify")]
+    trust: Option<PathBuf>,
+    #[command(flatten)]
+    patience: PatienceFlag,
+}
+
+impl Backup {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let backup = match self.cluster.as_ref().filter(|_| !self.verify) {
+            Some(cluster) => {
+                Cluster::open(cluster)?.back_up(&self.path, self.patience.get()).await?
+            }
+            None => {
+                let trust = self.trust.as_deref().map(read_trust).transpose()?;
+                verify_backup(&self.path, trust).await?
+            }
+        };
+        let text = format!(
+            "{} holds batch {} of {}: {}, root {}",
+            self.path.display(),
+            backup.batch,
+            time(backup.time_ms),
+            counted(backup.entries, "entry", "entries"),
+            backup.root
+        );
+        output.print(backup, text)
+    }
+}
+
+#[derive(Args)]
+pub struct Restore {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// A backup, or a stopped ledger node's folder
+    #[arg(value_name = "FOLDER")]
+    backup: PathBuf,
+    /// Go on without these relays, proof servers or auditors. If one holds a later header, the
+    /// history forks
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    absent: Vec<String>,
+    /// Signed headers that the history must include: a receipt, or an auditor's heads
+    #[arg(long, value_name = "FILE")]
+    headers: Vec<PathBuf>,
+    /// The file that was submitted for a batch whose delta is lost. Repeat it, oldest first
+    #[arg(long, value_name = "FILE")]
+    batch: Vec<PathBuf>,
+    #[command(flatten)]
+    notation: NotationFlag,
+    #[command(flatten)]
+    patience: PatienceFlag,
+}
+
+impl Restore {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let cluster = self.cluster.open()?;
+        let mut restoring = Restoring {
+            backup: self.backup,
+            absent: self.absent,
+            headers: Vec::new(),
+            lost_batches: Vec::new(),
+            patience: self.patience.get(),
+        };
+        for path in &self.headers {
+            let headers = read_headers(path)?;
+            anyhow::ensure!(!headers.is_empty(), "{} holds no signed header", name_of(path));
+            restoring.headers.extend(headers);
+        }
+        for path in &self.batch {
+            let file = read_batch(self.notation.open(path)?, cluster.max_rows()?);
+            restoring.lost_batches.push(file.with_context(|| name_of(path))?.rows);
+        }
+        let restored = cluster.restore(restoring).await?;
+        let text = format!(
+            "Restored to batch {} (id {}, root {}) from a backup of batch {}.\nStart {}, after \
+             copying each folder to its machine. They and the exchange have new keys, so copy \
+             exchange/ to wherever it is used, and destroy the old copies.",
+            restored.at.batch,
+            restored.at.id,
+            restored.at.root,
+            restored.backup_batch,
+            restored.ledgers.join(", ")
+        );
+        output.print(restored, text)
+    }
+}

@@ -1,0 +1,67 @@
+//! `certificates`: the three steps that change members' TLS keys, and the cluster's authority.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+use super::ClusterFlag;
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Certificates {
+    /// First: make the next keys, and list them in the roster beside the old
+    Add(Add),
+    /// Second, once every machine has the new roster.toml and ca.pem: put the next keys in force
+    Use(Step),
+    /// Third, once those members have their new key.pem and cert.pem: shut the old keys out
+    Retire(Step),
+}
+
+#[derive(Args)]
+pub struct Add {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Whose keys, such as ledger-2 or exchange [default: all but the auditors']
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Change the cluster's authority too
+    #[arg(long, conflicts_with = "names")]
+    authority: bool,
+}
+
+#[derive(Args)]
+pub struct Step {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+}
+
+impl Certificates {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let (rotated, done, next) = match self {
+            Self::Add(Add { cluster, names, authority }) => (
+                cluster.open()?.add_certificates(&names, authority)?,
+                "Listed a next key for",
+                "Copy roster.toml and ca.pem to every other machine, outside auditors' too, then run `certificates use`.",
+            ),
+            Self::Use(Step { cluster }) => (
+                cluster.open()?.use_certificates().await?,
+                "Wrote a new key for",
+                "Copy each one's *.pem files to its machine, then run `certificates retire`.",
+            ),
+            Self::Retire(Step { cluster }) => (
+                cluster.open()?.retire_certificates().await?,
+                "Shut out the old key of",
+                "Copy roster.toml and ca.pem to every other machine.",
+            ),
+        };
+        let mut text = match rotated.members.is_empty() {
+            true => "No key is changing.".to_owned(),
+            false => format!("{done} {}.\n{next}", rotated.members.join(", ")),
+        };
+        if !rotated.unchecked.is_empty() {
+            text += &format!("\nDown, so not checked: {}.", rotated.unchecked.join(", "));
+        }
+        output.print(rotated, text)
+    }
+}
