@@ -25,6 +25,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
     let is_from_page = request.headers().contains_key(header::ORIGIN);
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/proofs") => proofs(&prover, request).await,
+        (&Method::GET, "/") => Ok(crate::page::response()),
         (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
         (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pinned.pins.shown())),
         (&Method::GET, "/healthz") => Ok(reply::typed("text/plain", "alive\n")),

@@ -8,6 +8,7 @@ mod freshness;
 mod gate;
 mod handovers;
 mod meters;
+mod page;
 mod prover;
 mod proving;
 mod routing;
