@@ -1,7 +1,7 @@
 //! A submitter that lives in a cluster folder, and is a witness to the ledger's history.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,13 +9,15 @@ use parking_lot::Mutex;
 use rootbook_client::submit::{Batch, Outcome, Submitter, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_wire::Transport;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Issuer;
 
 /// The exchange's way into its ledger. Keep one for the life of the process; clones share it.
 ///
 /// It keeps the newest header that it was answered with in `exchange/seen`, and shows that to the
-/// ledger. So a ledger whose disks were rolled back halts, and signs no second history.
+/// ledger. So a ledger whose disks were rolled back halts, and signs no second history. It also takes up
+/// each change to the folder's roster and certificates.
 #[derive(Clone)]
 pub struct Exchange {
     pub(crate) cluster: Cluster,
@@ -23,6 +25,8 @@ pub struct Exchange {
     submitter: Submitter,
     /// Held while `seen` is written, so that an older header never replaces a newer.
     writing_seen: Arc<Mutex<()>>,
+    /// Started by the first call, since opening needs no runtime.
+    watcher: Arc<OnceLock<AbortOnDropHandle<()>>>,
 }
 
 impl Exchange {
@@ -40,19 +44,20 @@ impl Exchange {
         if let Some(seen) = cluster.seen() {
             submitter.remember(seen);
         }
-        Ok(Self { cluster, transport, submitter, writing_seen: Arc::default() })
+        let (writing_seen, watcher) = Default::default();
+        Ok(Self { cluster, transport, submitter, writing_seen, watcher })
     }
 
     /// Starts to submit `batch` now, and rides through changes of leader. Calling this again before
     /// the first is saved pipelines the two, in that order.
     pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
-        let (exchange, outcome) = (self.clone(), self.submitter.submit(batch));
+        let (exchange, outcome) = (self.clone(), self.submitter().submit(batch));
         async move { exchange.noted(outcome.await).await }
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.
     pub async fn outcome(&self, id: u64) -> Outcome {
-        self.noted(self.submitter.outcome(id).await).await
+        self.noted(self.submitter().outcome(id).await).await
     }
 
     /// Reads the secret and the signing key. Get a new one after a signing key is retired.
@@ -60,13 +65,16 @@ impl Exchange {
         Issuer::of(&self.cluster)
     }
 
-    /// The outcome stands even if the folder cannot be read or written.
+    fn submitter(&self) -> &Submitter {
+        let watch = || tokio::spawn(self.cluster.keep_current(self.transport.clone()));
+        self.watcher.get_or_init(|| AbortOnDropHandle::new(watch()));
+        &self.submitter
+    }
+
+    /// The outcome stands even if `seen` cannot be written.
     async fn noted(&self, outcome: Outcome) -> Outcome {
-        let (exchange, is_unknown) = (self.clone(), matches!(outcome, Outcome::Unknown { .. }));
-        let note = tokio::task::spawn_blocking(move || {
-            if is_unknown { exchange.reread_roster() } else { exchange.keep_seen() }
-        });
-        if let Ok(Err(error)) = note.await {
+        let exchange = self.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || exchange.keep_seen()).await {
             tracing::warn!("{error:#}");
         }
         outcome
@@ -75,10 +83,5 @@ impl Exchange {
     fn keep_seen(&self) -> Result<()> {
         let _writing = self.writing_seen.lock();
         self.submitter.newest_header().map_or(Ok(()), |seen| self.cluster.keep_seen(seen))
-    }
-
-    /// The ledger may be out of reach because its nodes have moved.
-    fn reread_roster(&self) -> Result<()> {
-        self.cluster.roster().map(|roster| self.transport.set_roster(roster))
     }
 }

@@ -207,7 +207,7 @@ impl Run<'_> {
             }
             Outcome::Unknown { cause } => {
                 (self.tell)(Event::Outage { cause: &cause });
-                // The outage may have come with new certificates.
+                // A restore may have replaced the exchange's key, which no open transport takes up.
                 if let Ok(reopened) = Exchange::with_patience(&self.drain.cluster, PATIENCE) {
                     self.exchange = reopened;
                 }

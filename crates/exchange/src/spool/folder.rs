@@ -55,11 +55,20 @@ impl Spool {
         if let Ok(spooled) = self.read(name) {
             ensure!(spooled == contents, "{name} has been spooled already, with other contents");
         }
-        self.replace(name, contents)
+        self.write_batch(name, contents)
     }
 
-    /// Adds a batch file durably, in place of any that has this name. This mends a rejected batch.
+    /// Adds a batch file durably, in place of any that has its id. This mends a rejected batch.
     pub fn replace(&self, name: &Name, contents: &[u8]) -> Result<()> {
+        self.write_batch(name, contents)?;
+        let batches = self.list()?.batches;
+        for other in batches.iter().filter(|other| other.id == name.id && *other != name) {
+            remove(&self.0, other)?;
+        }
+        Ok(())
+    }
+
+    fn write_batch(&self, name: &Name, contents: &[u8]) -> Result<()> {
         let checksum = format!("{}  {name}\n", hex::encode(Sha256::digest(contents)));
         let [file, checksum_file] = name.files();
         let write = || {
@@ -176,8 +185,7 @@ impl Spool {
 
     /// Deletes a batch that has been put away.
     pub(super) fn delete(&self, name: &Name) -> Result<()> {
-        let delete = |file| if_present(fs::remove_file(self.0.join(SAVED).join(file)));
-        name.files().iter().try_for_each(delete).with_context(|| format!("cannot delete {name}"))
+        remove(&self.0.join(SAVED), name)
     }
 
     /// Writes or removes `STOPPED`. A full disk must not end the submitter, which can empty it.
@@ -190,6 +198,11 @@ impl Spool {
             tracing::warn!(%error, "cannot update the spool's {STOPPED} file");
         }
     }
+}
+
+fn remove(folder: &Path, name: &Name) -> Result<()> {
+    let remove = |file| if_present(fs::remove_file(folder.join(file)));
+    name.files().iter().try_for_each(remove).with_context(|| format!("cannot delete {name}"))
 }
 
 fn if_present(result: io::Result<()>) -> io::Result<()> {

@@ -46,6 +46,11 @@ impl Name {
         (after < id).then(|| Self { id, after, text: text.to_owned() })
     }
 
+    /// Otherwise it is only taken to follow the id one lower.
+    pub(super) fn names_predecessor(&self) -> bool {
+        self.text.contains('-')
+    }
+
     /// The batch's file, then its checksum's.
     pub(super) fn files(&self) -> [String; 2] {
         [self.text.clone(), format!("{self}{CHECKSUM_SUFFIX}")]

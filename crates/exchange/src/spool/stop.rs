@@ -8,16 +8,12 @@ pub enum Stop {
     #[error("{file} is not whole: {why}")]
     Unfinished { file: Name, why: &'static str },
     #[error(
-        "{file} follows id {}, but the last saved id is {last_id}, so a file is missing. Add it; \
-         or, if no id lies between, name this one {}.after-{last_id}.csv or .jsonl",
-        file.after, file.id
+        "{file} follows id {}, but the last saved id is {last_id}, so a file is missing{}",
+        file.after,
+        if file.names_predecessor() { "" } else { ". If ids skip, name each file ID.after-PREVIOUS" }
     )]
     Missing { file: Name, last_id: u64 },
-    #[error(
-        "{file} follows id {}, but id {last_id} has been saved since. Name it {}.after-{last_id}.csv \
-         or .jsonl if it belongs next",
-        file.after, file.id
-    )]
+    #[error("{file} follows id {}, but id {last_id} has been saved since", file.after)]
     Overtaken { file: Name, last_id: u64 },
     #[error("{file} and {other} have the same id. Remove one")]
     SameId { file: Name, other: Name },

@@ -157,7 +157,7 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
     stops_with("id 5 has been saved since");
     add(&shell, 9, 5, "kim,ETH,1");
     stops_with("have the same id");
-    remove("9.after-3.csv");
+    shell.pipe(&changes("kim,ETH,1"), "spool add s - --id 9 --after 5 --replace").succeeds();
 
     shell.write("s/batch-10.csv", changes("kim,ETH,1"));
     let ran = shell.run("spool drain -c c s --delete --json");
