@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use rootbook_books::{DecimalMark, Input, read_batch};
+use rootbook_books::{Accounts, DecimalMark, Input, read_batch};
 use rootbook_client::submit::{Reason, Sign};
 use rootbook_protocol::Amount;
 
@@ -68,6 +68,21 @@ fn accounts_are_taken_exactly() {
 }
 
 #[test]
+fn a_list_of_accounts_needs_only_that_column() {
+    let listed = |file: &str| {
+        let blocks = Accounts::read(input(file)).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let holders = blocks.map_err(|error| error.to_string())?.concat();
+        let text = holders.iter().map(|holder| format!("{}{:?}", holder.account, holder.assets));
+        Ok::<_, String>(text.collect::<String>())
+    };
+    assert_eq!(listed("Our users\n\nAccount\n07\nkim").unwrap(), "07[]kim[]");
+    assert_eq!(listed("account,balance\n07,1\n").unwrap(), "07[]");
+    assert_eq!(listed("account,asset\n07,btc\n07,X\nkim,\n").unwrap(), "07[BTC, X]kim[]");
+    assert!(listed("07\naccount\nkim").unwrap_err().starts_with("line 1: this looks like a row"));
+    assert!(listed("account,asset,balance\n07,X,1\nTotal,,1").unwrap_err().starts_with("line 3"));
+}
+
+#[test]
 fn amounts_are_exact_or_refused() {
     let cases = [
         ("1E-8", "0.00000001"),
@@ -77,6 +92,8 @@ fn amounts_are_exact_or_refused() {
         ("100.", "100"),
         ("1.234", "1.234"),
         ("-0", "0"),
+        ("(1,250.5)", "-1250.5"),
+        ("0.25-", "-0.25"),
         ("0E-30", "0"),
         ("\u{2212}1,234,567", "-1234567"),
         ("340282366920938463463.374607431768211455", "340282366920938463463.374607431768211455"),
@@ -96,8 +113,8 @@ fn amounts_are_exact_or_refused() {
         ("0,5", "decimal mark"),
     ];
     let nonsense = [
-        "NaN", "inf", ".", "-", "--1", "1e", "1e9999", "0x10", "1_000", "1,23,4", "(5)", "５",
-        "1.2.3",
+        "NaN", "inf", ".", "-", "--1", "1e", "1e9999", "0x10", "1_000", "1,23,4", "(-5)", "-5-",
+        "(5", "５", "1.2.3",
     ];
     for (written, cause) in refusals.into_iter().chain(nonsense.map(|text| (text, "not a decimal")))
     {

@@ -136,10 +136,16 @@ impl Layout {
         mut take: impl FnMut(&str, Option<Asset>),
     ) -> Result<(), Error> {
         self.raw_rows(block.text()?, block.first_line, |raw| {
-            let asset = (!raw.asset.trim().is_empty()).then(|| raw.asset());
+            // An amount of no asset is a row of totals, whose label must not get a key.
+            let is_bare = raw.asset.trim().is_empty() && raw.amount.trim().is_empty();
+            let asset = (self.names_assets() && !is_bare).then(|| raw.asset());
             take(raw.account()?, asset.transpose()?);
             Ok(())
         })
+    }
+
+    fn names_assets(&self) -> bool {
+        !matches!(self.format, Format::Table(Table { asset: None, .. }))
     }
 
     fn raw_rows(

@@ -87,8 +87,12 @@ impl Notation {
     }
 }
 
+/// Accounting programs write a debit as `(5)` or `5-`.
 fn split_sign(text: &str) -> (bool, &str) {
-    match text.strip_prefix(['-', '\u{2212}']) {
+    let negative = (text.strip_prefix(['-', '\u{2212}']))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'))
+        .or_else(|| text.strip_suffix('-'));
+    match negative {
         Some(size) => (true, size),
         None => (false, text.strip_prefix('+').unwrap_or(text)),
     }

@@ -16,7 +16,7 @@ pub struct Table {
     spaced: bool,
     account: usize,
     /// Only a list of accounts may lack these two.
-    asset: Option<usize>,
+    pub asset: Option<usize>,
     amount: Option<usize>,
     columns: usize,
     /// Columns up to the last one with a name.
@@ -90,20 +90,23 @@ impl Table {
 
     /// Sorting a file can move its header down. The rows above it must not pass for a title.
     fn check_title(&self, mut title: &str, header_line: u64) -> Result<(), Error> {
+        let mut row_line = None;
         for line in 1..header_line {
             let (text, rest) = split_line(title);
-            let mut is_row = false;
-            let _not_a_row = self.rows(text, line, |row| {
-                is_row = (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
+            let mut is_blank = true;
+            let read = self.rows(text, line, |row| {
+                let is_row = (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
                     && (self.asset.is_none() || row.asset().is_ok());
+                (is_blank, row_line) = (false, row_line.or(is_row.then_some(line)));
                 Ok(())
             });
-            if is_row {
-                return Err(Cause::RowAboveHeader { header_line }.at(line));
+            // Any text could be an account, but a sort leaves no empty row between two others.
+            if self.amount.is_none() && is_blank && read.is_ok() {
+                row_line = None;
             }
             title = rest;
         }
-        Ok(())
+        row_line.map_or(Ok(()), |line| Err(Cause::RowAboveHeader { header_line }.at(line)))
     }
 
     pub fn rows(
