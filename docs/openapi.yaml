@@ -22,6 +22,8 @@ tags:
     description: On each ledger node's port, over TLS 1.3 with a client certificate.
   - name: proofs
     description: On each proof server's public port. It needs no credentials, and any web page may call it.
+  - name: operating
+    description: For monitoring.
 servers:
   - url: "{proofServer}"
     description: A proof server's public port.
@@ -198,6 +200,51 @@ paths:
           description: The node is not voting yet, or has halted.
           content: *refusal
 
+  /v1/recent:
+    servers: *ledger
+    get:
+      operationId: getRecent
+      tags: [operating]
+      summary: The newest roots, and how soon each was cosigned
+      description: Relays answer this too. Cosignatures go to them, so ask one if the cluster has any.
+      security: [exchange: []]
+      responses:
+        "200":
+          description: Latencies count from the time in a batch's header.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recent"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+
+  /metrics:
+    servers: *ledger
+    get:
+      operationId: getMetrics
+      tags: [operating]
+      summary: This node's metrics
+      description: Relays and proof servers answer this too, on their members' ports. `docs/monitoring.md` lists the metrics.
+      security: [exchange: []]
+      responses:
+        "200":
+          description: For Prometheus.
+          content:
+            application/openmetrics-text:
+              schema: {type: string}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+
+  /:
+    get:
+      operationId: getPage
+      tags: [proofs]
+      summary: The page on which a user checks their balances
+      description: A user's link opens it, with their proof key in the fragment, which is never sent.
+      responses:
+        "200":
+          description: One file, with no outside resources.
+          content:
+            text/html:
+              schema: {type: string}
+
   /v1/proofs:
     post:
       operationId: getProof
@@ -264,6 +311,18 @@ paths:
         "410": {$ref: "#/components/responses/TooOld"}
         "503": {$ref: "#/components/responses/AskAnother"}
 
+  /v1/pins:
+    get:
+      operationId: getPins
+      tags: [proofs]
+      summary: The older batches that stay provable
+      responses:
+        "200":
+          description: This server's pinned batches. Their headers are the authority on their roots and times.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Pins"}
+
   /v1/trust:
     get:
       operationId: getTrust
@@ -280,8 +339,9 @@ paths:
   /healthz:
     get:
       operationId: getHealth
-      tags: [proofs]
+      tags: [operating]
       summary: Whether the process serves HTTP
+      description: Every members' port answers this too, to any member.
       responses:
         "200":
           description: It does.
@@ -292,8 +352,9 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      tags: [proofs]
+      tags: [operating]
       summary: Whether a load balancer should send users here
+      description: Every members' port answers this too, to any member, for its own role.
       responses:
         "200":
           description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale.
@@ -338,7 +399,7 @@ components:
       description: The body took over 10 s, and 1 s more for each MB.
       content: *refusal
     TooOld:
-      description: The batch is no longer provable. Ask for a newer one.
+      description: The batch is older than the latest 100, and not pinned. Ask for another.
       content: *refusal
     TooLarge:
       description: The body is over 4 KiB of JSON for the ledger, `max_rows` rows for `submit`, or 128 KiB for a proof server.
@@ -368,6 +429,7 @@ components:
       maximum: 18446744073709551615
       description: The ledger's number for a batch. Genesis is 0, and there are no gaps.
     Count: {type: integer, minimum: 0}
+    Time: {type: integer, minimum: 0, description: "Milliseconds since 1970, in UTC."}
     Hex: {type: string, pattern: "^([0-9a-f]{2})+$"}
     Bytes32: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
     SignedHeader:
@@ -455,6 +517,7 @@ components:
         batch: {type: [integer, "null"], description: The newest published batch that it holds.}
         root: {type: [string, "null"], pattern: "^[0-9a-f]{64}$"}
         id: {type: [integer, "null"]}
+        time_ms: {$ref: "#/components/schemas/Time", description: The time in that batch's header.}
         leader: {type: boolean}
         detail: {type: [string, "null"], description: "Why it is in its state, for people."}
         term: {$ref: "#/components/schemas/Count"}
@@ -473,13 +536,57 @@ components:
                 description: Microseconds from the first stage that this node saw.
                 additionalProperties: {$ref: "#/components/schemas/Count"}
 
+    Recent:
+      type: object
+      required: [roots, auditors]
+      properties:
+        roots:
+          type: array
+          description: Newest first.
+          items:
+            type: object
+            required: [batch, id, root, time_ms, cosigners, is_cosigned, cosigned_ms]
+            properties:
+              batch: {$ref: "#/components/schemas/BatchNumber"}
+              id: {$ref: "#/components/schemas/Id"}
+              root: {$ref: "#/components/schemas/Bytes32"}
+              time_ms: {$ref: "#/components/schemas/Time"}
+              cosigners: {$ref: "#/components/schemas/Count"}
+              is_cosigned: {type: boolean, description: Whether they meet the trust file's demands.}
+              cosigned_ms: {type: [integer, "null"], description: "How long that took, if this process saw it."}
+        auditors:
+          type: array
+          description: The newest cosignature that was timed under each key.
+          items:
+            type: object
+            required: [key, batch, latency_ms]
+            properties:
+              key: {$ref: "#/components/schemas/Bytes32"}
+              batch: {$ref: "#/components/schemas/BatchNumber"}
+              latency_ms: {$ref: "#/components/schemas/Count"}
+
+    Pins:
+      type: object
+      required: [pins]
+      properties:
+        pins:
+          type: array
+          description: Oldest first.
+          items:
+            type: object
+            required: [batch, time_ms, root, until_ms]
+            properties:
+              batch: {$ref: "#/components/schemas/BatchNumber"}
+              time_ms: {$ref: "#/components/schemas/Time"}
+              root: {$ref: "#/components/schemas/Bytes32"}
+              until_ms: {$ref: "#/components/schemas/Time", description: The earliest time at which it may go.}
     ProofRequest:
       type: object
       required: [tags]
       additionalProperties: false
       properties:
         tags: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Bytes32"}}
-        batch: {type: [integer, "null"], minimum: 0, description: "Left out, the newest."}
+        batch: {type: [integer, "null"], minimum: 0, description: "One of the latest 100, or a pinned one. Left out, the newest."}
     ProofAnswer:
       type: object
       required: [batch, root, stale, balances, proof]

@@ -58,6 +58,8 @@ def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
     call(public, "getRoot", batch="latest").expect(503)
     unstarted.start("ledger-1")
     eventually(lambda: call(ledger, "getStatus").expect(200))
+    call(ledger, "getHealth").expect(200)
+    call(ledger, "getReadiness").expect(503)
     call(ledger, "getSeal").expect(503)
     for name in EXCHANGE_CALLS:
         call(ledger, name, b"").expect(503)
@@ -162,6 +164,23 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster, leader: 
         assert submit(leader, id, [])["outcome"] == "saved"
     eventually(lambda: call(public, "getRoot", batch=1).finish()[0] == 410)
     call(public, "getProof", {"tags": [TAG], "batch": 1}).expect(410)
+
+
+def test_a_proof_server_has_the_page_and_proves_its_pins(cluster: Cluster) -> None:
+    assert "<html" in call(cluster.public, "getPage").expect(200)
+    eventually(lambda: call(cluster.public, "getPins").expect(200)["pins"])
+    [genesis, *_] = call(cluster.public, "getPins").expect(200)["pins"]
+    answer = call(cluster.public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
+    assert answer["root"] == genesis["root"]
+
+
+def test_only_the_exchange_may_monitor(cluster: Cluster) -> None:
+    for name in ["ledger-1", "relay-1"]:
+        assert "rootbook_batch " in call(cluster.member(name), "getMetrics").expect(200)
+        call(cluster.member(name), "getRecent").expect(200)
+        call(cluster.member(name, caller="prover-1"), "getMetrics").expect(403)
+        call(cluster.member(name, caller="prover-1"), "getRecent").expect(403)
+    eventually(lambda: call(cluster.member("relay-1"), "getRecent").expect(200)["auditors"])
 
 
 def test_a_key_issued_by_the_manual_is_the_commands(unstarted: Cluster) -> None:
