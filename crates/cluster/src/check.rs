@@ -70,5 +70,9 @@ fn damaged_spots(data: &Path, role: Role) -> Result<Vec<(String, u64, String)>> 
         let found = rootbook_replica::check(&*disk)?.into_iter();
         spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
     }
+    if role == Role::Prover {
+        let found = rootbook_history::check(&*disk)?.into_iter();
+        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+    }
     Ok(spots)
 }

@@ -12,7 +12,7 @@ use tokio::runtime::Builder;
 
 use commands::{auditor, books, check, explain, prove, prover, run, signing_key, status, submit};
 use commands::{backup, can_stop, certificates};
-use commands::{issue, reconcile, spool};
+use commands::{issue, past, reconcile, spool};
 use output::Output;
 
 #[global_allocator]
@@ -58,12 +58,22 @@ enum Command {
     Link(issue::Link),
     /// Fetch and check a proof, and print its receipt
     Prove(prove::Prove),
-    /// Check a receipt offline
+    /// Check a receipt, or a statement of totals, offline
     Verify(prove::Verify),
     /// Compute the root of a dump, with no cluster
     Root(books::Root),
     /// List where a dump differs from a published batch. Exits 0 if nowhere, 2 if it cannot tell
     Reconcile(reconcile::Reconcile),
+    /// List the old batches that stay provable, and those that can be rebuilt
+    Pins(past::Pins),
+    /// Keep a batch provable after it leaves the latest 100
+    Pin(past::Pin),
+    /// Withdraw a `pin`
+    Unpin(past::Unpin),
+    /// Rebuild every entry of a past batch, and check them against its header
+    Rebuild(past::Rebuild),
+    /// Say what is owed in each asset at a batch, and write a statement that anyone can verify
+    Totals(past::Totals),
     /// Make an outside auditor's key, enrol or revoke an auditor, or compare auditors' heads
     #[command(subcommand)]
     Auditor(auditor::Auditor),
@@ -122,6 +132,11 @@ impl Command {
             Self::Verify(verify) => verify.run(output),
             Self::Root(root) => root.run(output),
             Self::Reconcile(reconcile) => on_every_core(reconcile.run(output)),
+            Self::Pins(pins) => on_this_thread(pins.run(output)),
+            Self::Pin(pin) => on_this_thread(pin.run(output)),
+            Self::Unpin(unpin) => on_this_thread(unpin.run(output)),
+            Self::Rebuild(rebuild) => on_every_core(rebuild.run(output)),
+            Self::Totals(totals) => on_every_core(totals.run(output)),
             Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
             Self::Prover(prover) => prover.run(output),
             Self::SigningKey(step) => on_this_thread(step.run(output)),

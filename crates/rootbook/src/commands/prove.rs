@@ -10,8 +10,11 @@ use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
 use rootbook_cluster::{Cluster, read_trust};
 use rootbook_host::Tcp;
 use rootbook_protocol::{Account, Asset, Credential, JointReceipt, Receipt, Statement};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
+use super::past::{STATEMENT_MIB, verify_statement};
 use super::{name_of, read_whole};
 use crate::output::{Output, counted, harmless, note, time};
 
@@ -29,7 +32,7 @@ pub struct Prove {
     /// Print an ordinary receipt for each asset instead, one a line
     #[arg(long)]
     separate: bool,
-    /// One of the latest 100 batches [default: the newest]
+    /// One of the latest 100 batches, or a pinned one [default: the newest]
     #[arg(long, value_name = "N")]
     batch: Option<u64>,
     /// Ask only this proof server, such as prover-2
@@ -122,14 +125,14 @@ fn read_credential(given: &str) -> Result<Credential> {
 }
 
 fn read_text(path: &Path) -> Result<String> {
-    let text = String::from_utf8(read_whole(path, 16)?);
+    let text = String::from_utf8(read_whole(path, STATEMENT_MIB)?);
     let text = text.with_context(|| format!("{} is not UTF-8 text", name_of(path)))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 #[derive(Args)]
 pub struct Verify {
-    /// What `rootbook prove` printed; - for standard input
+    /// What `rootbook prove` printed, or `rootbook totals` wrote; - for standard input
     receipt: PathBuf,
     /// The keys that you believe, and how many auditors you ask for
     #[arg(long, value_name = "FILE")]
@@ -139,8 +142,13 @@ pub struct Verify {
 impl Verify {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
-        let (receipt, is_joint) = read_receipt(&read_text(&self.receipt)?)
-            .with_context(|| format!("{name} is not a receipt"))?;
+        let (text, is_not_one) = (read_text(&self.receipt)?, || format!("{name} is not a receipt"));
+        let kind: Kind = serde_json::from_str(&text).with_context(is_not_one)?;
+        if kind.totals.is_some() {
+            return verify_statement(&text, &name, &trust, output);
+        }
+        let is_joint = kind.entries.is_some();
+        let receipt = read_receipt(&text, is_joint).with_context(is_not_one)?;
         let statements = receipt.verify(&trust).with_context(|| format!("{name} does not hold"))?;
         let Statement { account, asset, holding, header, cosigners } = &statements[0];
         let mut fields = json!({
@@ -161,12 +169,20 @@ impl Verify {
     }
 }
 
-/// Either kind, and whether it was a joint one.
-fn read_receipt(text: &str) -> serde_json::Result<(JointReceipt, bool)> {
-    if serde_json::from_str::<Value>(text)?.get("entries").is_some() {
-        return Ok((serde_json::from_str(text)?, true));
+/// The fields that tell a statement of totals and a joint receipt from a plain one.
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+struct Kind {
+    totals: Option<IgnoredAny>,
+    entries: Option<IgnoredAny>,
+}
+
+fn read_receipt(text: &str, is_joint: bool) -> serde_json::Result<JointReceipt> {
+    if is_joint {
+        serde_json::from_str(text)
+    } else {
+        serde_json::from_str::<Receipt>(text).map(Into::into)
     }
-    Ok((serde_json::from_str::<Receipt>(text)?.into(), false))
 }
 
 fn in_words(statements: &[Statement], receipt: &JointReceipt) -> String {

@@ -6,6 +6,7 @@ mod disputes;
 mod issuing;
 mod members;
 mod offline;
+mod past;
 mod ranges;
 mod reconcile;
 mod released;

@@ -1,0 +1,130 @@
+//! Questions about past batches, and the arguments that they share. `docs/regulators.md` is the guide.
+
+mod pins;
+mod rebuild;
+mod totals;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use rootbook_cluster::{Cluster, OpenAuditor};
+use rootbook_history::{Past, Rebuild as Rebuilding};
+use rootbook_host::Threads;
+use rootbook_protocol::{Header, SigningKey, Trust};
+use rootbook_wire::Transport;
+use tempfile::NamedTempFile;
+use tokio::sync::watch;
+
+pub use self::pins::{Pin, Pins, Unpin};
+pub use self::rebuild::Rebuild;
+pub use self::totals::{Totals, verify_statement};
+use crate::output::time;
+
+/// Room for a statement with two days of headers.
+pub const STATEMENT_MIB: u64 = 256;
+
+#[derive(Args)]
+struct AskerFlags {
+    /// The cluster folder
+    #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
+    #[arg(required_unless_present = "auditor")]
+    cluster: Option<PathBuf>,
+    /// Ask as the open auditor that has this node folder, and not as the exchange
+    #[arg(long, value_name = "FOLDER")]
+    auditor: Option<PathBuf>,
+}
+
+struct Asker {
+    past: Past,
+    transport: Transport,
+    trust: Trust,
+    standing: Standing,
+}
+
+enum Standing {
+    Exchange(Cluster),
+    Auditor(Box<SigningKey>),
+}
+
+impl AskerFlags {
+    fn open(&self) -> Result<Asker> {
+        let Some(folder) = &self.auditor else {
+            return Asker::exchange(Cluster::open(
+                self.cluster.as_deref().context("give -c DIR")?,
+            )?);
+        };
+        let OpenAuditor { transport, trust, key } = OpenAuditor::open(folder)?;
+        Asker::new(transport, trust, Standing::Auditor(Box::new(key)))
+    }
+}
+
+impl Asker {
+    fn exchange(cluster: Cluster) -> Result<Self> {
+        Self::new(cluster.transport()?, cluster.trust()?, Standing::Exchange(cluster))
+    }
+
+    fn new(transport: Transport, trust: Trust, standing: Standing) -> Result<Self> {
+        let live_trust = watch::channel(Arc::new(trust.clone())).1;
+        let past = Past::new(Arc::new(Threads::new(0)?), transport.clone(), live_trust);
+        Ok(Self { past, transport, trust, standing })
+    }
+}
+
+#[derive(Args)]
+#[group(multiple = false)]
+struct BatchFlags {
+    /// The batch [default: the newest]
+    #[arg(long, value_name = "N")]
+    batch: Option<u64>,
+    /// The batch with this id of the exchange's
+    #[arg(long, value_name = "ID")]
+    id: Option<u64>,
+    /// The last batch that closed before this time in UTC, such as 2027-01-01T00:00:00Z
+    #[arg(long, value_name = "TIME")]
+    at: Option<humantime::Timestamp>,
+}
+
+impl BatchFlags {
+    async fn find(&self, past: &Past) -> Result<Header> {
+        Ok(match (self.batch, self.id, &self.at) {
+            (Some(batch), ..) => past.header(batch).await?.header,
+            (_, Some(id), _) => past.with_id(id).await?,
+            (.., Some(at)) => {
+                past.before(at.duration_since(UNIX_EPOCH)?.as_millis() as u64).await?
+            }
+            _ => past.newest().await?,
+        })
+    }
+}
+
+fn every_slice(rebuild: &Rebuilding) -> Vec<usize> {
+    rebuild.published().header().slicing.all().slices().collect()
+}
+
+/// Shown only on a terminal.
+fn progress(slices: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("rebuilding slice {pos} of {len} {wide_bar} {eta}");
+    let bar = ProgressBar::new(slices as u64).with_style(style.expect("the template is valid"));
+    bar.with_finish(indicatif::ProgressFinish::AndClear)
+}
+
+/// A private file that takes `path`'s place only once it is whole. Made first, so that a bad path
+/// is reported before the long work.
+fn draft_of(path: &Path) -> Result<NamedTempFile> {
+    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    NamedTempFile::new_in(folder).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn install(draft: NamedTempFile, path: &Path) -> Result<()> {
+    let installed = draft.as_file().sync_all().and_then(|()| Ok(draft.persist(path)?));
+    installed.map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn describe(header: &Header) -> String {
+    let Header { batch, id, time_ms, post_root, .. } = header;
+    format!("  batch     {batch} (id {id}), closed {}\n  root      {post_root}", time(*time_ms))
+}

@@ -1,0 +1,105 @@
+//! `rebuild`: every entry of a past batch, checked against its header.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::TryStreamExt;
+use rootbook_history::{Entry, Rebuild as Rebuilding, Sink};
+use rootbook_protocol::AssetList;
+use serde_json::json;
+
+use super::{AskerFlags, BatchFlags, describe, draft_of, every_slice, install, progress};
+use crate::output::{Output, counted, note};
+
+#[derive(Args)]
+pub struct Rebuild {
+    #[command(flatten)]
+    asker: AskerFlags,
+    #[command(flatten)]
+    batch: BatchFlags,
+    /// Write the entries here as CSV, with tags in place of accounts; - for standard output
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Rebuild {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let is_piped = self.out.as_deref() == Some(Path::new("-"));
+        ensure!(!(is_piped && output.json), "--out - and --json both want standard output");
+        let past = self.asker.open()?.past;
+        let header = self.batch.find(&past).await?;
+        let rebuild = past.rebuild(header.batch).await?;
+        match &self.out {
+            None => each_slice(&rebuild, |_| (), |()| Ok(())).await?,
+            Some(_) if is_piped => write_rows(&rebuild, &mut io::stdout()).await?,
+            Some(path) => {
+                let mut draft = draft_of(path)?;
+                write_rows(&rebuild, &mut draft).await?;
+                install(draft, path)?;
+            }
+        }
+        let entries = rebuild.published().crown().entries();
+        let text = format!(
+            "Rebuilt {}, which give the root that the ledger signed.\n{}",
+            counted(entries, "entry", "entries"),
+            describe(&header)
+        );
+        if is_piped {
+            note(text);
+            return Ok(ExitCode::SUCCESS);
+        }
+        let fields = json!({
+            "batch": header.batch,
+            "id": header.id,
+            "time_ms": header.time_ms,
+            "root": header.post_root,
+            "entries": entries,
+        });
+        output.print(fields, text)
+    }
+}
+
+/// Hands over each slice's sink in turn, once the slice has been checked.
+pub(super) async fn each_slice<S: Sink>(
+    rebuild: &Rebuilding,
+    start: impl Fn(usize) -> S + Clone + Send + Sync + 'static,
+    mut take: impl FnMut(S) -> Result<()>,
+) -> Result<()> {
+    let slices = every_slice(rebuild);
+    let (bar, mut rebuilt) = (progress(slices.len()), rebuild.slices(slices, start));
+    while let Some((_, sink)) = rebuilt.try_next().await? {
+        take(sink)?;
+        bar.inc(1);
+    }
+    Ok(())
+}
+
+async fn write_rows(rebuild: &Rebuilding, out: &mut impl Write) -> Result<()> {
+    let mut write = |bytes: &[u8]| out.write_all(bytes).context("cannot write the entries");
+    write(b"tag,asset,balance\n")?;
+    let assets = rebuild.assets().clone();
+    let start = move |_| Rows { assets: assets.clone(), text: Vec::new() };
+    each_slice(rebuild, start, |rows| write(&rows.text)).await
+}
+
+struct Rows {
+    assets: Arc<AssetList>,
+    text: Vec<u8>,
+}
+
+impl Sink for Rows {
+    fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
+        for (_, record) in entries {
+            let asset = self.assets.get(record.asset).expect("a sink is given only known assets");
+            let mut tag = [0; 64];
+            hex::encode_to_slice(record.tag.0, &mut tag).expect("there are two digits for a byte");
+            self.text.extend(tag);
+            writeln!(self.text, ",{asset},{}", record.amount)?;
+        }
+        Ok(())
+    }
+}

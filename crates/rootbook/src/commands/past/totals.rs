@@ -1,0 +1,203 @@
+//! `totals`: what is owed in each asset at a batch, and a statement of it that anyone can verify.
+
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use rootbook_history::{Entry, Rebuild, Sink};
+use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
+use rootbook_protocol::{Secret, TotalsError, TotalsStatement, Trust};
+use serde_json::{Value, json};
+
+use super::rebuild::each_slice;
+use super::{AskerFlags, BatchFlags, Standing, describe, draft_of, install};
+use crate::commands::{name_of, read_whole};
+use crate::output::{Output, counted, harmless};
+
+/// A slice's total of one entry is that balance, and of two it tells each holder the other's.
+const FEWEST_TO_HIDE_AMONG: u8 = 3;
+
+#[derive(Args)]
+pub struct Totals {
+    #[command(flatten)]
+    asker: AskerFlags,
+    #[command(flatten)]
+    batch: BatchFlags,
+    /// Write a statement to publish, which `rootbook verify` checks. The exchange's opens each
+    /// slice's totals. An auditor's shows only the sums, under its signature
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Write the exchange's statement even if it gives away single balances of rare assets
+    #[arg(long, requires = "out", conflicts_with = "auditor")]
+    reveal_balances: bool,
+    /// Add to another auditor's statement, and take the batch from it
+    #[arg(long, value_name = "FILE", requires_all = ["out", "auditor"])]
+    #[arg(conflicts_with_all = ["batch", "id", "at"])]
+    join: Option<PathBuf>,
+}
+
+impl Totals {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let asker = self.asker.open()?;
+        let joined = self.join.as_deref().map(read_statement).transpose()?;
+        let header = match &joined {
+            Some(joined) => asker.past.header(joined.batch).await?.header,
+            None => self.batch.find(&asker.past).await?,
+        };
+        let rebuild = asker.past.rebuild(header.batch).await?;
+        let Some(path) = &self.out else {
+            let totals = sum(&tally(&rebuild).await?, rebuild.assets());
+            let text = "The entries give the root that the ledger signed, and add up to:";
+            return output.print(fields(&header, &totals), in_words(text, &header, &totals));
+        };
+
+        let mut draft = draft_of(path)?;
+        // First, since hubs keep a batch's cosignatures for less time than a large rebuild takes.
+        let (links, attested) = asker.past.vouched(header.batch).await?;
+        let tallies = tally(&rebuild).await?;
+        let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);
+        match &asker.standing {
+            Standing::Exchange(cluster) => {
+                if !self.reveal_balances {
+                    require_crowds(&tallies, rebuild.assets())?;
+                }
+                statement.opening = Some(open(&rebuild, tallies, &cluster.secret()?));
+            }
+            Standing::Auditor(key) => {
+                statement.endorsements = joined.map_or(Vec::new(), |joined| joined.endorsements);
+                statement.endorsements.retain(|earlier| earlier.auditor != key.public());
+                statement.endorsements.push(Endorsement::new(&header, &statement.totals, key));
+            }
+        }
+        let outcome = match statement.verify(&asker.trust) {
+            Ok(_) => "It verifies, and can be published.".to_owned(),
+            Err(short @ TotalsError::TooFewEndorsers { .. }) => {
+                format!("Pass it to another open auditor to --join: {short}.")
+            }
+            Err(error) => return Err(error).context("the statement would not hold"),
+        };
+        let mut writer = BufWriter::new(&mut draft);
+        serde_json::to_writer_pretty(&mut writer, &statement)?;
+        writeln!(writer).and_then(|()| writer.flush()).context("cannot write the statement")?;
+        drop(writer);
+        install(draft, path)?;
+        let text = format!("Wrote {}. {outcome}", path.display());
+        output
+            .print(fields(&header, &statement.totals), in_words(&text, &header, &statement.totals))
+    }
+}
+
+/// One slice's totals, and for each asset how many entries make it, up to 255.
+struct Tally {
+    totals: rootbook_protocol::Totals,
+    holders: Vec<u8>,
+}
+
+impl Sink for Tally {
+    fn push(&mut self, entries: &[Entry]) -> io::Result<()> {
+        for (_, record) in entries {
+            self.totals.add(record);
+            let holders = &mut self.holders[usize::from(record.asset)];
+            *holders = holders.saturating_add(1);
+        }
+        Ok(())
+    }
+}
+
+async fn tally(rebuild: &Rebuild) -> Result<Vec<Tally>> {
+    let (assets, mut tallies) = (rebuild.assets().names().len(), Vec::new());
+    let start = move |_| Tally { totals: Default::default(), holders: vec![0; assets] };
+    let keep = |tally| {
+        tallies.push(tally);
+        Ok(())
+    };
+    each_slice(rebuild, start, keep).await?;
+    Ok(tallies)
+}
+
+fn sum(tallies: &[Tally], assets: &AssetList) -> Vec<Owed> {
+    let sums = Owed::sum(tallies.iter().map(|tally| &tally.totals), assets);
+    sums.expect("a sink is given only known assets")
+}
+
+fn require_crowds(tallies: &[Tally], assets: &AssetList) -> Result<()> {
+    const NAMED: usize = 5;
+    let is_exposed = |index: usize| {
+        tallies.iter().any(|tally| (1..FEWEST_TO_HIDE_AMONG).contains(&tally.holders[index]))
+    };
+    let names = assets.names().iter().enumerate().filter(|(index, _)| is_exposed(*index));
+    let exposed: Vec<_> = names.map(|(_, name)| name.to_string()).collect();
+    if exposed.is_empty() {
+        return Ok(());
+    }
+    let more = exposed.len().saturating_sub(NAMED);
+    let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+    bail!(
+        "the statement would give away single balances of {}{more}, because some slice has fewer \
+         than {FEWEST_TO_HIDE_AMONG} holders. An open auditor can write one that shows only the \
+         sums: `rootbook totals --auditor FOLDER --out FILE`. For a reader who may see those \
+         balances, add --reveal-balances",
+        exposed[..exposed.len().min(NAMED)].join(", "),
+    )
+}
+
+fn open(rebuild: &Rebuild, tallies: Vec<Tally>, secret: &Secret) -> Opening {
+    let Header { ledger, batch, .. } = *rebuild.published().header();
+    let open_slice = |(slice, tally): (usize, Tally)| OpenedSlice {
+        blinder: secret.blinder(&ledger, batch, slice),
+        totals: tally.totals,
+    };
+    Opening {
+        published: (**rebuild.published()).clone(),
+        assets: (**rebuild.assets()).clone(),
+        slices: tallies.into_iter().enumerate().map(open_slice).collect(),
+    }
+}
+
+fn read_statement(path: &Path) -> Result<TotalsStatement> {
+    let statement: TotalsStatement =
+        serde_json::from_slice(&read_whole(path, super::STATEMENT_MIB)?)
+            .with_context(|| format!("{} is not a statement of totals", name_of(path)))?;
+    ensure!(
+        statement.opening.is_none(),
+        "{} is the exchange's, and needs no endorsing",
+        name_of(path)
+    );
+    Ok(statement)
+}
+
+/// What `verify` does with a statement, which it has read from the file `name`.
+pub fn verify_statement(text: &str, name: &str, trust: &Trust, output: Output) -> Result<ExitCode> {
+    let statement: TotalsStatement = serde_json::from_str(text)
+        .with_context(|| format!("{name} is not a statement of totals"))?;
+    let Liabilities { header, totals, cosigners, endorsers } =
+        statement.verify(trust).with_context(|| format!("{name} does not hold"))?;
+    let ground = match &endorsers[..] {
+        [] => "the header's own commitments".to_owned(),
+        names => format!("the word of {}", harmless(&names.join(", "))),
+    };
+    let text = format!(
+        "{}\n  cosigned  by {}\n  rests on  {ground}\n\
+         This is what is owed. It does not show that the exchange holds the assets.",
+        in_words("Verified: the exchange owed", &header, &totals),
+        counted(cosigners as u64, "auditor", "auditors"),
+    );
+    let mut fields = fields(&header, &totals);
+    (fields["cosigners"], fields["endorsers"]) = (json!(cosigners), json!(endorsers));
+    output.print(fields, text)
+}
+
+fn fields(header: &Header, totals: &[Owed]) -> Value {
+    let Header { batch, id, time_ms, post_root, .. } = header;
+    json!({ "batch": batch, "id": id, "time_ms": time_ms, "root": post_root, "totals": totals })
+}
+
+fn in_words(heading: &str, header: &Header, totals: &[Owed]) -> String {
+    let width = totals.iter().map(|owed| owed.asset.as_bytes().len()).max().unwrap_or(0);
+    let row = |Owed { asset, total }: &Owed| format!("    {:width$}  {total}\n", asset.to_string());
+    let rows: String = totals.iter().map(row).collect();
+    let rows = if rows.is_empty() { "    nothing\n" } else { &rows };
+    format!("{heading}\n{rows}{}", describe(header))
+}

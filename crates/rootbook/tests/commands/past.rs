@@ -1,0 +1,267 @@
+//! A regulator asks about batches that have left the latest roots.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Running, Shell, eventually};
+
+/// A window of three roots, so that a batch is old after three more and not a hundred.
+const FORGETFUL: &str = "
+[settings.replica.store]
+retained_versions = 3
+fold_cycle_batches = 2
+[settings.board]
+keep_batches = 3
+[settings.pins]
+sync_ms = 200
+tend_ms = 20
+leave_free_bytes = 0
+";
+
+/// Lays `settings` over the node's `node.toml`.
+fn configure(shell: &Shell, node: &str, settings: &str) {
+    fn overlay(base: &mut toml::Table, changes: toml::Table) {
+        for (key, change) in changes {
+            match (base.get_mut(&key), change) {
+                (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => {
+                    overlay(base, changes)
+                }
+                (_, change) => drop(base.insert(key, change)),
+            }
+        }
+    }
+    let name = format!("c/{node}/node.toml");
+    let mut table = shell.read(&name).parse().unwrap();
+    overlay(&mut table, settings.parse().unwrap());
+    shell.write(&name, table.to_string());
+}
+
+fn cluster(provers: usize, flags: &str) -> Shell {
+    let flags = format!("--ledgers 1 --relays 0 --slice-bits 2 --provers {provers} {flags}");
+    let shell = Shell::with_cluster(&flags);
+    (1..=provers).for_each(|number| configure(&shell, &format!("prover-{number}"), FORGETFUL));
+    shell
+}
+
+fn start(shell: &Shell, node: &str) -> Running {
+    let running = shell.start(&format!("node c/{node}"));
+    shell.wait_for_node(node, "ready", None);
+    running
+}
+
+/// Each credits `1001 BTC` with one, so its balance at batch N is N.5.
+fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+    ids.for_each(|id| assert_eq!(shell.submit(id, "1001,BTC,1").json(0)["batch"], id));
+}
+
+fn pins(shell: &Shell) -> Vec<Value> {
+    shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().clone()
+}
+
+fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
+    eventually(&format!("batch {batch} has {copies} copies"), || {
+        let is_it = |pin: &Value| pin["batch"] == batch && pin["copies"] == copies;
+        pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
+    });
+}
+
+/// A held asset and an absent one, verified offline.
+#[track_caller]
+fn assert_proves(shell: &Shell, batch: u64, server: &str) {
+    let receipt =
+        shell.run(&format!("prove -c c 1001 BTC USDT ETH --batch {batch} --from {server}"));
+    let shown = shell.pipe(&receipt.succeeds(), "verify - --trust c/trust.json --json").json(0);
+    let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);
+    assert_eq!(json!(balances), json!([format!("{batch}.5"), "1250.75", null]));
+    assert_eq!(shown["batch"], batch);
+}
+
+fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
+    let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
+    eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("too old"));
+}
+
+#[test]
+fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
+    let shell = cluster(2, "--auditors 1");
+    let _ledger = start(&shell, "ledger-1");
+    let auditor = start(&shell, "auditor-1");
+    let first = start(&shell, "prover-1");
+    submit(&shell, 1..=2);
+    let pinned = shell.run("pin -c c --id 2 --json").json(0);
+    assert_eq!((&pinned["batch"], &pinned["cosigners"]), (&json!(2), &json!(1)));
+    submit(&shell, 3..=9);
+    wait_until_old(&shell, 3, "prover-1");
+    assert_proves(&shell, 2, "prover-1");
+
+    // The cosignature now exists only in the pin.
+    drop(auditor);
+    first.stop(Signal::KILL);
+    let first = start(&shell, "prover-1");
+    assert_proves(&shell, 2, "prover-1");
+    assert_proves(&shell, 0, "prover-1");
+
+    let _second = start(&shell, "prover-2");
+    wait_for_pin(&shell, 2, 2);
+    assert_eq!(first.stop(Signal::TERM), Some(0));
+    assert_proves(&shell, 2, "prover-2");
+
+    let folder = "c/prover-1/data/pins";
+    let names: Vec<_> =
+        shell.list(folder).into_iter().filter(|name| name.starts_with("2.")).collect();
+    let read = |name: &String| fs::read(shell.path(&format!("{folder}/{name}"))).unwrap();
+    let slices: Vec<_> = names.iter().filter(|name| name.ends_with(".slice")).collect();
+    let sound: Vec<_> = slices.iter().copied().map(read).collect();
+    for name in &names {
+        let mut bytes = read(name);
+        bytes[20] ^= 1;
+        shell.write(&format!("{folder}/{name}"), bytes);
+    }
+    let found = shell.run("check c/prover-1 --json").json(1);
+    assert_eq!(found["damage"].as_array().unwrap().len(), names.len());
+    let _first = start(&shell, "prover-1");
+    eventually("the front is back", || {
+        shell.run("prove -c c 1001 BTC --batch 2 --from prover-1").code == Some(0)
+    });
+    assert_proves(&shell, 2, "prover-1");
+    eventually("the damage is mended", || {
+        slices.iter().copied().map(read).eq(sound.iter().cloned())
+    });
+
+    shell.run("unpin -c c --batch 2").succeeds();
+    eventually("its files go", || !shell.list(folder).iter().any(|name| name.starts_with("2.")));
+    wait_until_old(&shell, 2, "prover-1");
+    shell.run("unpin -c c --batch 0").fails_with("nobody ordered");
+}
+
+#[test]
+fn servers_agree_on_the_last_batch_of_each_period_even_if_they_were_down() {
+    const PERIOD_MS: u64 = 3000;
+    let shell = cluster(2, "--auditors 1 --prover-ranges 2");
+    for server in ["prover-1", "prover-2"] {
+        configure(&shell, server, &format!("settings.pins.every_ms = {PERIOD_MS}"));
+    }
+    let _nodes = ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    sleep(Duration::from_millis(PERIOD_MS - now_ms % PERIOD_MS));
+    submit(&shell, 3..=3);
+    eventually("batch 2 is cosigned", || {
+        pins(&shell).iter().any(|pin| pin["batch"] == 2 && pin["is_cosigned"] == true)
+    });
+    submit(&shell, 4..=8);
+
+    let period = |batch: u64| {
+        let rebuilt = shell.run(&format!("rebuild -c c --batch {batch} --json")).json(0);
+        rebuilt["time_ms"].as_u64().unwrap() / PERIOD_MS
+    };
+    let periods: Vec<_> = (0..=8).map(period).collect();
+    let is_due = |&batch: &usize| batch == 0 || periods[batch] < periods[batch + 1];
+    let due: Vec<_> = (0..8).filter(is_due).map(|batch| json!([batch, 1])).collect();
+    let _late = start(&shell, "prover-2");
+    eventually("both ranges hold just the batches that are due", || {
+        pins(&shell).iter().map(|pin| json!([pin["batch"], pin["copies"]])).eq(due.clone())
+    });
+    for (server, slices) in [("prover-1", "000"), ("prover-2", "002")] {
+        let files = shell.list(&format!("c/{server}/data/pins"));
+        let own: Vec<_> = files.iter().filter(|it| it.starts_with("2.0")).collect();
+        assert_eq!((own.len(), own[0]), (2, &format!("2.{slices}.slice")));
+        eventually("it has the cosignature", || {
+            shell.run(&format!("prove -c c 1001 BTC --batch 2 --from {server}")).code == Some(0)
+        });
+        assert_proves(&shell, 2, server);
+    }
+}
+
+#[test]
+fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
+    let shell = cluster(1, "--auditors 1");
+    configure(&shell, "prover-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let _nodes = ["ledger-1", "auditor-1"].map(|node| start(&shell, node));
+    let server = start(&shell, "prover-1");
+    submit(&shell, 1..=1);
+    shell.run("pin -c c --keep 7years").fails_with("prover-1: the disk needs");
+    assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 1"));
+    submit(&shell, 2..=6);
+    assert_proves(&shell, 6, "prover-1");
+
+    server.stop(Signal::TERM);
+    configure(&shell, "prover-1", FORGETFUL);
+    let _server = start(&shell, "prover-1");
+    wait_for_pin(&shell, 1, 1);
+    wait_until_old(&shell, 2, "prover-1");
+    assert_proves(&shell, 1, "prover-1");
+}
+
+#[test]
+fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
+    let shell = cluster(1, "--auditors 2");
+    // The ledger's own pieces move on, and its board forgets, so only the pins can serve.
+    configure(
+        &shell,
+        "ledger-1",
+        "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }",
+    );
+    configure(&shell, "ledger-1", "settings.feed.board.keep_batches = 3");
+    let up = shell.up();
+    wait_for_pin(&shell, 0, 1);
+    let crowd: String = (0..400).map(|it| format!("u{it},BTC,0.01\nu{it},USDT,2\n")).collect();
+    shell.submit(10, &crowd).json(0);
+    let root = shell.submit(20, "1002,BTC,-2\n1001,RARE,7").json(0)["root"].clone();
+    (21..=30).for_each(|id| drop(shell.submit(id, "1001,BTC,1\nu7,USDT,0.1").json(0)));
+    let listed = shell.run("pins -c c --json").json(0);
+    assert_eq!((&listed["archived_from"], &listed["newest"]), (&json!(0), &json!(12)));
+
+    let rebuilt = shell.run("rebuild --auditor c/auditor-1 --id 20 --out 2.csv --json").json(0);
+    assert_eq!(
+        (&rebuilt["batch"], &rebuilt["root"], &rebuilt["entries"]),
+        (&json!(2), &root, &json!(803))
+    );
+    let rows = shell.read("2.csv");
+    let worked_example = "8dfe37b64411a025aa92f414b9ba63c275ab9266a74c4f463e13c0382b65f7fe,BTC,0.5";
+    assert!(rows.lines().count() == 804 && rows.lines().any(|row| row == worked_example));
+    assert_eq!(shell.run("rebuild -c c --batch 2 --out -").succeeds(), rows);
+    shell.run("rebuild -c c --batch 99").fails_with("has not been published");
+    shell.run("rebuild -c c --id 15").fails_with("no batch has the id 15");
+    shell.run("rebuild -c c --at 2001-01-01T00:00:00Z").fails_with("no batch closed before");
+    shell.run("rebuild --auditor c/auditor-2").fails_with("not an open auditor");
+
+    let owed = |btc: &str, usdt: &str, rare: Option<&str>| {
+        let all = [("BTC", Some(btc)), ("RARE", rare), ("USDT", Some(usdt))].into_iter();
+        Value::from_iter(
+            all.filter_map(|(asset, total)| Some(json!({ "asset": asset, "total": total? }))),
+        )
+    };
+    assert_eq!(
+        shell.run("totals -c c --json").json(0)["totals"],
+        owed("14.5", "2051.75", Some("7"))
+    );
+    shell.run("totals -c c --batch 1 --out opened.json").succeeds();
+    shell.run("totals -c c --batch 2 --out rare.json").fails_with("single balances of RARE,");
+    assert!(!shell.path("rare.json").exists());
+    shell.run("totals --auditor c/auditor-1 --batch 2 --out endorsed.json").succeeds();
+    shell.run("totals -c c --batch 0 --out genesis.json --reveal-balances").succeeds();
+    assert_eq!(up.stop(Signal::TERM), Some(0));
+
+    for (file, batch, totals, endorsers) in [
+        ("genesis.json", 0, owed("2.5", "1250.75", None), json!([])),
+        ("opened.json", 1, owed("6.5", "2050.75", None), json!([])),
+        ("endorsed.json", 2, owed("4.5", "2050.75", Some("7")), json!(["auditor-1"])),
+    ] {
+        let shown = shell.run(&format!("verify {file} --trust c/trust.json --json")).json(0);
+        assert_eq!(
+            (&shown["batch"], &shown["totals"], &shown["endorsers"]),
+            (&json!(batch), &totals, &endorsers)
+        );
+        let mut statement: Value = serde_json::from_str(&shell.read(file)).unwrap();
+        assert_eq!(statement["links"].as_array().unwrap().is_empty(), batch == 0);
+        statement["totals"][0]["total"] = json!("1");
+        shell
+            .pipe(&statement.to_string(), "verify - --trust c/trust.json")
+            .fails_with("does not hold");
+    }
+}
