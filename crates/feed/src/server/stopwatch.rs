@@ -25,6 +25,7 @@ pub(super) struct Stopwatch {
 struct Laps {
     ages: Ages,
     by_auditor: Labelled<Histogram>,
+    intervals: Histogram,
     batches: BTreeMap<u64, Lap>,
     auditors: BTreeMap<PublicKey, AuditorTime>,
 }
@@ -40,9 +41,11 @@ struct Lap {
 impl Stopwatch {
     pub(super) fn start(host: &Host, archive: Archive, board: Board) -> Self {
         let help = "From the time in a batch's header until an auditor's cosignature was here";
+        let between = "From the time in one header to the time in the next";
         let laps = Arc::new(Mutex::new(Laps {
             ages: Ages::new(host),
             by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
+            intervals: host.metrics.histogram("batch_interval_seconds", between),
             batches: BTreeMap::new(),
             auditors: BTreeMap::new(),
         }));
@@ -108,6 +111,12 @@ async fn watch(archive: Archive, board: Board, laps: Arc<Mutex<Laps>>) {
 impl Laps {
     fn begin(&mut self, header: Header, trust: &Trust) {
         self.ages.reach("received", &header);
+        // A batch that a change of leader held up is quick when it is sent again. The gap shows it.
+        let before = header.batch.checked_sub(1).and_then(|before| self.batches.get(&before));
+        if let Some(before) = before.filter(|before| self.ages.age_ms(&before.header).is_some()) {
+            let interval_ms = header.time_ms.saturating_sub(before.header.time_ms);
+            self.intervals.observe(interval_ms as f64 / 1e3);
+        }
         let cosignatures = Some(Vec::new());
         let mut lap = Lap { header, hash: header.hash(), cosignatures, cosigned_ms: None };
         lap.finish_if_enough(trust, &self.ages);
