@@ -8,10 +8,12 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_host::Tcp;
+use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::{Account, Credential, Secret, SignedHeader, SigningKey, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
+use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
 
@@ -76,7 +78,12 @@ impl Cluster {
     }
 
     fn terms(&self) -> Result<Terms> {
-        files::parse(&self.folder(EXCHANGE).file(TERMS), |text| toml::from_str(text))
+        files::parse(&self.folder(EXCHANGE).file(TERMS), |text| {
+            let terms: Terms = fields::from_toml(text)?;
+            ensure!((1..=MAX_ROWS).contains(&terms.max_rows), "`max_rows` must be 1 to {MAX_ROWS}");
+            Slicing::new(terms.slice_bits).context("`slice_bits`")?;
+            Ok(terms)
+        })
     }
 
     /// The most rows that the ledger takes in one batch.
@@ -132,7 +139,8 @@ impl Cluster {
     pub fn proof_servers(&self) -> Result<Vec<(String, ProofServer)>> {
         let authority = self.terms()?.public_authority;
         let authority = authority.map(|path| files::read(&self.folder(EXCHANGE).0.join(path)));
-        let authority = authority.transpose()?;
+        let authority =
+            authority.transpose().with_context(|| format!("`public_authority` in {TERMS}"))?;
         let server = |(name, url): (String, String)| {
             Ok((name, ProofServer::new(Arc::new(Tcp), &url, authority.as_deref())?))
         };

@@ -8,11 +8,15 @@ use rootbook_wire::{Credentials, Exposure, PublicCertificate, Role};
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
+use crate::plan::{is_loopback, parse_address};
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
 pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";
+
+const MOST_THREADS: usize = 1024;
 
 const PREFACE: &str =
     "# One Rootbook node. `rootbook node FOLDER --settings` shows what else can be set.\n\n";
@@ -29,6 +33,7 @@ pub struct Config {
     #[serde(default)]
     pub machine: Machine,
     pub public: Option<Public>,
+    pub monitor: Option<Monitor>,
     /// Changes to the role's own defaults.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub settings: toml::Table,
@@ -43,13 +48,14 @@ impl Config {
             listen: None,
             machine: Machine::default(),
             public: None,
+            monitor: None,
             settings: toml::Table::new(),
         }
     }
 
     pub fn read(folder: &Folder) -> Result<Self> {
         files::parse(&folder.file(folder::CONFIG), |text| {
-            let config: Self = toml::from_str(text)?;
+            let config: Self = fields::from_toml(text)?;
             config.check()?;
             anyhow::Ok(config)
         })
@@ -69,6 +75,19 @@ impl Config {
             self.public.is_some() == (*role == Role::Prover),
             "`public`: proof servers, and only they, have this section"
         );
+        let network_threads = machine.network_threads.map(NonZero::get);
+        for (kind, threads) in [("compute", machine.compute_threads), ("network", network_threads)]
+        {
+            let is_sane = threads <= Some(MOST_THREADS);
+            ensure!(is_sane, "`machine.{kind}_threads` must be at most {MOST_THREADS}");
+        }
+        for (field, address) in [
+            ("listen", self.listen.as_ref()),
+            ("public.listen", self.public.as_ref().map(|public| &public.listen)),
+            ("monitor.listen", self.monitor.as_ref().map(|monitor| &monitor.listen)),
+        ] {
+            address.map_or(Ok(()), |address| fields::check_address(field, address))?;
+        }
         Ok(())
     }
 }
@@ -128,6 +147,13 @@ fn cores(share: f64) -> usize {
     ((all as f64 * share).ceil() as usize).clamp(1, all)
 }
 
+/// A port with only `/metrics`, `/healthz` and `/readyz`, in plain HTTP.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Monitor {
+    pub listen: String,
+}
+
 /// A proof server's port for users.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -156,12 +182,23 @@ impl Public {
         Ok(match (&self.certificate, &self.key) {
             (Some(certificate), Some(key)) => {
                 let [chain, key] = [certificate, key].map(|file| files::read(&folder.0.join(file)));
-                let usable = PublicCertificate::new(&chain?, &key?);
+                let (chain, key) =
+                    (chain.context("`public.certificate`")?, key.context("`public.key`")?);
+                let usable = PublicCertificate::new(&chain, &key);
                 Exposure::Tls(usable.context("in `public.certificate` or `public.key`")?)
             }
             (None, None) if self.behind_proxy => Exposure::BehindProxy,
+            (None, None) if is_remote(&self.listen) => bail!(
+                "`public.listen`: {} is not loopback, so it needs a certificate or a declared proxy: \
+                 set `public.certificate` or `public.behind_proxy`",
+                self.listen
+            ),
             (None, None) => Exposure::Loopback,
             _ => bail!("`public.certificate` and `public.key` go together"),
         })
     }
+}
+
+fn is_remote(address: &str) -> bool {
+    parse_address(address).is_ok_and(|(host, _)| !is_loopback(host))
 }

@@ -15,8 +15,11 @@ pub enum Readers {
     Anyone,
 }
 
+/// Without the byte-order mark that some editors add.
 pub fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// Reads a file and makes sense of it, naming the file in any error.
@@ -24,9 +27,7 @@ pub fn parse<T, E: Into<anyhow::Error>>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T> {
-    let text = read(path)?;
-    let parsed = parse(text.trim_start_matches('\u{feff}'));
-    parsed.map_err(Into::into).with_context(|| format!("in {}", path.display()))
+    parse(&read(path)?).map_err(Into::into).with_context(|| format!("in {}", path.display()))
 }
 
 /// Replaces a file in one step, so that a running node never reads half of it.

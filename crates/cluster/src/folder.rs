@@ -10,6 +10,7 @@ use rootbook_host::Tcp;
 use rootbook_protocol::{Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
 
+use crate::fields;
 use crate::files::{self, Readers};
 
 pub const CONFIG: &str = "node.toml";
@@ -36,7 +37,7 @@ impl Folder {
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        files::parse(&self.file(ROSTER), |text| toml::from_str(text))
+        files::parse(&self.file(ROSTER), fields::roster)
     }
 
     pub fn write_roster(&self, roster: &Roster) -> Result<()> {
@@ -136,7 +137,7 @@ fn signing_key_name(number: usize) -> String {
 
 pub fn read_trust(path: &Path) -> Result<Trust> {
     files::parse(path, |text| {
-        let trust: Trust = serde_json::from_str(text)?;
+        let trust: Trust = fields::from_json(text)?;
         trust.validate()?;
         anyhow::Ok(trust)
     })

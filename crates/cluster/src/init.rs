@@ -16,6 +16,7 @@ use crate::folder::{self, Folder};
 use crate::genesis::{self, Charter};
 use crate::plan::{Plan, address, is_loopback};
 use crate::seat::Seat;
+use crate::vitals;
 
 /// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
 const FOLDERS_AT_ONCE: usize = 64;
@@ -42,6 +43,9 @@ pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Resu
     let write_node = |(seat, key)| founding.write_node(seat, key);
     let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
     writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
+    for (seat, port) in seats.iter().zip(plan.monitor_port.into_iter().flat_map(|first| first..)) {
+        vitals::assign_port(&Folder(draft.path().join(&seat.name)), port)?;
+    }
     let loading = Loading { scratch: draft.path().to_owned(), ..loading };
     let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
     draft.finish()?;

@@ -14,7 +14,7 @@ use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
 use crate::roles::Part;
-use crate::{reload, service};
+use crate::{reload, service, vitals};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -93,7 +93,9 @@ impl Node {
         let host = self
             .folder
             .claim_data(|data| Host::real(data, self.config.machine.compute_threads()))?;
+        let host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         let host = (self.wrap_host)(&self.folder.0, host)?;
+        vitals::start(&self.folder, &self.config, transport.vitals()).await?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
         tokio::spawn(reload::membership(self.folder.clone(), transport.clone()));
         tokio::spawn(reload::trust(self.folder.clone(), trust));

@@ -11,7 +11,7 @@ use rootbook_wire::{Part, Role};
 
 use crate::seat::Seat;
 
-const LOOPBACK: &str = "127.0.0.1";
+pub(crate) const LOOPBACK: &str = "127.0.0.1";
 /// Below the ports that any common system hands to outgoing connections.
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
 const OPEN_AUDITOR_EVERY: u16 = 5;
@@ -42,6 +42,9 @@ pub struct Plan {
     /// The first of the consecutive ports that nodes listen on [default: a free range]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
     pub base_port: Option<u16>,
+    /// Give each node in turn a port on loopback from this one on, for metrics and health checks
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    pub monitor_port: Option<u16>,
     /// Machines that nodes are dealt to in turn, each as HOST or, for one role only, as ROLE=HOST
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub hosts: Vec<String>,
@@ -78,6 +81,7 @@ impl Default for Plan {
             prover_ranges: 1,
             auditor_ranges: 1,
             base_port: None,
+            monitor_port: None,
             hosts: Vec::new(),
             behind_proxy: false,
             max_rows: 100_000,
@@ -155,6 +159,14 @@ impl Plan {
             };
             (seats[index].share, seats[index].memory_share) =
                 (share(core_weight), share(memory_weight));
+        }
+        if let Some(first) = self.monitor_port {
+            let end = u16::try_from(usize::from(first) + seats.len());
+            let wanted = first..end.context("--monitor-port leaves no room for every node")?;
+            let mut taken = seats.iter().flat_map(|seat| [seat.port, seat.public_port]).flatten();
+            if let Some(port) = taken.find(|port| wanted.contains(port)) {
+                bail!("--monitor-port: port {port} is a node's own already");
+            }
         }
         Ok(seats)
     }

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use toml::{Table, Value};
 
 use crate::config::Config;
+use crate::fields;
 use crate::folder::{self, Folder};
 use crate::genesis;
 use crate::init::form_of;
@@ -117,6 +118,6 @@ fn settings<T: Default + Serialize + DeserializeOwned>(
     }
     let mut table = Table::try_from(T::default())?;
     overlay(&mut table, &config.settings);
-    let place = || format!("in {}, under `settings`", folder.file(folder::CONFIG).display());
-    table.try_into().with_context(place)
+    let place = || format!("in {}", folder.file(folder::CONFIG).display());
+    fields::from_settings(table).with_context(place)
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod listing;
+mod logging;
 mod output;
 
 use std::process::ExitCode;
@@ -52,6 +53,8 @@ enum Command {
     Spool(spool::Spool),
     /// Show every node's position
     Status(status::Status),
+    /// Serve a live status page, and every node's metrics for Prometheus
+    Monitor(commands::monitor::Monitor),
     /// Issue an account's proof key and certificate
     Key(issue::Key),
     /// Make the link at which a user checks their balances in a browser
@@ -126,6 +129,7 @@ impl Command {
             Self::Outcome(ask) => on_this_thread(ask.run(output)),
             Self::Spool(spool) => on_this_thread(spool.run(output)),
             Self::Status(status) => on_this_thread(status.run(output)),
+            Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),
             Self::Prove(prove) => on_this_thread(prove.run(output)),

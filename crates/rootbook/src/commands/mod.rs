@@ -9,6 +9,7 @@ pub mod check;
 pub mod explain;
 mod heads;
 pub mod issue;
+pub mod monitor;
 pub mod past;
 pub mod prove;
 pub mod prover;

@@ -1,6 +1,5 @@
 //! Running nodes: `up`, `node` and `move`.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -9,9 +8,9 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use rootbook_cluster::{Cluster, Supervisor, stop_signal};
 use serde_json::json;
-use tracing_subscriber::EnvFilter;
 
 use super::ClusterFlag;
+use crate::logging::LogFlag;
 use crate::output::{Output, counted, note};
 
 #[derive(Args)]
@@ -77,9 +76,8 @@ pub struct Node {
     /// that only they hold are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     absent: Vec<String>,
-    /// Which events to log, such as debug or info,rootbook_feed=debug
-    #[arg(long, value_name = "FILTER", env = "ROOTBOOK_LOG", default_value = "info,openraft=off")]
-    log: String,
+    #[command(flatten)]
+    log: LogFlag,
     /// Print every setting that the node would run with, and exit
     #[arg(long)]
     settings: bool,
@@ -100,16 +98,7 @@ impl Node {
             let settings = node.settings()?;
             return output.print(&settings, &settings);
         }
-        let logs = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::try_new(&self.log)?)
-            .with_writer(std::io::stderr)
-            .log_internal_errors(false)
-            .with_ansi(std::io::stderr().is_terminal());
-        if output.json {
-            logs.json().init()
-        } else {
-            logs.init()
-        }
+        self.log.start(output)?;
         node.without_voters(self.absent.clone())?.run()?;
         Ok(ExitCode::SUCCESS)
     }

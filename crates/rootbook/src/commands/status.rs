@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use console::{Term, style};
-use rootbook_client::status::{ClusterStatus, auditors, status};
+use console::{Term, style, truncate_str};
+use rootbook_client::status::{ClusterStatus, auditors};
+use rootbook_monitor::Survey;
 use rootbook_protocol::Slicing;
 use rootbook_wire::{NodeStatus, Role, State};
+use tokio::time::sleep;
 
 use super::ClusterFlag;
 use crate::output::{Output, harmless};
 
 const ROOT_DIGITS: usize = 16;
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Status {
@@ -27,23 +30,37 @@ pub struct Status {
 impl Status {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.open()?;
-        let (transport, terminal) = (cluster.transport()?, Term::stdout());
+        let (transport, slicing) = (cluster.transport()?, cluster.slicing()?);
+        let redraws = self.watch && !output.json && Term::stdout().is_term();
+        tokio::spawn(cluster.keep_current(transport.clone()));
         loop {
-            let status = status(&transport).await;
-            if self.watch && !output.json && terminal.is_term() {
-                terminal.clear_screen()?;
-            }
-            let code = output.print(&status, table(&status, cluster.slicing()?))?;
+            let (survey, next) = (Survey::take(&transport), sleep(WATCH_PERIOD));
+            let survey = survey.await;
+            let text = table(&survey, slicing);
+            let code = output.print(&survey.status, if redraws { screen(&text) } else { text })?;
             if !self.watch {
                 return Ok(code);
             }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            transport.set_roster(cluster.roster()?);
+            next.await;
         }
     }
 }
 
-fn table(status: &ClusterStatus, slicing: Slicing) -> String {
+/// Draws over the last screen, since clearing it first would flicker, and never scrolls.
+fn screen(text: &str) -> String {
+    const HOME: &str = "\x1b[H";
+    const CLEAR_LINE: &str = "\x1b[K";
+    const CLEAR_BELOW: &str = "\x1b[J";
+    let (height, width) = Term::stdout().size();
+    let (count, room) = (text.lines().count(), usize::from(height).saturating_sub(2));
+    let fit = |line| truncate_str(line, usize::from(width).saturating_sub(1), "…");
+    let lines = text.lines().take(room).map(|line| format!("{}{CLEAR_LINE}\n", fit(line)));
+    let rest = if count > room { format!("and {} more", count - room) } else { String::new() };
+    format!("{HOME}{}{rest}{CLEAR_BELOW}", lines.collect::<String>())
+}
+
+fn table(survey: &Survey, slicing: Slicing) -> String {
+    let status = &survey.status;
     let head = match status {
         ClusterStatus { batch: Some(batch), root: Some(root), id: Some(id), .. } => {
             format!("batch {batch}, id {id}, root {}", harmless(root))
@@ -58,14 +75,36 @@ fn table(status: &ClusterStatus, slicing: Slicing) -> String {
     let mut lines = vec![
         head,
         format!(
-            "{ready} of {} nodes ready, {leader}{}\n",
+            "{ready} of {} nodes ready, {leader}{}{}{}\n",
             status.nodes.len(),
+            pace(survey),
+            troubled(&status.nodes),
             coverage(&status.nodes, slicing)
         ),
         style(columns).bold().to_string(),
     ];
-    lines.extend(status.nodes.iter().map(|node| row(node, width)));
+    lines.extend(
+        status.nodes.iter().map(|node| row(node, survey.latencies_ms.get(&node.name), width)),
+    );
     lines.join("\n")
+}
+
+fn pace(survey: &Survey) -> String {
+    let Some(age_ms) = survey.root_age_ms else { return String::new() };
+    let cosigned = survey.roots.iter().find_map(|root| Some((root.batch, root.cosigned_ms?)));
+    let cosigned =
+        cosigned.map(|(batch, ms)| format!("; batch {batch} was cosigned after {ms} ms"));
+    format!("\nthe newest root is {:.1} s old{}", age_ms as f64 / 1e3, cosigned.unwrap_or_default())
+}
+
+/// At the top, because a terminal may have no room for their rows.
+fn troubled(nodes: &[NodeStatus]) -> String {
+    let line = |state| {
+        let names = nodes.iter().filter(|node| node.state == state).map(|node| node.name.as_str());
+        let names = names.collect::<Vec<_>>().join(", ");
+        (!names.is_empty()).then(|| format!("\n{}", style(format!("{state}: {names}")).red()))
+    };
+    [State::Halted, State::Down].into_iter().filter_map(line).collect()
 }
 
 /// With key ranges, a count of nodes does not say whether the cluster can do its job.
@@ -86,7 +125,7 @@ fn coverage(nodes: &[NodeStatus], slicing: Slicing) -> String {
     format!("\n{proofs}, {whole} of {} auditors have all their parts running", auditors.len())
 }
 
-fn row(node: &NodeStatus, width: usize) -> String {
+fn row(node: &NodeStatus, latency_ms: Option<&u64>, width: usize) -> String {
     let state = style(format!("{:7}", node.state));
     let state = match node.state {
         State::Ready => state.green(),
@@ -99,7 +138,13 @@ fn row(node: &NodeStatus, width: usize) -> String {
         Some(auditor) => format!("slices {} for {auditor}", part.slices),
         None => format!("slices {}", part.slices),
     });
-    let remarks = [node.leader.then_some("leader"), range.as_deref(), node.detail.as_deref()];
+    let latency = latency_ms.map(|ms| format!("cosigned after {ms} ms"));
+    let remarks = [
+        node.leader.then_some("leader"),
+        range.as_deref(),
+        latency.as_deref(),
+        node.detail.as_deref(),
+    ];
     let remarks = remarks.into_iter().flatten();
     let remarks = harmless(&remarks.collect::<Vec<_>>().join("; "));
     let NodeStatus { name, role, .. } = node;

@@ -1,10 +1,12 @@
 //! The commands as a user types them, against real processes.
 
 mod cluster;
+mod configuration;
 mod conform;
 mod disputes;
 mod issuing;
 mod members;
+mod monitoring;
 mod offline;
 mod past;
 mod ranges;

@@ -1,0 +1,150 @@
+// Draws `status.json` each second. Other machines wrote some of its text, so all of it goes into
+// text nodes and none into markup.
+
+const PERIOD_MS = 1000;
+const TIMEOUT_MS = 4000;
+const ROOTS_SHOWN = 12;
+const TROUBLES_SHOWN = 5;
+const AUDITOR_TARGET_MS = 1000;
+// These two match the alert rules.
+const OLD_ROOT_MS = 10_000;
+const UNCOSIGNED_MS = 5000;
+const TONES = { ready: "good", joining: "slow", stale: "slow", halted: "bad", down: "bad" };
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children);
+  return made;
+}
+
+/** Leaves alone what has not changed, so that a selection lasts and a screen reader stays quiet. */
+function fill(id, ...children) {
+  const [old, fresh] = [document.getElementById(id), document.getElementById(id).cloneNode()];
+  fresh.append(...children);
+  if (!old.isEqualNode(fresh)) old.replaceChildren(...fresh.childNodes);
+}
+
+const count = (number) => number?.toLocaleString("en") ?? "–";
+
+function duration(ms) {
+  if (ms == null) return "–";
+  if (ms < 1000) return `${ms} ms`;
+  if (ms < 60_000) return `${(ms / 1000).toFixed(1)} s`;
+  return ms < 7_200_000 ? `${Math.floor(ms / 60_000)} min` : `${Math.floor(ms / 3_600_000)} h`;
+}
+
+const state = (node) => element("span", `state ${TONES[node.state]}`, node.state);
+const remark = (...parts) => element("div", "remark", parts.filter(Boolean).join(" · "));
+const slices = (node) => node.part && `slices ${node.part.slices}`;
+
+function rootRow(root) {
+  return element(
+    "tr",
+    "",
+    element("td", "", count(root.batch)),
+    element("td", "wide", root.id),
+    element("td", "wide", new Date(root.time_ms).toLocaleTimeString()),
+    element("td", "root", root.root),
+    element("td", `number ${root.is_cosigned ? "good" : "slow"}`, root.cosigners),
+    element("td", "number", root.is_cosigned ? duration(root.cosigned_ms) : "waiting"),
+  );
+}
+
+function serverRow(node) {
+  return element(
+    "tr",
+    "",
+    element("td", "name", node.name, remark(node.leader && "leader", slices(node), node.detail)),
+    element("td", "", state(node)),
+    element("td", "number", count(node.batch)),
+  );
+}
+
+function auditorItem(node, survey) {
+  const isWorking = TONES[node.state] !== "bad";
+  const latency = isWorking ? survey.latencies_ms[node.name] : undefined;
+  const behind = node.batch == null ? 0 : survey.batch - node.batch;
+  const position = node.batch != null && `batch ${count(node.batch)}`;
+  const bar = element("div", "bar");
+  if (typeof latency === "number") {
+    bar.append(element("div", latency > AUDITOR_TARGET_MS ? "slow" : "good"));
+    bar.firstChild.style.width = `${Math.min(100, (100 * latency) / AUDITOR_TARGET_MS)}%`;
+  }
+  return element(
+    "li",
+    "",
+    element("div", "pair", element("span", "name", node.name), state(node)),
+    element(
+      "div",
+      "pair",
+      remark(node.form, slices(node), position, behind > 0 && `${count(behind)} behind`),
+      element("span", "number latency", bar.firstChild ? duration(latency) : "–"),
+    ),
+    bar,
+    remark(node.detail),
+  );
+}
+
+/** What is wrong, worst first, each with its tone. */
+function troubles(survey, age) {
+  const among = (tone, ...states) =>
+    survey.nodes
+      .filter((node) => states.includes(node.state))
+      .map((node) => [tone, `${node.name} is ${node.state}`]);
+  const cosigned = survey.roots.findIndex((root) => root.is_cosigned);
+  const waiting = survey.roots.slice(0, cosigned < 0 ? undefined : cosigned).at(-1);
+  const isOverdue = waiting && survey.time_ms - waiting.time_ms > UNCOSIGNED_MS;
+  return [
+    ...among("bad", "halted"),
+    !survey.nodes.some((node) => node.leader) && ["bad", "No ledger node leads"],
+    isOverdue && ["bad", "The newest roots lack cosignatures"],
+    ...among("slow", "down"),
+    age > OLD_ROOT_MS && ["slow", `No new batch for ${duration(age)}`],
+    ...among("slow", "stale", "joining"),
+  ].filter(Boolean);
+}
+
+function announce([tone, headline], others) {
+  document.getElementById("verdict").className = tone;
+  document.title = `${headline} · Rootbook`;
+  fill("verdict", headline);
+  fill("troubles", ...others.map((text) => element("li", "", text)));
+}
+
+function draw(survey) {
+  const auditors = survey.nodes.filter((node) => node.role === "auditor");
+  const servers = survey.nodes.filter((node) => node.role !== "auditor");
+  const [worst = ["good", "All is well"], ...others] = troubles(survey, survey.root_age_ms);
+  const listed = others.slice(0, TROUBLES_SHOWN).map(([, text]) => text);
+  if (others.length > listed.length) listed.push(`and ${others.length - listed.length} more`);
+  announce(worst, listed);
+
+  const times = survey.roots.flatMap((root) => root.cosigned_ms ?? []).sort((a, b) => a - b);
+  const ready = auditors.filter((node) => node.state === "ready");
+  fill("batch", count(survey.batch));
+  fill("age", duration(survey.root_age_ms));
+  fill("cosigned", duration(times[times.length >> 1]));
+  fill("auditing", `${ready.length} of ${auditors.length}`);
+  fill("roots", ...survey.roots.slice(0, ROOTS_SHOWN).map(rootRow));
+  fill("servers", ...servers.map(serverRow));
+  fill("auditors", ...auditors.map((node) => auditorItem(node, survey)));
+}
+
+/** The exchange's ids go up to 2^64, so they keep the digits that they came with. */
+const exactIds = (key, value, context) => (key === "id" && context?.source) || value;
+
+async function refresh() {
+  let survey;
+  try {
+    const answer = await fetch("status.json", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    if (answer.ok) survey = JSON.parse(await answer.text(), exactIds);
+  } catch {
+    // Told below, as for any other missing answer.
+  }
+  setTimeout(refresh, PERIOD_MS);
+  document.body.classList.toggle("unreachable", !survey);
+  if (survey) draw(survey);
+  else announce(["bad", "The monitor does not answer"], ["Anything below is out of date."]);
+}
+
+refresh();

@@ -1,0 +1,154 @@
+# `promtool test rules` runs this. Each alert has a series that fires it and a near miss that does not.
+rule_files: [rootbook.rules.yml]
+evaluation_interval: 5s
+
+tests:
+  - name: one late root among many is told, and then forgotten
+    interval: 5s
+    input_series:
+      - { series: 'rootbook_batch_publish_seconds_count{instance="ledger-1"}', values: 0+10x100 }
+      - { series: 'rootbook_batch_publish_seconds_bucket{instance="ledger-1",le="0.5"}', values: 0+10x9 99+10x90 }
+      - { series: 'rootbook_batch_publish_seconds_count{instance="ledger-2"}', values: 0+10x100 }
+      - { series: 'rootbook_batch_publish_seconds_bucket{instance="ledger-2",le="0.5"}', values: 0+10x100 }
+      - { series: 'rootbook_batch_interval_seconds_count{instance="relay-1"}', values: 0+10x100 }
+      - { series: 'rootbook_batch_interval_seconds_bucket{instance="relay-1",le="1.0"}', values: 0+10x89 899+10x10 }
+    alert_rule_test:
+      - { eval_time: 45s, alertname: RootbookRootLate }
+      - eval_time: 55s
+        alertname: RootbookRootLate
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: A root came over 500 ms late }
+      - { eval_time: 7m, alertname: RootbookRootLate }
+      - eval_time: 8m
+        alertname: RootbookRootLate
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: A root came over 500 ms late }
+
+  - name: a change of leader is no outage, and a lasting one is
+    interval: 5s
+    input_series:
+      - { series: rootbook_cluster_leaders, values: 1 0 1 1 0x10 }
+      - { series: rootbook_cluster_root_age_seconds, values: 0.2 1 0.2 0.2 5+5x10 }
+      - { series: rootbook_cluster_uncosigned_age_seconds, values: 0 6 0 0 5+5x10 }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: RootbookNoLeader }
+      - { eval_time: 15s, alertname: RootbookNoNewRoot }
+      - { eval_time: 15s, alertname: RootbookRootNotCosigned }
+      - eval_time: 45s
+        alertname: RootbookNoLeader
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No ledger node leads, so no batch can be saved" }
+      - eval_time: 45s
+        alertname: RootbookNoNewRoot
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The newest root is 30s old }
+      - eval_time: 45s
+        alertname: RootbookRootNotCosigned
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The newest roots lack the cosignatures that receipts need }
+
+  - name: a halt is told at once, and not again as lag
+    interval: 5s
+    input_series:
+      - { series: 'rootbook_member_state{node="auditor-1",role="auditor",state="halted"}', values: 0 1x20 }
+      - { series: 'rootbook_member_state{node="auditor-2",role="auditor",state="halted"}', values: 0x21 }
+      - { series: 'rootbook_member_state{node="relay-1",role="relay",state="halted"}', values: 0 1x20 }
+      - { series: 'rootbook_member_batches_behind{node="auditor-1",role="auditor"}', values: 0+10x21 }
+      - { series: 'rootbook_member_batches_behind{node="auditor-2",role="auditor"}', values: 9x21 }
+      - { series: 'rootbook_member_batches_behind{node="auditor-3",role="auditor"}', values: 1 9 9 1x18 }
+    alert_rule_test:
+      - eval_time: 5s
+        alertname: RootbookAuditorHalted
+        exp_alerts:
+          - exp_labels: { severity: critical, node: auditor-1, role: auditor, state: halted }
+            exp_annotations: { summary: "auditor-1 has halted, and accepts no more batches" }
+      - eval_time: 5s
+        alertname: RootbookNodeHalted
+        exp_alerts:
+          - exp_labels: { severity: critical, node: relay-1, role: relay, state: halted }
+            exp_annotations: { summary: relay-1 has halted }
+      - eval_time: 1m
+        alertname: RootbookAuditorLagging
+        exp_alerts:
+          - exp_labels: { severity: warning, node: auditor-2, role: auditor }
+            exp_annotations: { summary: auditor-2 is 9 batches behind }
+
+  - name: a restart passes in silence, and an outage does not
+    interval: 5s
+    input_series:
+      - { series: 'rootbook_member_state{node="ledger-1",role="ledger",state="down"}', values: 0x4 1x3 0x3 }
+      - { series: 'rootbook_member_state{node="ledger-2",role="ledger",state="down"}', values: 1x12 }
+      - { series: 'rootbook_member_state{node="prover-1",role="prover",state="stale"}', values: 1x12 }
+      - { series: 'rootbook_member_state{node="prover-2",role="prover",state="stale"}', values: 0x6 1 1 0x3 }
+      - { series: 'up{job="rootbook-cluster"}', values: 0x12 }
+      - { series: 'up{job="rootbook-nodes"}', values: 0x12 }
+    alert_rule_test:
+      - eval_time: 40s
+        alertname: RootbookNodeDown
+        exp_alerts:
+          - exp_labels: { severity: warning, node: ledger-2, role: ledger, state: down }
+            exp_annotations: { summary: ledger-2 does not answer }
+      - eval_time: 40s
+        alertname: RootbookProofServerStale
+        exp_alerts:
+          - exp_labels: { severity: warning, node: prover-1, role: prover, state: stale }
+            exp_annotations: { summary: prover-1 is telling users that its answers are stale }
+      - eval_time: 40s
+        alertname: RootbookMonitorDown
+        exp_alerts:
+          - exp_labels: { severity: critical, job: rootbook-cluster }
+            exp_annotations: { summary: "The monitor does not answer, so no other alert can fire" }
+
+  - name: disks, damage, refusals and certificates
+    interval: 30s
+    input_series:
+      - { series: 'rootbook_disk_size_bytes{instance="large"}', values: 1099511627776x8 }
+      - { series: 'rootbook_disk_free_bytes{instance="large"}', values: 53687091200x8 }
+      - { series: 'rootbook_disk_size_bytes{instance="small"}', values: 2147483648x8 }
+      - { series: 'rootbook_disk_free_bytes{instance="small"}', values: 536870912x8 }
+      - { series: 'rootbook_disk_size_bytes{instance="half-full"}', values: 1099511627776x8 }
+      - { series: 'rootbook_disk_free_bytes{instance="half-full"}', values: 549755813888x8 }
+      - { series: 'rootbook_damaged_slices_total{instance="prover-1"}', values: 0 0 1x6 }
+      - { series: 'rootbook_damaged_slices_total{instance="prover-2"}', values: 0x8 }
+      - { series: 'rootbook_archive_damaged_batches_total{instance="relay-1"}', values: 0 0 1x6 }
+      - { series: 'rootbook_pins_failing{instance="prover-1"}', values: 1x8 }
+      - { series: 'rootbook_pins_failing{instance="prover-2"}', values: 0 0 0 0 1 0x3 }
+      - { series: 'rootbook_refusals_total{instance="prover-1",port="public",status="503"}', values: 0+600x8 }
+      - { series: 'rootbook_refusals_total{instance="prover-2",port="public",status="404"}', values: 0+600x8 }
+      - { series: 'rootbook_certificate_expiry_time_seconds{instance="prover-1"}', values: 1123200x8 }
+      - { series: 'rootbook_certificate_expiry_time_seconds{instance="prover-2"}', values: 1296000x8 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: RootbookDiskLow
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: large }
+            exp_annotations: { summary: large has 50GiB of disk left }
+          - exp_labels: { severity: warning, instance: small }
+            exp_annotations: { summary: small has 512MiB of disk left }
+      - eval_time: 2m
+        alertname: RootbookDamageFound
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: prover-1 }
+            exp_annotations: { summary: prover-1 found damage in its memory or on its disk }
+          - exp_labels: { severity: warning, instance: relay-1 }
+            exp_annotations: { summary: relay-1 found damage in its memory or on its disk }
+      - eval_time: 2m
+        alertname: RootbookPinsFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: prover-1 }
+            exp_annotations: { summary: prover-1 cannot write a pinned batch }
+      - eval_time: 3m
+        alertname: RootbookProofsRefused
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: prover-1, port: public, status: "503" }
+            exp_annotations: { summary: prover-1 is turning users away }
+      - eval_time: 1m
+        alertname: RootbookCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: prover-1 }
+            exp_annotations: { summary: The certificate on the users' port of prover-1 expires within 14 days }

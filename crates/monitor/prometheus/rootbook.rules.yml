@@ -1,0 +1,121 @@
+# Rootbook's alerts, for a batch every 500 ms. docs/operations.md says what to do about each.
+groups:
+  - name: rootbook-roots
+    rules:
+      # Slow to publish, or held up on its way in, as by a change of leader.
+      - alert: RootbookRootLate
+        expr: >-
+          count(
+            increase(rootbook_batch_publish_seconds_count[5m])
+            > ignoring (le) increase(rootbook_batch_publish_seconds_bucket{le="0.5"}[5m])
+            or increase(rootbook_batch_interval_seconds_count[5m])
+            > ignoring (le) increase(rootbook_batch_interval_seconds_bucket{le="1.0"}[5m])
+          )
+        labels: { severity: warning }
+        annotations:
+          summary: "A root came over 500 ms late"
+
+      - alert: RootbookNoNewRoot
+        expr: rootbook_cluster_root_age_seconds > 10
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "The newest root is {{ $value | humanizeDuration }} old"
+
+      - alert: RootbookNoLeader
+        expr: rootbook_cluster_leaders == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No ledger node leads, so no batch can be saved"
+
+      - alert: RootbookRootNotCosigned
+        expr: rootbook_cluster_uncosigned_age_seconds > 5
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "The newest roots lack the cosignatures that receipts need"
+
+  - name: rootbook-members
+    rules:
+      - alert: RootbookAuditorHalted
+        expr: rootbook_member_state{role="auditor", state="halted"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} has halted, and accepts no more batches"
+
+      - alert: RootbookNodeHalted
+        expr: rootbook_member_state{role!="auditor", state="halted"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} has halted"
+
+      - alert: RootbookNodeDown
+        expr: rootbook_member_state{state="down"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} does not answer"
+
+      - alert: RootbookAuditorLagging
+        expr: >-
+          rootbook_member_batches_behind{role="auditor"} > 4
+          unless ignoring (state) rootbook_member_state{state="halted"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is {{ $value }} batches behind"
+
+      - alert: RootbookProofServerStale
+        expr: rootbook_member_state{role="prover", state="stale"} == 1
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is telling users that its answers are stale"
+
+      - alert: RootbookMonitorDown
+        expr: up{job="rootbook-cluster"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The monitor does not answer, so no other alert can fire"
+
+  - name: rootbook-machines
+    rules:
+      - alert: RootbookDiskLow
+        expr: >-
+          rootbook_disk_free_bytes < 0.1 * rootbook_disk_size_bytes
+          or rootbook_disk_free_bytes < 2^30
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left"
+
+      - alert: RootbookDamageFound
+        expr: >-
+          increase(rootbook_damaged_slices_total[1h]) > 0
+          or increase(rootbook_archive_damaged_batches_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its memory or on its disk"
+
+      - alert: RootbookPinsFailing
+        expr: rootbook_pins_failing > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write a pinned batch"
+
+      - alert: RootbookProofsRefused
+        expr: rate(rootbook_refusals_total{port="public", status="503"}[1m]) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is turning users away"
+
+      - alert: RootbookCertificateExpiring
+        expr: rootbook_certificate_expiry_time_seconds - time() < 14 * 86400
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate on the users' port of {{ $labels.instance }} expires within 14 days"

@@ -1,0 +1,50 @@
+//! A survey as metrics: what no single node can say, such as who is down or behind.
+
+use rootbook_host::Metrics;
+use rootbook_wire::State;
+
+use crate::Survey;
+
+const STATES: [State; 5] = [State::Joining, State::Ready, State::Stale, State::Halted, State::Down];
+
+/// From a new registry each time, so that a member's series end when it leaves the roster.
+pub fn encode(survey: &Survey) -> String {
+    let metrics = Metrics::default();
+    let set = |name, help, value: Option<f64>| value.map(|it| metrics.gauge(name, help).set(it));
+    let (status, roots) = (&survey.status, &survey.roots);
+    set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch as f64));
+    set("cluster_root_age_seconds", "The age of that batch", survey.root_age_ms.map(seconds));
+    let leaders = status.nodes.iter().filter(|node| node.leader).count();
+    set("cluster_leaders", "Ledger nodes that are ready and lead", Some(leaders as f64));
+    let uncosigned = roots.iter().take_while(|root| !root.is_cosigned);
+    let oldest_ms = uncosigned.last().map_or(survey.time_ms, |root| root.time_ms);
+    set(
+        "cluster_uncosigned_age_seconds",
+        "The age of the oldest recent root since the last one that has enough cosignatures",
+        roots.first().map(|_| seconds(survey.time_ms.saturating_sub(oldest_ms))),
+    );
+
+    let help = "1 for the state that a member is in";
+    let states = metrics.gauges("member_state", help, ["node", "role", "state"]);
+    let help = "How far a member is behind the newest published batch";
+    let behind = metrics.gauges("member_batches_behind", help, ["node", "role"]);
+    let help = "From the time in a header until an auditor's newest cosignature";
+    let latency = metrics.gauges("member_latency_seconds", help, ["node", "role"]);
+    for node in &status.nodes {
+        let (name, role) = (node.name.as_str(), node.role.kind());
+        for state in STATES {
+            states.of([name, role, &state.to_string()]).set((node.state == state).into());
+        }
+        if let Some(batches) = survey.batches_behind(node) {
+            behind.of([name, role]).set(batches as f64);
+        }
+        if let Some(&latency_ms) = survey.latencies_ms.get(name) {
+            latency.of([name, role]).set(seconds(latency_ms));
+        }
+    }
+    Metrics::encode(&[&metrics])
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1e3
+}

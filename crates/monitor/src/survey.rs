@@ -1,0 +1,67 @@
+//! One look at the whole cluster, in bounded time whatever is down.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rootbook_client::status::{ClusterStatus, status};
+use rootbook_feed::recent::{Recent, RecentRoot};
+use rootbook_host::{Clock, SystemClock};
+use rootbook_wire::{NodeStatus, Roster, Transport};
+use serde::Serialize;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serializes as `GET /status.json` gives it.
+#[derive(Debug, Serialize)]
+pub struct Survey {
+    #[serde(flatten)]
+    pub status: ClusterStatus,
+    /// When the survey began, so that waiting for a silent node makes no root look older.
+    pub time_ms: u64,
+    /// How old the newest batch was then.
+    pub root_age_ms: Option<u64>,
+    /// Newest first.
+    pub roots: Vec<RecentRoot>,
+    /// For each auditor's node, from the time in a header to its newest cosignature.
+    pub latencies_ms: BTreeMap<String, u64>,
+}
+
+impl Survey {
+    pub async fn take(transport: &Transport) -> Self {
+        let (roster, time_ms) = (transport.roster(), SystemClock.unix_ms());
+        let ask = |name| transport.peer(name).get("/v1/recent").timeout(TIMEOUT).json::<Recent>();
+        let hubs = join_all(roster.hubs().map(|hub| ask(&hub.name)));
+        let (status, hubs) = join(status(transport), hubs).await;
+        let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
+        let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);
+        let root_age_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
+        let (roots, latencies_ms) = (roots(&hubs), latencies(&hubs, &roster));
+        Self { status, time_ms, root_age_ms, roots, latencies_ms }
+    }
+
+    pub fn batches_behind(&self, node: &NodeStatus) -> Option<u64> {
+        Some(self.status.batch?.saturating_sub(node.batch?))
+    }
+}
+
+/// Proof servers listen to every hub, so for each batch the hub that did best is what users get.
+fn roots(hubs: &[Recent]) -> Vec<RecentRoot> {
+    let mut roots = BTreeMap::<u64, RecentRoot>::new();
+    for seen in hubs.iter().flat_map(|hub| &hub.roots) {
+        let best = roots.entry(seen.batch).or_insert(*seen);
+        best.cosigners = best.cosigners.max(seen.cosigners);
+        best.is_cosigned |= seen.is_cosigned;
+        best.cosigned_ms = best.cosigned_ms.into_iter().chain(seen.cosigned_ms).min();
+    }
+    let shown = hubs.iter().map(|hub| hub.roots.len()).max().unwrap_or(0);
+    roots.into_values().rev().take(shown).collect()
+}
+
+fn latencies(hubs: &[Recent], roster: &Roster) -> BTreeMap<String, u64> {
+    let mut times: Vec<_> = hubs.iter().flat_map(|hub| &hub.auditors).collect();
+    // The last for each name stays: the newest batch, at the hub that had it soonest.
+    times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
+    let times = times.into_iter();
+    times.filter_map(|it| Some((roster.with_key(&it.key.0)?.name.clone(), it.latency_ms))).collect()
+}

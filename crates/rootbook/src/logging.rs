@@ -1,0 +1,46 @@
+//! The log of a command that keeps running: one line an event, on standard error.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
+use tracing_subscriber::fmt::format::debug_fn;
+
+use crate::output::{Output, harmless};
+
+#[derive(Args)]
+pub struct LogFlag {
+    /// Which events to log, such as debug or info,rootbook_feed=debug
+    #[arg(long, value_name = "FILTER", env = "ROOTBOOK_LOG", default_value = "info,openraft=off")]
+    log: String,
+}
+
+impl LogFlag {
+    pub fn start(&self, output: Output) -> Result<()> {
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(&self.log).context("--log")?)
+            .with_writer(stderr)
+            .log_internal_errors(false)
+            .with_ansi(stderr().is_terminal());
+        // A field may quote a peer or a file, which must not be able to start a line of its own.
+        let on_one_line = debug_fn(|line, field, value| {
+            let text = harmless(&format!("{value:?}"));
+            match field.name() {
+                "message" => write!(line, "{text}"),
+                name => write!(line, "{name}={text}"),
+            }
+        });
+        if output.json {
+            logs.json().init()
+        } else {
+            logs.fmt_fields(on_one_line.delimited(" ")).init()
+        }
+        std::panic::set_hook(Box::new(|panic| {
+            let trace = std::backtrace::Backtrace::capture();
+            tracing::error!(%panic, %trace, "a bug stops this process");
+        }));
+        Ok(())
+    }
+}

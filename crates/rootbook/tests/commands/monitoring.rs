@@ -1,0 +1,149 @@
+//! What an operator's tools see of a running cluster, as it works and as it fails.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::shell::{Running, Shell, eventually, own_ports};
+
+const NODES: [&str; 7] =
+    ["ledger-1", "ledger-2", "ledger-3", "prover-1", "relay-1", "auditor-1", "auditor-2"];
+
+struct Watched {
+    shell: Shell,
+    nodes: Vec<Option<Running>>,
+    first_port: u16,
+    monitor_port: u16,
+    _monitor: Running,
+}
+
+impl Watched {
+    fn start() -> Self {
+        let first_port = own_ports();
+        let shell = Shell::with_cluster(&format!(
+            "--provers 1 --relays 1 --auditors 2 --monitor-port {first_port}"
+        ));
+        let nodes = NODES.map(|name| Some(shell.start(&format!("node c/{name}")))).into();
+        NODES.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(0)));
+        let monitor_port = first_port + NODES.len() as u16;
+        let monitor = shell.start(&format!("monitor -c c --listen 127.0.0.1:{monitor_port}"));
+        assert!(monitor.next_line().starts_with("ready"));
+        Self { shell, nodes, first_port, monitor_port, _monitor: monitor }
+    }
+
+    fn stop(&mut self, name: &str) {
+        assert_eq!(self.nodes[place(name)].take().unwrap().stop(Signal::TERM), Some(0));
+    }
+
+    fn own(&self, name: &str, path: &str) -> (u16, String) {
+        get(self.first_port + place(name) as u16, path)
+    }
+
+    fn monitor(&self, path: &str) -> (u16, String) {
+        get(self.monitor_port, path)
+    }
+
+    #[track_caller]
+    fn wait_for(&self, path: &str, sample: &str) {
+        eventually(sample, || self.monitor(path).1.lines().any(|line| line == sample));
+    }
+}
+
+fn place(name: &str) -> usize {
+    NODES.iter().position(|node| *node == name).unwrap()
+}
+
+fn get(port: u16, path: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let request =
+        format!("GET {path} HTTP/1.1\r\nhost: 127.0.0.1:{port}\r\nconnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), body.to_owned())
+}
+
+fn value(metrics: &str, series: &str) -> Option<f64> {
+    metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+}
+
+#[test]
+fn every_role_tells_of_a_batch_on_its_way_to_a_proof() {
+    let watched = Watched::start();
+    let (shell, account) = (&watched.shell, "someone-in-particular");
+    let saved = shell.submit(7, &format!("{account},BTC,1")).json(0);
+    shell.run(&format!("prove -c c {account} BTC")).succeeds();
+
+    for name in NODES {
+        shell.wait_for_node(name, "ready", Some(1));
+        assert_eq!(watched.own(name, "/healthz").0, 200);
+        assert_eq!(watched.own(name, "/readyz").0, 200);
+        assert_eq!(watched.own(name, "/v1/status").0, 404);
+        let metrics = watched.own(name, "/metrics").1;
+        assert_eq!(value(&metrics, "rootbook_batch"), Some(1.0), "{metrics}");
+        for gauge in ["disk_free_bytes", "memory_resident_bytes", "member_sent_bytes_total"] {
+            assert!(value(&metrics, &format!("rootbook_{gauge}")) > Some(0.0), "{name}: {gauge}");
+        }
+        assert!(!metrics.contains(account));
+    }
+    let sum = |names: &[&str], series: &str| -> f64 {
+        names.iter().filter_map(|name| value(&watched.own(name, "/metrics").1, series)).sum()
+    };
+    assert_eq!(sum(&NODES[..3], "rootbook_batch_publish_seconds_count"), 1.0);
+    assert_eq!(sum(&NODES[..3], r#"rootbook_batch_stage_seconds_count{stage="computed"}"#), 3.0);
+    assert_eq!(sum(&NODES[3..], r#"rootbook_batch_age_seconds_count{stage="accepted"}"#), 3.0);
+    assert!(sum(&["prover-1"], "rootbook_proved_entries_total") >= 1.0);
+    for sample in [
+        r#"rootbook_batch_age_seconds_count{stage="cosigned"} 1"#,
+        r#"rootbook_auditor_latency_seconds_count{auditor="auditor-2"} 1"#,
+    ] {
+        watched.wait_for("/nodes/relay-1/metrics", sample);
+    }
+
+    let survey = || serde_json::from_str::<Value>(&watched.monitor("/status.json").1).unwrap();
+    eventually("the survey has the root, cosigned", || {
+        let (survey, root) = (survey(), &saved["root"]);
+        let newest = &survey["roots"][0];
+        (&newest["root"], &newest["id"], &newest["cosigners"]) == (root, &7.into(), &2.into())
+            && survey["latencies_ms"]["auditor-2"].is_u64()
+    });
+    let targets: Vec<Value> = serde_json::from_str(&watched.monitor("/targets").1).unwrap();
+    assert_eq!(Vec::from_iter(targets.iter().map(|it| &it["labels"]["node"])), NODES);
+    assert_eq!(watched.monitor("/nodes/relay-1/reports").0, 404);
+    assert!(shell.run("status -c c").succeeds().contains("batch 1 was cosigned after"));
+}
+
+#[test]
+fn faults_show_in_readiness_metrics_and_a_watched_status() {
+    let mut watched = Watched::start();
+    let watch = watched.shell.start("status -c c --watch --json");
+    watched.shell.write("c/auditor-2/data/evidence", "left by an earlier halt");
+    let state = |node: &str, state: &str| {
+        let role = node.split('-').next().unwrap();
+        format!(r#"rootbook_member_state{{node="{node}",role="{role}",state="{state}"}} 1.0"#)
+    };
+    watched.wait_for("/metrics", &state("auditor-2", "halted"));
+    assert_eq!(watched.own("auditor-2", "/healthz").0, 200);
+    for (code, reason) in
+        [watched.own("auditor-2", "/readyz"), watched.monitor("/nodes/auditor-2/readyz")]
+    {
+        assert!(code == 503 && reason.contains("halted"), "{code} {reason}");
+    }
+
+    // Neither watcher gives up on a roster that somebody is in the middle of editing.
+    watched.shell.write("c/exchange/roster.toml", "[[members");
+    watched.stop("ledger-1");
+    watched.stop("ledger-2");
+    watched.wait_for("/metrics", &state("ledger-1", "down"));
+    watched.wait_for("/metrics", &state("prover-1", "stale"));
+    watched.wait_for("/metrics", "rootbook_cluster_leaders 0.0");
+    assert_eq!(watched.monitor("/nodes/ledger-1/healthz").0, 503);
+    eventually("the last ledger node is not ready", || watched.own("ledger-3", "/readyz").0 == 503);
+    assert_eq!(watched.monitor("/nodes/prover-1/readyz").0, 200);
+    eventually("the watch shows the outage", || {
+        serde_json::from_str::<Value>(&watch.next_line()).unwrap()["nodes"][1]["state"] == "down"
+    });
+}

@@ -1,0 +1,65 @@
+// The status page in Chromium, at the size of a phone and of a desk, as a cluster goes wrong.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { request } from "node:https";
+import { createRequire } from "node:module";
+
+import { BASE_PORT, MONITOR, halt, init, kill, run, survey, until } from "./cluster.mjs";
+
+const { chromium } = createRequire(new URL("../../clients/typescript/", import.meta.url))("playwright-core");
+const MARKUP = `<img src=x onerror="document.title='run'"><b>${"unbroken".repeat(12)}</b>`;
+
+/** Auditors are outsiders, and choose the text of their own reports. */
+function reportAs(auditor, detail) {
+  const [ca, cert, key] = ["ca", "cert", "key"].map((name) => readFileSync(`c/${auditor}/${name}.pem`));
+  const relay = `https://127.0.0.1:${BASE_PORT + 7}/v1/reports`;
+  request(relay, { method: "POST", ca, cert, key }).end(JSON.stringify({ state: "halted", detail }));
+}
+
+init();
+await run();
+const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({ executablePath });
+const page = await browser.newPage();
+const [asked, errors] = [new Set(), []];
+page.on("request", (call) => asked.add(new URL(call.url()).host));
+page.on("pageerror", (error) => errors.push(error));
+await page.goto(`http://${MONITOR}/`);
+const shows = (id, text) => until(`${id} shows ${text}`, async () => (await page.textContent(id)).includes(text));
+
+async function look(name) {
+  for (const [size, width, colorScheme] of [["phone", 360, "light"], ["desk", 1200, "dark"]]) {
+    await page.setViewportSize({ width, height: 740 });
+    await page.emulateMedia({ colorScheme });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+    if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/${name}-${size}.png`, fullPage: true });
+  }
+}
+
+await until("a dozen batches are published", async () => (await survey()).batch > 12);
+await shows("#roots", (await survey()).roots[0].root);
+await shows("#verdict", "All is well");
+await until("each auditor has a latency", async () => {
+  const latencies = await page.locator("#auditors .latency").allTextContents();
+  return latencies.length === 6 && latencies.every((text) => /^[\d.]+ m?s$/.test(text));
+});
+await look("well");
+
+halt("auditor-2");
+kill("auditor-3");
+kill("prover-2");
+await shows("#troubles", "auditor-3 is down");
+reportAs("auditor-3", MARKUP);
+await shows("#auditors", MARKUP);
+await shows("#verdict", "auditor-2 is halted");
+await shows("#troubles", "prover-2 is down");
+assert.equal(await page.locator("img, b").count(), 0);
+await look("faults");
+
+kill("monitor");
+await shows("#verdict", "The monitor does not answer");
+assert.deepEqual([[...asked], errors], [[MONITOR], []]);
+await browser.close();
+process.exit(0);
