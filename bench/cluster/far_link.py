@@ -1,7 +1,7 @@
 """A long link, for kernels without netem. Run it as root in a network namespace of its own.
 
-Whatever is sent to 10.9.0.2 comes back, later, as if from there. So dialling 10.9.0.2 reaches this
-same machine over the link. Usage: far_link.py ROUND_TRIP_MS MBIT_S
+Whatever is sent to 10.9.N.2 comes back, later, as if from there. So dialling 10.9.N.2 reaches this
+same machine over the link. Usage: far_link.py ROUND_TRIP_MS MBIT_S [N]
 """
 
 import collections
@@ -17,10 +17,12 @@ TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 QUEUE_S = 0.05
 
 delay_s, bytes_per_s = float(sys.argv[1]) / 2000, float(sys.argv[2]) * 1e6 / 8
+number = sys.argv[3] if len(sys.argv) > 3 else "0"
+name = f"far{number}"
 tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", b"far", IFF_TUN_NO_PI))
-subprocess.run(["ip", "address", "add", "10.9.0.1/24", "dev", "far"], check=True)
-subprocess.run(["ip", "link", "set", "far", "txqueuelen", "10000", "up"], check=True)
+fcntl.ioctl(tun, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN_NO_PI))
+subprocess.run(["ip", "address", "add", f"10.9.{number}.1/24", "dev", name], check=True)
+subprocess.run(["ip", "link", "set", name, "txqueuelen", "10000", "up"], check=True)
 
 in_flight: collections.deque[tuple[float, bytes]] = collections.deque()
 free_at = 0.0

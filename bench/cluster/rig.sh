@@ -20,7 +20,7 @@ sysctl -q net.ipv4.tcp_tw_reuse=1 net.ipv4.ip_local_port_range="10000 65000"
 scratch=$(mktemp -d)
 cluster=$scratch/cluster
 declare -A pids
-trap 'kill -KILL "${pids[@]}" 2>/dev/null; wait 2>/dev/null; rm -r "$scratch"' EXIT
+trap 'exec 2>/dev/null; kill -KILL "${pids[@]}"; wait; rm -r "$scratch"' EXIT
 
 # found [flags of `bench init`]
 found() {
@@ -69,4 +69,13 @@ load() {
 # The processor time that a node has used, in milliseconds.
 busy_ms() {
     awk -v tick="$(getconf CLK_TCK)" '{ print ($14 + $15) * 1000 / tick }' "/proc/${pids[$1]}/stat"
+}
+
+# brief: a line of the figures that matter, from the JSON report on standard input.
+brief() {
+    jq -r 'def times(of): [.[of + "_p50_ms", of + "_p99_ms", of + "_max_ms"] // 0]
+            | map(. * 10 | round / 10) | join("/");
+        "root \(times("published")) cosigned \(times("cosigned")) proof \(times("proof"))"
+        + " late \(.late_roots) backlog \(.backlog_max) stale \(.stale_proofs)"
+        + " failed \(.failed_proofs) wrong \(.wrong)"'
 }

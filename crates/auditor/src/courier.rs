@@ -106,11 +106,13 @@ impl Courier {
         let mut cosignatures = self.outbox.cosignatures.clone();
         let repost_period = Duration::from_millis(self.outbox.settings.repost_ms.max(1));
         let mut repost_at = Instant::now() + repost_period;
+        // A shared pool may have no connection idle, and a new one costs two round trips.
+        let hub = self.hub.dedicated();
         let mut delivered = None;
         loop {
             let mut unsent = Vec::from_iter(cosignatures.borrow_and_update().iter().copied());
             unsent.retain(|cosignature| Some(cosignature.batch) > delivered);
-            if is_worth_repeating(post_cosignatures(&self.hub, &unsent).await) {
+            if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
                 delivered = None;
                 sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
                 continue;

@@ -23,6 +23,9 @@ pub struct Status {
     /// Whether somebody has vouched, since it started, that its history is not an old one.
     #[serde(default = "is_taken_as_witnessed")]
     pub witnessed: bool,
+    /// To other members, since the node started.
+    #[serde(default)]
+    pub sent_bytes: u64,
     /// The newest batches first.
     pub timings: Vec<BatchTimings>,
 }
@@ -64,6 +67,7 @@ pub fn status(node: &Node) -> Status {
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed: node.witnesses.have_vouched(),
+        sent_bytes: node.transport.vitals().sent_bytes(),
         timings: node.timings.batches(),
     }
 }

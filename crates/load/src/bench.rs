@@ -18,7 +18,7 @@ use crate::exchange::Exchange;
 use crate::local::{Interrupt, Local, Scratch, found};
 use crate::report::Report;
 use crate::run::{Load, Run};
-use crate::stages::{Stages, Survey};
+use crate::stages::{Sent, Stages, Survey};
 use crate::usage::{Meter, Usage};
 
 #[derive(clap::Subcommand, Debug)]
@@ -66,6 +66,7 @@ struct Summary {
     #[serde(flatten)]
     report: Report,
     stages_ms: Stages,
+    sent_bytes_a_batch: Option<Sent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     usage: Option<Usage>,
 }
@@ -121,7 +122,9 @@ impl ClusterBench {
             writeln!(out, "{}", serde_json::to_string(&summary)?)?;
         } else {
             summary.usage.iter().try_for_each(|usage| write!(out, "\n{usage}"))?;
-            write!(out, "\n{}\n{}", summary.stages_ms, summary.report)?;
+            write!(out, "\n{}", summary.stages_ms)?;
+            summary.sent_bytes_a_batch.iter().try_for_each(|sent| write!(out, "{sent}"))?;
+            write!(out, "\n{}", summary.report)?;
         }
         Ok(if summary.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -172,9 +175,9 @@ impl ClusterBench {
         }
         let usage = meter.map(|meter| meter.read());
         survey.ask().await;
-        let stages_ms = survey.stages();
+        let (stages_ms, sent_bytes_a_batch) = (survey.stages(), survey.sent_a_batch());
         let report = run.finish().await;
         local.map_or(Ok(()), Local::check_running)?;
-        Ok(Summary { report, stages_ms, usage })
+        Ok(Summary { report, stages_ms, sent_bytes_a_batch, usage })
     }
 }

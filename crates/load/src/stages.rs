@@ -1,9 +1,10 @@
-//! Where a batch's time goes inside the ledger, as its nodes saw it.
+//! Where a batch's time goes inside the ledger, and what it costs in bytes, as its nodes saw it.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use indicatif::DecimalBytes;
 use rootbook_ledger::{Stage, Status};
 use rootbook_wire::{Role, Transport};
 use serde::Serialize;
@@ -24,17 +25,29 @@ pub struct Stages {
     slowest: BTreeMap<Stage, f64>,
 }
 
+/// All that ledger nodes sent to other members during a run, over its batches.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sent {
+    /// By whichever node was leading.
+    leader: u64,
+    all_ledger_nodes: u64,
+}
+
 /// What the ledger nodes have said of the batches after some batch.
 pub struct Survey {
     transport: Transport,
     after: u64,
     /// Microseconds, by batch and node.
     timings: BTreeMap<(u64, String), BTreeMap<Stage, u64>>,
+    /// Each node's count, when it last answered.
+    counted_bytes: BTreeMap<String, u64>,
+    sent: Sent,
 }
 
 impl Survey {
     pub fn new(transport: Transport, after: u64) -> Self {
-        Self { transport, after, timings: BTreeMap::new() }
+        let sent = Sent { leader: 0, all_ledger_nodes: 0 };
+        Self { transport, after, timings: BTreeMap::new(), counted_bytes: BTreeMap::new(), sent }
     }
 
     pub async fn keep_asking(&mut self) -> ! {
@@ -50,10 +63,24 @@ impl Survey {
         let asking =
             peers.iter().map(|peer| peer.get("/v1/status").timeout(TIMEOUT).json::<Status>());
         for status in futures::future::join_all(asking).await.into_iter().flatten() {
+            if let Some(before) =
+                self.counted_bytes.insert(status.node.name.clone(), status.sent_bytes)
+            {
+                // A restart sets the count back to nothing.
+                let since = status.sent_bytes.checked_sub(before).unwrap_or(status.sent_bytes);
+                self.sent.all_ledger_nodes += since;
+                self.sent.leader += if status.node.leader { since } else { 0 };
+            }
             for timed in status.timings.into_iter().filter(|timed| timed.batch > self.after) {
                 self.timings.insert((timed.batch, status.node.name.clone()), timed.stages_us);
             }
         }
+    }
+
+    pub fn sent_a_batch(&self) -> Option<Sent> {
+        let batches = self.timings.last_key_value()?.0.0 - self.after;
+        let Sent { leader, all_ledger_nodes } = self.sent;
+        Some(Sent { leader: leader / batches, all_ledger_nodes: all_ledger_nodes / batches })
     }
 
     pub fn stages(&self) -> Stages {
@@ -85,5 +112,12 @@ impl fmt::Display for Stages {
             }
         }
         Ok(())
+    }
+}
+
+impl fmt::Display for Sent {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [leader, all] = [self.leader, self.all_ledger_nodes].map(DecimalBytes);
+        writeln!(out, "Sent      {leader} a batch by the leader, {all} by all ledger nodes")
     }
 }

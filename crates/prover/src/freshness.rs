@@ -26,6 +26,7 @@ const FAILURES_BEFORE_GIVING_UP: u32 = 2;
 /// A question outlives its round, so that a slow node keeps its connection.
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
+const TIMER_TICK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -97,8 +98,8 @@ impl Freshness {
             while !self.needs_round() {
                 self.wanted.notified().await;
             }
-            // Timers round up to the millisecond, even for a time that has just passed.
-            if Instant::now() < due {
+            // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
+            if Instant::now() + TIMER_TICK < due {
                 sleep_until(due).await;
             }
             let servers = transport.roster().with_role(Role::Prover).count();

@@ -67,7 +67,7 @@ pub struct RoundSettings {
 
 impl Default for RoundSettings {
     fn default() -> Self {
-        let per_s = const { NonZero::new(1_000).unwrap() };
+        let per_s = const { NonZero::new(10_000).unwrap() };
         let cluster_per_s = const { NonZero::new(10_000).unwrap() };
         Self { per_s, cluster_per_s, timeout_ms: 500 }
     }

@@ -44,10 +44,12 @@ pub(crate) fn mutual(
 }
 
 pub(crate) fn public_server(chain: &str, key: &str) -> Result<TlsAcceptor, CredentialError> {
-    let server = server_builder()
+    let mut server = server_builder()
         .with_no_client_auth()
         .with_single_cert(certificates(chain)?, private_key(key)?)
         .map_err(CredentialError::of("the certificate"))?;
+    // Tickets cost every handshake, and in a crowd their sessions are forgotten in milliseconds.
+    server.send_tls13_tickets = 0;
     Ok(Arc::new(server).into())
 }
 

@@ -1,5 +1,6 @@
 //! The rule against mock ledger nodes, whose answers a test sets, holds back or refuses.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -11,6 +12,8 @@ use tokio_util::sync::CancellationToken;
 use self::Mood::{Answering, Delayed, Refusing};
 use super::*;
 
+/// Fewer than a test's sockets allow, so that the limit shows.
+const ROUNDS_PER_S: NonZero<u32> = NonZero::new(1_000).unwrap();
 /// For rounds that must succeed, however busy the machine.
 const LONG: Duration = Duration::from_secs(60);
 /// For rounds that must fail.
@@ -77,7 +80,7 @@ impl Fixture {
         let (held, watched) = watch::channel(Some(held));
         let freshness = Arc::new(Freshness::default());
         let timeout_ms = timeout.as_millis() as u64;
-        let settings = RoundSettings { timeout_ms, ..RoundSettings::default() };
+        let settings = RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
         let holder = freshness.clone();
         tokio::spawn(async move { holder.hold_rounds(transport, watched, settings).await });
         Self { nodes: started, held, freshness }
@@ -214,7 +217,7 @@ async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
     for _ in 0..102 {
         fixture.freshness.verdict().await;
     }
-    let settings = RoundSettings::default();
-    assert!(start.elapsed() >= 100 * settings.period(1));
-    assert_eq!([2, 10, 50].map(|servers| settings.period(servers).as_millis()), [1, 1, 5]);
+    assert!(start.elapsed() >= Duration::from_secs(100) / ROUNDS_PER_S.get());
+    let period_us = |servers| RoundSettings::default().period(servers).as_micros();
+    assert_eq!([2, 10, 50].map(period_us), [200, 1_000, 5_000]);
 }
