@@ -11,6 +11,7 @@ use rootbook_host::{Clock, Disk, Gauge, Host};
 use rootbook_protocol::{Cosignature, SliceRange};
 use rootbook_replica::Reader;
 use rootbook_wire::{Peer, Transport};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::schedule::Schedule;
@@ -28,6 +29,7 @@ pub struct Keeper {
     pub(super) range: Option<SliceRange>,
     /// Whether the folder may hold files of a batch that is not pinned.
     pub(super) needs_sweep: AtomicBool,
+    pub(super) to_scrub: Notify,
     reader: Reader,
     board: Board,
     clock: Arc<dyn Clock>,
@@ -49,8 +51,20 @@ impl Keeper {
         let past = Past::on(&host, transport, pins.0.trust.clone(), feed);
         let (needs_sweep, wanted) = (AtomicBool::new(true), Mutex::default());
         let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
-        let clock = host.clock;
-        Self { pins, past, settings, range, needs_sweep, reader, board, clock, failing, wanted }
+        let (clock, to_scrub) = (host.clock, Notify::new());
+        Self {
+            pins,
+            past,
+            settings,
+            range,
+            needs_sweep,
+            to_scrub,
+            reader,
+            board,
+            clock,
+            failing,
+            wanted,
+        }
     }
 
     /// Runs until it is dropped.
@@ -122,6 +136,10 @@ impl Keeper {
         };
         let pin = self.pins.in_background(find).await;
         let pin = self.pins.0.pins.lock().entry(pin.batch()).or_insert(pin).clone();
+        if !pin.state().written.is_empty() {
+            // Whatever took its front may have harmed these too.
+            self.to_scrub.notify_one();
+        }
         self.pins.0.to_write.notify_one();
         pin
     }

@@ -106,7 +106,7 @@ impl Keeper {
                     }
                 }
             }
-            sleep(pause(self.settings.scrub_pause_ms)).await;
+            let _ = timeout(pause(self.settings.scrub_pause_ms), self.to_scrub.notified()).await;
         }
     }
 
