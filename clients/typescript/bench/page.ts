@@ -49,7 +49,7 @@ function median(values: number[]): string {
 try {
   await cluster.settle();
   for (const count of [1, 10, 1_000]) {
-    const link = cluster.link("whale", { assets: assets.slice(0, count).join() });
+    const link = cluster.link("whale", ...assets.slice(0, count));
     const runs = [];
     while (runs.length < RUNS) runs.push(await timeLink(link));
     const [walls, cpus] = [runs.map(({ wallMs }) => wallMs), runs.map(({ cpuMs }) => cpuMs)];

@@ -89,8 +89,8 @@ export class Cluster {
     return succeed(["key", "-c", this.folder, account]).trim();
   }
 
-  link(account: string, fields: Record<string, string> = {}): string {
-    return `${this.url}#${new URLSearchParams({ account, key: this.key(account), ...fields }).toString()}`;
+  link(account: string, ...assets: string[]): string {
+    return succeed(["link", "-c", this.folder, account, ...assets]).trim();
   }
 
   receipt(account: string, ...assets: string[]): string {

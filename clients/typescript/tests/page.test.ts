@@ -13,6 +13,7 @@ const HOSTILE = `<img src=x onerror=alert(1)>"&=+# \u202Egnp.é${"W".repeat(70)}
 const HOSTILE_AS_SHOWN = HOSTILE.replace("\u202E", "‹U+202E›");
 const LARGEST = "340282366920938463463.374607431768211455";
 const MANY = Array.from({ length: 1_000 }, (_, index): Row => ["whale", `A${index}`, `${index}.5`]);
+const MANY_ASSETS = MANY.map(([, asset]) => asset);
 const KIM = [
   ["BTC", "0.5"],
   ["USDT", "1250.75"],
@@ -27,7 +28,7 @@ const cluster = new Cluster(
 after(() => Promise.all([browser.close(), cluster.close()]));
 await cluster.settle();
 
-const link = cluster.link("kim", { assets: "BTC,usdt,ETH" });
+const link = cluster.link("kim", "BTC", "usdt", "ETH");
 const proofKey = cluster.key("kim").slice(8, 72);
 const scratch = (name: string) => join(cluster.scratch, name);
 
@@ -100,7 +101,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
       groups: [HOSTILE],
     }));
     const own = cluster.write("<b>trust.json", { ...trust, auditors, require: [{ at_least: 6, group: HOSTILE }] });
-    await visit.open(cluster.link(HOSTILE, { assets: "W".repeat(20) }));
+    await visit.open(cluster.link(HOSTILE, "W".repeat(20)));
     assert.equal(await visit.choose("your own trust file", own), "Your balance is in the books");
     assert.deepEqual(await visit.balances(), [["W".repeat(20), LARGEST]]);
     assert.equal(await visit.text(".account"), `Account ${HOSTILE_AS_SHOWN}`);
@@ -167,7 +168,7 @@ test("a link with no assets asks for them, and a second link in the same tab rep
   const absence = verified(await visit.save("Save receipt with proof key", scratch("absence.json")));
   assert.deepEqual([absence.asset, absence.balance], ["DOGE", null]);
 
-  await visit.open(cluster.link("whale", { assets: MANY.map(([, asset]) => asset).join() }));
+  await visit.open(cluster.link("whale", ...MANY_ASSETS));
   await visit.page.getByText("988 more assets").waitFor();
   assert.deepEqual(
     await visit.balances(),
@@ -254,7 +255,7 @@ test("a faulty link is explained, and nothing is asked", async (t) => {
     link.replace(proofKey, "0".repeat(64)),
     link.replace("key=", "k="),
     `${link}&batch=-1`,
-    cluster.link("kim", { assets: ["BTC", ...MANY.map(([, asset]) => asset)].join() }),
+    `${link},${MANY_ASSETS.join()}`,
     cluster.key("kim"),
   ]) {
     await visit.paste(faulty);
