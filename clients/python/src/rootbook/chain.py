@@ -23,7 +23,7 @@ class Chain:
     def hold(self, header: SignedHeader) -> None:
         self._held[header.batch] = header
         self._held.pop(header.batch - _HEADERS_HELD, None)
-        self.keyring = self.keyring.with_key(header.next_key)
+        self.keyring = self.keyring.after(header)
 
 
 def check_link(a: SignedHeader, b: SignedHeader) -> None:

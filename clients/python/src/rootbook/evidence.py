@@ -106,7 +106,7 @@ def verify_evidence(keyring: Keyring, evidence: bytes) -> str:
 
 def _check_neighbours(keyring: Keyring, a: SignedHeader, b: SignedHeader) -> None:
     keyring.check_header(a)
-    keyring.with_key(a.next_key).check_header(b)
+    keyring.after(a).check_header(b)
     require(b.batch == a.batch + 1, "the batches are not in a row")
 
 

@@ -1,6 +1,6 @@
 """Which of the ledger's keys are trusted, and for which batches (spec section 6)."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from .certificates import Certificate
@@ -13,6 +13,7 @@ from .signatures import key_id, signature_holds
 class LedgerKey:
     key: bytes
     last_batch: int | None = None
+    certifies: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,13 +21,25 @@ class Keyring:
     ledger: bytes
     keys: tuple[LedgerKey, ...]
 
-    def with_key(self, key: bytes) -> "Keyring":
+    def after(self, header: SignedHeader) -> "Keyring":
+        """The keyring once a trusted header has introduced its `next_key`."""
+        # A thief can date a header as they please, so a retired key names no successor.
+        if any(known.last_batch is not None for known in self._with_id(header.key_id)):
+            return self
+        return self._with_key(header.next_key)
+
+    def _with_key(self, key: bytes) -> "Keyring":
         # A listed key keeps its last_batch, or a stolen key could lift its own limit.
         if any(known.key == key for known in self.keys):
             return self
         return Keyring(self.ledger, (*self.keys, LedgerKey(key)))
 
-    def after_handovers(self, handovers: Iterable[SignedHeader]) -> "Keyring":
+    def after_handovers(
+        self,
+        handovers: Iterable[SignedHeader],
+        is_confirmed: Callable[[bytes], bool] = lambda _: False,
+    ) -> "Keyring":
+        """`is_confirmed` says of a key that auditors vouch for it, whoever handed over to it."""
         keyring, last_batch = self, -1
         for handover in handovers:
             require(handover.is_handover, "a header among the handovers is not one")
@@ -34,7 +47,9 @@ class Keyring:
             last_batch = handover.batch
             if keyring._with_id(handover.key_id):
                 keyring.check_header(handover)
-                keyring = keyring.with_key(handover.next_key)
+                keyring = keyring.after(handover)
+                if is_confirmed(handover.next_key):
+                    keyring = keyring._with_key(handover.next_key)
         return keyring
 
     def check_header(self, header: SignedHeader) -> None:
@@ -52,7 +67,8 @@ class Keyring:
         require(certificate.ledger == self.ledger, "the certificate is of another ledger")
         require(
             any(
-                signature_holds(known.key, certificate.message, certificate.signature)
+                known.certifies
+                and signature_holds(known.key, certificate.message, certificate.signature)
                 for known in self._with_id(certificate.key_id)
             ),
             "the certificate is not signed by a trusted key",

@@ -5,13 +5,12 @@ from dataclasses import dataclass
 
 from . import entries
 from .amounts import format_amount, parse_amount
+from .attested import verify_attested
 from .certificates import Certificate
-from .cosignatures import Cosignature
 from .errors import require
-from .headers import SignedHeader
 from .keyring import Keyring
 from .proofs import verify_proof
-from .strict_json import array, boolean, fields, hex_bytes, parse, text, u64
+from .strict_json import boolean, fields, hex_bytes, parse, text, u64
 from .trust import Trust
 from .wire import decode, digest
 
@@ -62,7 +61,8 @@ def verify_receipt(trust: Trust, document: object) -> VerifiedReceipt:
         "reveals_proof_key must be true exactly for an absence",
     )
 
-    header, keyring, cosigners = _check_attested_header(trust, receipt)
+    attested = verify_attested(trust, receipt)
+    header, keyring, cosigners = attested.header, attested.keyring, attested.cosigners
     require(u64(receipt["batch"]) == header.batch, "the batch is not the header's")
     require(hex_bytes(receipt["root"]) == header.post_root, "the root is not the header's")
 
@@ -84,20 +84,6 @@ def verify_receipt(trust: Trust, document: object) -> VerifiedReceipt:
     return VerifiedReceipt(
         account.decode(), asset.decode(), units, header.batch, header.post_root, cosigners
     )
-
-
-def _check_attested_header(
-    trust: Trust, receipt: Mapping[str, object]
-) -> tuple[SignedHeader, Keyring, int]:
-    keyring = trust.keyring.after_handovers(
-        decode(SignedHeader.read, hex_bytes(item)) for item in array(receipt["handovers"])
-    )
-    header = decode(SignedHeader.read, hex_bytes(receipt["header"]))
-    keyring.check_header(header)
-    cosignatures = [
-        decode(Cosignature.read, hex_bytes(item)) for item in array(receipt["cosignatures"])
-    ]
-    return header, keyring, trust.check_cosignatures(header, cosignatures)
 
 
 def _certified_proof_key(keyring: Keyring, receipt: Mapping[str, object], account: bytes) -> bytes:

@@ -89,8 +89,10 @@ def _last_batch(entry: Mapping[str, object]) -> int | None:
 
 
 def _ledger_key(value: object) -> LedgerKey:
-    entry = fields(value, {"key"}, {"last_batch"})
-    return LedgerKey(hex_bytes(entry["key"], 32), _last_batch(entry))
+    entry = fields(value, {"key"}, {"last_batch", "certifies"})
+    last_batch, certifies = _last_batch(entry), boolean(entry.get("certifies", True))
+    require(certifies or last_batch is not None, "a stolen key needs a last_batch")
+    return LedgerKey(hex_bytes(entry["key"], 32), last_batch, certifies)
 
 
 def _auditor(value: object) -> TrustedAuditor:
