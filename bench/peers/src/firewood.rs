@@ -55,9 +55,7 @@ impl System for Firewood {
 
     /// In path order, or each of the load's revisions would hold a copy of most of the tree.
     fn load(&mut self, entries: u64) -> Result<()> {
-        crate::in_path_order(entries)
-            .chunks(1 << 20)
-            .try_for_each(|part| self.commit(&part.into()).map(drop))
+        self.load_in_path_order(entries, 1 << 20)
     }
 
     fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {

@@ -12,7 +12,7 @@ use jmt::storage::{LeafNode, Node, NodeKey, TreeReader};
 use jmt::{KeyHash, OwnedValue, Sha256Jmt, Version};
 use rocksdb::{BlockBasedOptions, Cache, DB, Options, WriteBatch, WriteOptions};
 
-use crate::{Setup, System, by_path, in_path_order, path};
+use crate::{Setup, System, by_path, path};
 
 pub struct Jmt {
     db: DB,
@@ -71,9 +71,7 @@ impl System for Jmt {
     }
 
     fn load(&mut self, entries: u64) -> Result<()> {
-        in_path_order(entries)
-            .chunks(1 << 18)
-            .try_for_each(|part| self.commit(&part.into()).map(drop))
+        self.load_in_path_order(entries, 1 << 18)
     }
 
     fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {

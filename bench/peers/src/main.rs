@@ -88,6 +88,14 @@ trait System {
         Ok(())
     }
 
+    /// For trees that would otherwise rewrite most of their pages with every step.
+    fn load_in_path_order(&mut self, entries: u64, step: usize) -> Result<()> {
+        use rayon::prelude::*;
+        let mut updates: Vec<_> = (0..entries).into_par_iter().map(genesis).collect();
+        updates.par_sort_by_cached_key(|update| path(&update.key));
+        updates.chunks(step).try_for_each(|part| self.commit(&part.into()).map(drop))
+    }
+
     fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing>;
 
     /// Pruning or folding that follows a batch. It counts as CPU and writes, not as latency.
@@ -198,12 +206,4 @@ fn run(args: &Args, name: Name, system: &mut dyn System) -> Result<()> {
         println!("{name:9} {}", fields.join("  "));
     }
     Ok(())
-}
-
-/// The whole of genesis, for systems that load far faster in order.
-fn in_path_order(entries: u64) -> Vec<Update> {
-    use rayon::prelude::*;
-    let mut updates: Vec<_> = (0..entries).into_par_iter().map(genesis).collect();
-    updates.par_sort_by_cached_key(|update| path(&update.key));
-    updates
 }

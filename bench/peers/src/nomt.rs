@@ -34,6 +34,10 @@ impl System for Nomt {
         (20, 40)
     }
 
+    fn load(&mut self, entries: u64) -> Result<()> {
+        self.load_in_path_order(entries, 1 << 20)
+    }
+
     fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {
         let start = Instant::now();
         let write = |(path, value): (Key, Option<[u8; 24]>)| {
