@@ -44,6 +44,10 @@ impl Node {
         Ok(Self { config, folder, absent_voters: Vec::new(), wrap_host: |_, real| Ok(real) })
     }
 
+    pub fn role(&self) -> Role {
+        self.config.role
+    }
+
     /// For fault tests. No configuration leads here.
     pub fn with_wrapped_host(self, wrap_host: WrapHost) -> Self {
         Self { wrap_host, ..self }

@@ -1,6 +1,6 @@
 //! The list of assets, which lets a record name its asset in two bytes.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use crate::codec::{preamble, require};
 use crate::{Asset, DecodeError, Digest, Encoded, Reader};
@@ -15,7 +15,8 @@ pub type AssetIndex = u16;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AssetList {
     names: Vec<Asset>,
-    indexes: BTreeMap<Asset, AssetIndex>,
+    /// Looked up for every row of a batch, and never iterated.
+    indexes: HashMap<Asset, AssetIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

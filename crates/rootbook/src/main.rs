@@ -1,5 +1,6 @@
 //! The `rootbook` command. `docs/commands.md` is its manual.
 
+mod allocator;
 mod commands;
 mod listing;
 mod logging;
@@ -15,9 +16,6 @@ use commands::{auditor, books, check, explain, prove, prover, run, signing_key, 
 use commands::{backup, can_stop, certificates};
 use commands::{issue, past, reconcile, spool};
 use output::Output;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Not the customary 2, which from `submit` means that the outcome is unknown.
 const USAGE_ERROR: u8 = 64;

@@ -7,9 +7,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use rootbook_cluster::{Cluster, Supervisor, stop_signal};
+use rootbook_wire::Role;
 use serde_json::json;
 
 use super::ClusterFlag;
+use crate::allocator;
 use crate::logging::LogFlag;
 use crate::output::{Output, counted, note};
 
@@ -97,6 +99,9 @@ impl Node {
         if self.settings {
             let settings = node.settings()?;
             return output.print(&settings, &settings);
+        }
+        if matches!(node.role(), Role::Ledger | Role::Prover) {
+            allocator::keep_freed_memory();
         }
         self.log.start(output)?;
         node.without_voters(self.absent.clone())?.run()?;

@@ -1,0 +1,35 @@
+//! The process's allocator, and how soon it gives memory back.
+
+use std::ffi::c_long;
+
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay` in `mimalloc.h`, which the bindings leave unnamed.
+const PURGE_DELAY: mi_option_t = 15;
+/// One batch in 600 then meets fresh pages, which is outside the 99th percentile.
+const KEEP_FREED_MS: c_long = 300_000;
+
+/// By default, all free memory goes back to the system every second, and the next batch waits for
+/// it to be mapped and zeroed again. `MIMALLOC_PURGE_DELAY` overrides this. Call it before
+/// starting any thread.
+#[allow(unsafe_code)]
+pub fn keep_freed_memory() {
+    // SAFETY: it sets one entry of a table, after checking the index, and no other thread reads it.
+    unsafe { mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only that option starts at 1,000, so this fails if a new release renumbers it.
+    #[test]
+    #[allow(unsafe_code)]
+    fn the_option_is_the_purge_delay() {
+        // SAFETY: it reads one entry of a table that no test writes.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) }, 1_000);
+    }
+}
