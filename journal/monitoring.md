@@ -46,3 +46,9 @@ aws-lc's ciphers and take everything that draws random numbers from `ring`. It c
 from rustls: that provider has no post-quantum key exchange. Members agree on X25519MLKEM768 today, and their
 traffic holds every balance. That is worth more than some milliseconds a command, so the change was dropped, and
 the install line sets the variable.
+Without it `status` took 42 to 71 ms of CPU, in six runs of a build installed that way.
+
+## What the tests found
+
+- Two faults in `[public]` named their field and not their file. The test asks for both.
+- On a phone, one figure's label wrapped and pushed its number out of line with its neighbour's.

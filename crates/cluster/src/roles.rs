@@ -55,7 +55,7 @@ impl Part {
                     settings.replica.slices == slices,
                     "`settings.replica.slices`: a proof server's range goes in the roster, which others route by"
                 );
-                Self::Prover(public.exposure(folder)?, settings)
+                Self::Prover(public.exposure(folder).with_context(|| in_config(folder))?, settings)
             }
             (Role::Relay, ..) => Self::Relay(settings(folder, config)?),
             (_, _, Some(form)) => {
@@ -118,6 +118,9 @@ fn settings<T: Default + Serialize + DeserializeOwned>(
     }
     let mut table = Table::try_from(T::default())?;
     overlay(&mut table, &config.settings);
-    let place = || format!("in {}", folder.file(folder::CONFIG).display());
-    fields::from_settings(table).with_context(place)
+    fields::from_settings(table).with_context(|| in_config(folder))
+}
+
+fn in_config(folder: &Folder) -> String {
+    format!("in {}", folder.file(folder::CONFIG).display())
 }
