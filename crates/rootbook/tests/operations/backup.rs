@@ -1,0 +1,177 @@
+//! Backups, and every way in which a restore could sign a second header for a batch.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::shell::{Ran, Shell};
+use crate::site::{LEDGERS, SMALL, Site};
+
+fn back_up(site: &Site) -> u64 {
+    site.shell.run("backup -c c b --json").json(0)["batch"].as_u64().unwrap()
+}
+
+fn restore(site: &Site, flags: &str) -> Ran {
+    site.shell.run(&format!("restore -c c b --json {flags}"))
+}
+
+/// A backup of batch 1, and a cluster that is level at batch 3.
+fn with_stale_backup() -> Site {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    assert_eq!(back_up(&site), 1);
+    site.pay(2);
+    site.wait_until_level();
+    site
+}
+
+fn resume(site: &Site, flags: &str) {
+    assert_eq!(restore(site, flags).json(0)["batch"], site.saved());
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn a_backup_under_load_is_brought_up_to_date_and_checked_offline() {
+    let site = Site::running(SMALL);
+    let mut first = 0;
+    site.under_load(|| first = back_up(&site));
+    let second = back_up(&site);
+    assert!(first < second && second == site.saved());
+    let root = site.shell.run("status -c c --json").json(0)["root"].clone();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    let shell = &site.shell;
+    assert_eq!(shell.run("backup b --verify --trust c/trust.json --json").json(0)["root"], root);
+    shell.run("backup -c c b").fails_with("no ledger node answers");
+    shell.run("backup -c c c/ledger-1").fails_with("a node's folder");
+
+    let other = Shell::with_cluster(SMALL);
+    shell.write("other.json", other.read("c/trust.json"));
+    shell.run("backup b --verify --trust other.json").fails_with("another ledger");
+    for part in ["segments", "archive"] {
+        let names = shell.list(&format!("b/data/{part}"));
+        let path = |name| shell.path(&format!("b/data/{part}/{name}"));
+        // Without its newest delta, a backup is a sound one of the batch before.
+        for file in names.iter().take(3).map(path) {
+            let whole = fs::read(&file).unwrap();
+            let mut damaged = whole.clone();
+            damaged[whole.len() / 2] ^= 1;
+            fs::write(&file, damaged).unwrap();
+            shell.run("backup b --verify").fails_with("cannot be used");
+            fs::write(&file, whole).unwrap();
+        }
+    }
+    let segment = shell.list("b/data/segments").remove(0);
+    fs::remove_file(shell.path(&format!("b/data/segments/{segment}"))).unwrap();
+    shell.run("backup b --verify").fails_with("missing");
+}
+
+#[test]
+fn a_stale_backup_catches_up_from_the_relay_each_time_it_is_restored() {
+    let site = with_stale_backup();
+    let receipt = site.shell.run("prove -c c kim BTC").succeeds();
+    for old in ["first", "second"] {
+        site.lose_ledger(old);
+        resume(&site, "");
+    }
+    // Ids that were saved before are still known, with their rows.
+    assert_eq!(site.shell.submit(2, "kim,BTC,1").json(0)["batch"], 2);
+    assert_eq!(site.shell.submit(2, "kim,BTC,7").json(1)["outcome"], "rejected");
+    site.shell.pipe(&receipt, "verify - --trust c/trust.json").succeeds();
+}
+
+#[test]
+fn nothing_is_restored_beside_a_ledger_node_that_runs() {
+    let site = with_stale_backup();
+    let roster = site.shell.read("c/exchange/roster.toml");
+    restore(&site, "").fails_with("the ledger is running");
+    ["ledger-1", "ledger-2"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.shell.wait_for_node("ledger-3", "stale", None);
+    restore(&site, "").fails_with("ledger-3 is still running");
+    assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
+    site.stop("ledger-3", Signal::KILL);
+    resume(&site, "");
+}
+
+#[test]
+fn the_old_ledger_comes_back_and_signs_nothing_even_for_an_old_copy_of_the_exchange() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    site.copy("c/exchange", "old/exchange");
+    site.copy("c/trust.json", "old/trust.json");
+    restore(&site, "").json(0);
+    site.shell.run("restore -c old b").fails_with("restored from another copy");
+
+    let old = LEDGERS.map(|name| format!("../old/{name}"));
+    old.iter().for_each(|name| site.start(name));
+    crate::shell::eventually("the old ledger has a leader", || {
+        let status = site.shell.run("status -c old --json").json(0);
+        status["nodes"].as_array().unwrap().iter().any(|node| node["leader"] == true)
+    });
+    for cluster in ["c", "old"] {
+        let line = format!("submit -c {cluster} - --id 4 --timeout 2 --json");
+        site.shell.pipe("account,asset,change\neve,BTC,9\n", &line).json(2);
+    }
+    assert_eq!(site.shell.run("status -c old --json").json(0)["batch"], 3);
+    old.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn a_restore_waits_for_a_relay_that_is_down() {
+    let site = with_stale_backup();
+    site.stop("relay-1", Signal::TERM);
+    site.lose_ledger("old");
+    restore(&site, "--timeout 1").fails_with("no answer from");
+    // Giving up on the relay does not give up on the headers that others hold.
+    restore(&site, "--timeout 1 --absent relay-1,auditor-1").fails_with("would fork");
+    assert!(!site.shell.path("c/ledger-1/data").exists());
+    site.start("relay-1");
+    resume(&site, "");
+}
+
+#[test]
+fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
+    let site = with_stale_backup();
+    site.stop("relay-1", Signal::TERM);
+    site.rename("c/relay-1", "far");
+    site.start("../far");
+    site.wait_until_level();
+    site.shell.wait_for_node("relay-1", "ready", Some(3));
+    site.lose_ledger("old");
+    restore(&site, "--timeout 3").fails_with("Copy the new roster.toml");
+    site.copy("c/exchange/roster.toml", "far/roster.toml");
+    resume(&site, "");
+}
+
+#[test]
+fn a_batch_whose_delta_is_lost_is_never_signed_again_but_can_be_made_from_its_rows() {
+    let site = with_stale_backup();
+    let followers = ["relay-1", "prover-1"];
+    followers.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.pay(1);
+    site.lose_ledger("old");
+    site.start("relay-1");
+    site.start("prover-1");
+    restore(&site, "--timeout 4").fails_with("the exchange knows of batch 4");
+    site.shell.write("wrong.csv", "account,asset,change\nkim,BTC,2\n");
+    restore(&site, "--batch wrong.csv").fails_with("not the rows of batch 4");
+    site.shell.write("right.csv", "account,asset,change\nkim,BTC,1\n");
+    resume(&site, "--batch right.csv");
+}
+
+#[test]
+fn an_old_disk_gives_the_batches_that_no_follower_got() {
+    let site = with_stale_backup();
+    ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.pay(2);
+    site.shell.wait_for_node("ledger-2", "ready", Some(5));
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    for lost in ["c/ledger-1", "c/ledger-3"] {
+        fs::remove_dir_all(site.shell.path(lost)).unwrap();
+    }
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    resume(&site, "");
+    assert!(site.shell.path("c/ledger-2/data.old-1").exists());
+}

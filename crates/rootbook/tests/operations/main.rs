@@ -1,0 +1,11 @@
+//! An operator's routine and emergency tasks, on real processes, with batches and proofs going on.
+
+#[path = "../commands/shell.rs"]
+#[allow(dead_code, reason = "other tests use the rest")]
+mod shell;
+
+mod backup;
+mod rotation;
+mod site;
+mod upgrade;
+mod witnesses;

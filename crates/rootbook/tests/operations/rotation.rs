@@ -1,0 +1,142 @@
+//! Changing keys, certificates and auditors under load.
+
+use std::fs;
+
+use rootbook_wire::{Authority, NodeKey};
+use rustix::process::Signal;
+
+use crate::shell::{Shell, eventually};
+use crate::site::{LEDGERS, SMALL, Site};
+
+fn step(site: &Site, line: &str) -> serde_json::Value {
+    site.shell.run(&format!("{line} -c c --json")).json(0)
+}
+
+#[test]
+fn every_key_and_the_authority_change_with_no_restart() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    fs::create_dir(shell.path("old")).unwrap();
+    site.copy("c/exchange", "old/exchange");
+    site.copy("c/trust.json", "old/trust.json");
+    site.under_load(|| {
+        shell.run("certificates use -c c").fails_with("`certificates add`");
+        assert_eq!(step(&site, "certificates add --authority"), step(&site, "certificates add"));
+        shell.run("certificates retire -c c").fails_with("`certificates use`");
+        // Another change to the roster must not undo the overlap.
+        let key = shell.run("auditor keygen outside --name maker --json").json(0)["key"].clone();
+        step(&site, &format!("auditor enrol --name maker --key {}", key.as_str().unwrap()));
+        assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 6);
+        assert_eq!(step(&site, "certificates retire")["unchecked"], serde_json::json!([]));
+    });
+    site.assert_sound();
+    assert_eq!(shell.read("c/auditor-1/ca.pem").matches("BEGIN").count(), 1);
+    assert_ne!(shell.read("c/auditor-1/ca.pem"), shell.read("old/exchange/ca.pem"));
+    assert!(!shell.read("c/relay-1/roster.toml").contains("second_keys"));
+
+    // The old key is refused, even with the new roster and authority in hand.
+    for file in ["roster.toml", "ca.pem"] {
+        site.copy(&format!("c/exchange/{file}"), &format!("old/exchange/{file}"));
+    }
+    eventually("the old key is shut out", || {
+        shell.run("status -c old --json").json(0)["batch"].is_null()
+    });
+    site.stop("ledger-2", Signal::TERM);
+    site.start("ledger-2");
+    site.assert_sound();
+}
+
+#[test]
+fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
+    let site = Site::running(SMALL);
+    site.stop("relay-1", Signal::TERM);
+    site.copy("c/relay-1", "far");
+    site.start("../far");
+    site.shell.wait_for_node("relay-1", "ready", Some(0));
+    let deliver = |files: &[&str]| {
+        files
+            .iter()
+            .for_each(|file| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}")));
+    };
+    site.under_load(|| {
+        step(&site, "certificates add relay-1 ledger-1");
+        site.shell.run("certificates use -c c").fails_with("relay-1");
+        deliver(&["roster.toml", "ca.pem"]);
+        step(&site, "certificates use");
+        site.shell.run("certificates retire -c c").fails_with("relay-1");
+        deliver(&["key.pem", "cert.pem"]);
+        step(&site, "certificates retire");
+        deliver(&["roster.toml", "ca.pem"]);
+    });
+    site.assert_sound();
+}
+
+#[test]
+fn a_renewed_https_certificate_is_served_and_a_faulty_one_is_not() {
+    let shell = Shell::with_cluster(SMALL);
+    let issue = |name: &str| {
+        let authority = Authority::new(NodeKey::generate());
+        let issued =
+            authority.issue("proofs", &["127.0.0.1".into()], &NodeKey::generate()).unwrap();
+        shell.write(&format!("{name}-ca.pem"), &issued.authority_pem);
+        issued
+    };
+    let (first, second) = (issue("first"), issue("second"));
+    shell.write("c/prover-1/chain.pem", first.certificate_pem);
+    shell.write("c/prover-1/site-key.pem", first.key_pem);
+    let with_https = "[public]\ncertificate = \"chain.pem\"\nkey = \"site-key.pem\"";
+    shell.write(
+        "c/prover-1/node.toml",
+        shell.read("c/prover-1/node.toml").replace("[public]", with_https),
+    );
+    let roster = shell.read("c/exchange/roster.toml");
+    let address = roster.split("http://").nth(1).unwrap().split('"').next().unwrap().to_owned();
+    let site = Site::run_by(crate::site::THIS_BUILD, shell);
+    let shell = &site.shell;
+    shell.write("key", shell.run("key -c c 1001").succeeds());
+    let is_served = |name: &str| {
+        let user = "prove 1001 BTC --trust c/trust.json --proof-key key";
+        shell.run(&format!("{user} --url https://{address} --ca {name}-ca.pem")).code == Some(0)
+    };
+    assert!(is_served("first"));
+
+    shell.write("c/prover-1/chain.pem", second.certificate_pem);
+    eventually("the odd pair is noticed", || shell.read("prover-1.log").contains("is ignored"));
+    assert!(is_served("first"));
+    shell.write("c/prover-1/site-key.pem", second.key_pem);
+    eventually("the new certificate is served", || is_served("second"));
+    assert!(!is_served("first"));
+}
+
+#[test]
+fn an_auditor_and_the_signing_key_are_replaced_and_every_receipt_holds() {
+    let site =
+        Site::running("--provers 1 --relays 1 --auditors 3 --slice-bits 2 --compute-threads 2");
+    let shell = &site.shell;
+    site.copy("c/trust.json", "old-trust.json");
+    let mut receipts = site.under_load(|| {
+        let key = shell.run("auditor keygen outside --name maker --json").json(0)["key"].clone();
+        step(&site, &format!("auditor enrol --name maker --key {}", key.as_str().unwrap()));
+        site.copy("c/maker/.", "outside");
+        site.start("../outside");
+        shell.wait_for_node("maker", "ready", None);
+        step(&site, "auditor revoke --name auditor-3");
+        site.stop("auditor-3", Signal::TERM);
+    });
+    receipts.extend(site.under_load(|| {
+        step(&site, "signing-key add");
+        for name in LEDGERS {
+            shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
+            site.stop(name, Signal::TERM);
+            site.start(name);
+        }
+        shell.wait_for_node("ledger-3", "ready", None);
+        step(&site, "signing-key use");
+        eventually("a batch hands over", || shell.run("signing-key retire -c c").code == Some(0));
+    }));
+    site.assert_sound();
+    shell.pipe(&receipts[0], "verify - --trust old-trust.json").succeeds();
+    for receipt in &receipts {
+        shell.pipe(receipt, "verify - --trust c/trust.json").succeeds();
+    }
+}

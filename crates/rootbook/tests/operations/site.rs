@@ -1,0 +1,167 @@
+//! A cluster whose nodes start and stop one by one, and an exchange that keeps it busy.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::shell::{Shell, eventually};
+
+pub const THIS_BUILD: &str = env!("CARGO_BIN_EXE_rootbook");
+pub const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+/// Four slices, since each costs a few syncs wherever it is copied.
+pub const SMALL: &str = "--provers 1 --relays 1 --auditors 1 --slice-bits 2 --compute-threads 2";
+
+/// Each batch pays kim 1 BTC, so her balance is the batch's number.
+pub struct Site {
+    pub shell: Shell,
+    running: RefCell<BTreeMap<String, Child>>,
+    saved: Cell<u64>,
+}
+
+impl Site {
+    pub fn running(flags: &str) -> Self {
+        Self::run_by(THIS_BUILD, Shell::with_cluster(flags))
+    }
+
+    pub fn run_by(program: impl AsRef<OsStr>, shell: Shell) -> Self {
+        let site = Self { shell, running: RefCell::default(), saved: Cell::new(0) };
+        site.nodes().iter().for_each(|name| site.start_with(&program, name, |_| {}));
+        site.wait_until_level();
+        site
+    }
+
+    pub fn nodes(&self) -> Vec<String> {
+        self.status().iter().map(|node| node["name"].as_str().unwrap().to_owned()).collect()
+    }
+
+    pub fn status(&self) -> Vec<Value> {
+        self.shell.run("status -c c --json").json(0)["nodes"].as_array().unwrap().clone()
+    }
+
+    pub fn start(&self, name: &str) {
+        self.start_with(THIS_BUILD, name, |_| {});
+    }
+
+    /// `name` is a folder, from the cluster folder.
+    pub fn start_with(
+        &self,
+        program: impl AsRef<OsStr>,
+        name: &str,
+        adjust: impl FnOnce(&mut Command),
+    ) {
+        let mut command = Command::new(program);
+        command.arg("node").arg(self.shell.path("c").join(name)).stdin(Stdio::null());
+        let log = self.shell.path(&format!("{}.log", name.replace(['/', '.'], "")));
+        command.stderr(fs::File::options().create(true).append(true).open(log).unwrap());
+        adjust(&mut command);
+        assert!(self.running.borrow_mut().insert(name.into(), command.spawn().unwrap()).is_none());
+    }
+
+    /// Returns the exit code.
+    pub fn stop(&self, name: &str, signal: Signal) -> Option<i32> {
+        let mut child = self.running.borrow_mut().remove(name).unwrap();
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        child.wait().unwrap().code()
+    }
+
+    /// Kills the ledger nodes, and moves their folders to `old/`.
+    pub fn lose_ledger(&self, old: &str) {
+        fs::create_dir(self.shell.path(old)).unwrap();
+        for name in LEDGERS {
+            self.stop(name, Signal::KILL);
+            self.rename(&format!("c/{name}"), &format!("{old}/{name}"));
+        }
+    }
+
+    pub fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.shell.path(from), self.shell.path(to)).unwrap();
+    }
+
+    pub fn copy(&self, from: &str, to: &str) {
+        let paths = [from, to].map(|name| self.shell.path(name));
+        assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+    }
+
+    pub fn saved(&self) -> u64 {
+        self.saved.get()
+    }
+
+    pub fn pay(&self, batches: u64) {
+        (0..batches).for_each(|_| self.saved.set(pay(&self.shell, self.saved())));
+    }
+
+    /// Until each node that runs is ready, at the newest batch.
+    pub fn wait_until_level(&self) {
+        eventually("every node is level", || {
+            let is_awaited =
+                |node: &&Value| self.running.borrow().contains_key(node["name"].as_str().unwrap());
+            let is_level = |node: &Value| node["state"] == "ready" && node["batch"] == self.saved();
+            self.status().iter().filter(is_awaited).all(is_level)
+        });
+    }
+
+    /// Does `task` while batches are saved and proved without a pause, none of which may fail.
+    /// Returns their receipts.
+    pub fn under_load(&self, task: impl FnOnce()) -> Vec<String> {
+        struct Raised<'a>(&'a AtomicBool);
+        impl Drop for Raised<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let (shell, mut saved, is_done) = (&self.shell, self.saved(), &AtomicBool::new(false));
+        let (saved, receipts) = std::thread::scope(|scope| {
+            let exchange = scope.spawn(move || {
+                let mut receipts = Vec::new();
+                loop {
+                    let is_last = is_done.load(Relaxed);
+                    saved = pay(shell, saved);
+                    receipts.push(shell.run("prove -c c kim BTC").succeeds());
+                    if is_last {
+                        return (saved, receipts);
+                    }
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+            });
+            let even_on_a_panic = Raised(is_done);
+            task();
+            drop(even_on_a_panic);
+            exchange.join().unwrap()
+        });
+        self.saved.set(saved);
+        receipts
+    }
+
+    /// Everybody accepts one more batch, and a user can prove it.
+    pub fn assert_sound(&self) {
+        self.pay(1);
+        self.wait_until_level();
+        let receipt = self.shell.run("prove -c c kim BTC").json(0);
+        assert_eq!(receipt["balance"], self.saved().to_string());
+    }
+}
+
+fn pay(shell: &Shell, saved: u64) -> u64 {
+    assert_eq!(shell.submit(saved + 1, "kim,BTC,1").json(0)["batch"], saved + 1);
+    saved + 1
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for (name, mut child) in self.running.take() {
+            let _already_gone = child.kill().and_then(|()| child.wait());
+            if std::thread::panicking() {
+                let log = fs::read_to_string(self.shell.path(&format!("{name}.log")));
+                let log = log.unwrap_or_default();
+                log.lines().rev().take(5).for_each(|line| eprintln!("{name}: {line}"));
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A ledger that has been wholly stopped cannot know that its disks are its newest.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::shell::eventually;
+use crate::site::{LEDGERS, SMALL, Site};
+
+const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
+
+fn forget_seen(site: &Site) {
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+}
+
+/// It once signed a second header for batch 2 here.
+#[test]
+fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.wait_until_level();
+    for name in LEDGERS {
+        site.stop(name, Signal::TERM);
+        site.copy(&format!("c/{name}/data"), name);
+    }
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    for name in LEDGERS {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+        site.rename(name, &format!("c/{name}/data"));
+        site.start(name);
+    }
+    forget_seen(&site);
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    let line = "submit -c c - --id 9 --timeout 3 --json";
+    site.shell.pipe("account,asset,change\neve,BTC,9\n", line).json(2);
+
+    site.start("relay-1");
+    eventually("the ledger halts", || site.status().iter().any(|node| node["state"] == "halted"));
+    // The way out: any of the old disks serves as a backup.
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    ["prover-1", "auditor-1"].iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.run("restore -c c c/ledger-1 --json").json(0)["batch"], 2);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn with_no_follower_running_a_peer_or_the_exchange_is_witness_enough() {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    FOLLOWERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    for name in LEDGERS {
+        site.stop(name, Signal::TERM);
+        site.start(name);
+        site.wait_until_level();
+        forget_seen(&site);
+        site.pay(1);
+    }
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.pay(1);
+}
