@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rootbook_host::{Entropy, Host};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::log::{Failure, Kind, Log};
@@ -31,6 +31,8 @@ pub struct Node {
     pub stopping: CancellationToken,
     /// The replication stream that each peer has open. Dropping a guard closes it.
     pub streams: Mutex<BTreeMap<String, DropGuard>>,
+    /// When a leader last sent a heartbeat or entries.
+    pub last_led: Arc<Mutex<Instant>>,
     /// Present only between the roll call and the next trouble.
     raft: Mutex<Option<Raft>>,
 }
@@ -58,6 +60,7 @@ impl Node {
             arriving: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
+            last_led: Arc::new(Mutex::new(Instant::now())),
             raft: Mutex::default(),
         })
     }

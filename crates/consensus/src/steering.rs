@@ -5,7 +5,7 @@ use std::io;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::node::{Node, Orders};
 use crate::raft::{Metrics, Raft};
@@ -25,8 +25,14 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
         if raft.runtime_config().is_elect_enabled() != may_lead {
             raft.runtime_config().elect(may_lead);
         }
-        let status = status(&metrics.borrow_and_update(), voters)?;
+        let mut status = status(&metrics.borrow_and_update(), voters)?;
         let leading = status.leading;
+        // A follower that cannot win a trial vote would name its last leader for ever.
+        if leading {
+            *node.last_led.lock() = Instant::now();
+        } else if node.last_led.lock().elapsed() > node.settings.stall() {
+            status.leader = None;
+        }
         node.publish(|published| *published = status);
         if leading && !may_lead && !hand_over(node, raft).await {
             return Ok(());

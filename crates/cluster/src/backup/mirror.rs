@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::submit::Rows;
 use rootbook_feed::{Archive, ArchiveSettings, FeedClient, MAX_HEADERS, Sources, WriteError};
 use rootbook_host::{Host, Tcp};
-use rootbook_protocol::{Keyring, Published, Secret, SignedHeader, Trust};
+use rootbook_protocol::{Published, Secret, SignedHeader, Trust};
 use rootbook_replica::{Replica, Stuck};
 use rootbook_wire::{Roster, Transport};
 use tokio::sync::watch;
@@ -137,13 +137,8 @@ impl Mirror {
             since = Instant::now();
         }
         ensure!(before == Some(newest.signed), "the newest batch has two headers");
-        self.keyring().await?.check(&newest.signed)?;
+        self.trust.keyring().after(&self.archive.handovers().await?)?.check(&newest.signed)?;
         Ok(newest)
-    }
-
-    /// The keys that may have signed this history, or its next header.
-    pub async fn keyring(&self) -> Result<Keyring> {
-        Ok(self.trust.keyring().after(&self.archive.handovers().await?)?)
     }
 
     /// Fails unless `signed` is in this history.

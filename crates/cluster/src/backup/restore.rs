@@ -16,7 +16,7 @@ use rootbook_client::submit::Rows;
 use rootbook_feed::Sources;
 use rootbook_host::{Disk, OsDisk};
 use rootbook_protocol::{Encoded, Form, Header, Published, SignedHeader};
-use rootbook_wire::{Member, NodeKey, Role};
+use rootbook_wire::{Member, NodeKey, NodeStatus, Role, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -167,6 +167,15 @@ impl Restore<'_> {
         let newest = mirror.advance(&feed, batch, *patience).await?;
         testimony.check_against(mirror).await?;
 
+        self.require_old_ledger_stopped().await?;
+        let keys = self.cluster.folder(EXCHANGE).signing_keys()?;
+        let has_key = keys.iter().any(|key| key.public() == newest.header().next_key);
+        ensure!(has_key, "exchange/ lacks the signing key {}", newest.header().next_key);
+        Ok(newest)
+    }
+
+    /// A relay may reach a node that this machine cannot.
+    async fn require_old_ledger_stopped(&self) -> Result<()> {
         let listening = join_all(self.ledgers.iter().map(is_listening)).await;
         if let Some((alive, _)) = self.ledgers.iter().zip(listening).find(|(_, is_up)| *is_up) {
             bail!(
@@ -174,10 +183,23 @@ impl Restore<'_> {
                 alive.name
             );
         }
-        let keys = self.cluster.folder(EXCHANGE).signing_keys()?;
-        let has_key = keys.iter().any(|key| key.public() == newest.header().next_key);
-        ensure!(has_key, "exchange/ lacks the signing key {}", newest.header().next_key);
-        Ok(newest)
+        let (transport, deadline) =
+            (self.cluster.transport()?, Instant::now() + self.restoring.patience);
+        let is_fed = |node: &&NodeStatus| (node.role, node.state) == (Role::Relay, State::Ready);
+        while let Some(relay) = Testimony::gather(&transport, &self.restoring.absent)
+            .await
+            .positions
+            .iter()
+            .find(is_fed)
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "a ledger node is still running, since {} hears from it: stop it, and run this again",
+                relay.name
+            );
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn hear_everyone(&self, mirror: &Mirror) -> Result<Testimony> {

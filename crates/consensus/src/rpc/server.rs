@@ -7,12 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use openraft::raft::TransferLeaderRequest;
+use parking_lot::Mutex;
 use rootbook_host::Stream;
 use rootbook_wire::{
     Body, Caller, Method, Refusal, Request, Response, Role, read_body, reply, upgrade,
 };
 use serde::Serialize;
 use tokio::io::{AsyncRead, BufReader};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::ahead::Received;
@@ -64,6 +66,7 @@ impl Node {
     }
 
     async fn heartbeat(&self, append: Append) -> Result<Appended, Refusal> {
+        *self.last_led.lock() = Instant::now();
         let request = convert::append_request(append, Vec::new());
         let result = self.raft()?.append_entries(request).await.map_err(Refusal::unavailable)?;
         Ok(result.into())
@@ -100,14 +103,15 @@ impl Node {
         // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
         let replaced = CancellationToken::new();
         self.streams.lock().insert(caller.name.clone(), replaced.clone().drop_guard());
+        let last_led = self.last_led.clone();
         upgrade(request, |connection| async move {
-            replaced.run_until_cancelled(follow(raft, connection)).await;
+            replaced.run_until_cancelled(follow(raft, connection, &last_led)).await;
         })
     }
 }
 
 /// Passes entries on as they arrive, and answers each message once it is synced.
-async fn follow(raft: Raft, connection: Box<dyn Stream>) {
+async fn follow(raft: Raft, connection: Box<dyn Stream>, last_led: &Mutex<Instant>) {
     let (reader, mut writer) = tokio::io::split(connection);
     let source = (BufReader::new(reader), Received::default());
     let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
@@ -117,6 +121,7 @@ async fn follow(raft: Raft, connection: Box<dyn Stream>) {
     });
     let mut results = pin!(raft.stream_append(requests));
     while let Some(Ok(result)) = results.next().await {
+        *last_led.lock() = Instant::now();
         if frame::write(&mut writer, frame::encode(&Appended::from(result), &[])).await.is_err() {
             break;
         }

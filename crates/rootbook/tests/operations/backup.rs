@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::shell::{Ran, Shell};
+use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 fn back_up(site: &Site) -> u64 {
@@ -51,7 +51,6 @@ fn a_backup_under_load_is_brought_up_to_date_and_checked_offline() {
     for part in ["segments", "archive"] {
         let names = shell.list(&format!("b/data/{part}"));
         let path = |name| shell.path(&format!("b/data/{part}/{name}"));
-        // Without its newest delta, a backup is a sound one of the batch before.
         for file in names.iter().take(3).map(path) {
             let whole = fs::read(&file).unwrap();
             let mut damaged = whole.clone();
@@ -89,6 +88,15 @@ fn nothing_is_restored_beside_a_ledger_node_that_runs() {
     site.shell.wait_for_node("ledger-3", "stale", None);
     restore(&site, "").fails_with("ledger-3 is still running");
     assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
+
+    // Now only the relay can reach it.
+    let address = roster.split("address = ").nth(3).unwrap().lines().next().unwrap();
+    let elsewhere = format!("\"127.0.0.1:{}\"", own_ports());
+    site.shell.write("c/exchange/roster.toml", roster.replace(address, &elsewhere));
+    site.rename("c/ledger-3", "far");
+    site.shell.wait_for_node("relay-1", "ready", None);
+    restore(&site, "--timeout 2").fails_with("relay-1 hears from it");
+    site.shell.write("c/exchange/roster.toml", roster);
     site.stop("ledger-3", Signal::KILL);
     resume(&site, "");
 }
@@ -104,7 +112,7 @@ fn the_old_ledger_comes_back_and_signs_nothing_even_for_an_old_copy_of_the_excha
 
     let old = LEDGERS.map(|name| format!("../old/{name}"));
     old.iter().for_each(|name| site.start(name));
-    crate::shell::eventually("the old ledger has a leader", || {
+    eventually("the old ledger has a leader", || {
         let status = site.shell.run("status -c old --json").json(0);
         status["nodes"].as_array().unwrap().iter().any(|node| node["leader"] == true)
     });
