@@ -5,11 +5,11 @@ import re
 from .errors import Refused, require
 
 _DECIMALS = 18
-_MAX_WHOLE_DIGITS = 21
+_MAX_WHOLE_DIGITS = 60
 _AMOUNT = re.compile(r"([0-9]+)(?:\.([0-9]{1,18}))?")
 
 
-def parse_amount(text: str) -> int:
+def parse_amount(text: str, bits: int = 128) -> int:
     """Returns the count of 10^-18 units."""
     match = _AMOUNT.fullmatch(text)
     if match is None:
@@ -18,7 +18,7 @@ def parse_amount(text: str) -> int:
     # Checked first because int() raises on thousands of digits.
     require(len(whole) <= _MAX_WHOLE_DIGITS, "the amount is too large")
     units = int(whole + fraction.ljust(_DECIMALS, "0"))
-    require(units < 1 << 128, "the amount is too large")
+    require(units.bit_length() <= bits, "the amount is too large")
     return units
 
 

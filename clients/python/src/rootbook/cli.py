@@ -17,9 +17,10 @@ from .follower import Follower, Settings
 from .headers import SignedHeader
 from .identity import client_context, load_key
 from .proofs import verify_proof
-from .receipts import verify_receipt
+from .receipts import verify_joint_receipt, verify_receipt
+from .statements import verify_statement
 from .store import Store
-from .strict_json import hex_bytes
+from .strict_json import hex_bytes, parse
 from .tree import relax_cycle_collector
 from .trust import Trust
 from .wire import decode_joined
@@ -44,7 +45,7 @@ def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="rootbook-py", description="Check a Rootbook ledger.")
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
-    verify = commands.add_parser("verify", help="check a receipt")
+    verify = commands.add_parser("verify", help="check a receipt, or a statement of totals")
     verify.add_argument("receipt", type=Path)
     verify.add_argument("--trust", type=Path, required=True, help="trust.json")
     verify.set_defaults(run=_verify)
@@ -86,8 +87,17 @@ def _key_range(text: str) -> range:
 
 
 def _verify(arguments: argparse.Namespace) -> int:
-    verified = verify_receipt(Trust.load(arguments.trust), arguments.receipt.read_bytes())
-    print(json.dumps(verified.to_json()))
+    trust, content = Trust.load(arguments.trust), arguments.receipt.read_bytes()
+    match document := parse(content):
+        case {"totals": _}:
+            verdict = verify_statement(trust, document).to_json()
+        case {"entries": _}:
+            entries = [entry.to_json() for entry in verify_joint_receipt(trust, document)]
+            own = [{name: entry.pop(name) for name in ("asset", "balance")} for entry in entries]
+            verdict = entries[0] | {"entries": own}
+        case _:
+            verdict = verify_receipt(trust, content).to_json()
+    print(json.dumps(verdict))
     return 0
 
 

@@ -20,6 +20,7 @@ from .receipts import verify_receipt
 from .replay import load_piece
 from .signatures import signature_holds
 from .slices import Slice
+from .statements import verify_statement
 from .strict_json import array, hex_bytes, parse, text
 from .trust import Trust, parse_form
 from .wire import decode
@@ -46,6 +47,7 @@ class Responder:
             "signature": _signature,
             "proof": _proof,
             "receipt": _receipt,
+            "totals": _totals,
             "start": self._start,
             "batch": self._batch,
             "header": self._header,
@@ -152,3 +154,8 @@ def _proof(request: Json) -> Json:
 
 def _receipt(request: Json) -> Json:
     return verify_receipt(Trust.from_json(request.get("trust")), request.get("receipt")).to_json()
+
+
+def _totals(request: Json) -> Json:
+    trust = Trust.from_json(request.get("trust"))
+    return verify_statement(trust, request.get("statement")).to_json()

@@ -12,7 +12,7 @@ from .wire import decode
 class Store:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        _sync_folder(folder.resolve().parent)
+        sync_folder(folder.resolve().parent)
         self.folder = folder
         self.evidence_path = folder / "evidence.bin"
         self._header_path = folder / "last-header.bin"
@@ -51,10 +51,10 @@ class Store:
             file.flush()
             os.fsync(file.fileno())
         staged.replace(path)
-        _sync_folder(self.folder)
+        sync_folder(self.folder)
 
 
-def _sync_folder(folder: Path) -> None:
+def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)

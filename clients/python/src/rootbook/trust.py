@@ -27,8 +27,11 @@ class Requirement:
     open_only: bool = False
     group: str | None = None
 
+    def admits(self, auditor: TrustedAuditor) -> bool:
+        return self.group is None or self.group in auditor.groups
+
     def counts(self, auditor: TrustedAuditor, cosignature: Cosignature) -> bool:
-        return (self.group is None or self.group in auditor.groups) and (
+        return self.admits(auditor) and (
             not self.open_only or (auditor.is_open and cosignature.is_open)
         )
 
@@ -54,13 +57,24 @@ class Trust:
         requirements = tuple(map(_requirement, array(file["require"])))
         return cls(Keyring(hex_bytes(file["ledger"], 32), keys), auditors, requirements)
 
-    def check_cosignatures(self, header: SignedHeader, cosignatures: Sequence[Cosignature]) -> int:
+    def auditor_at(self, key: bytes, batch: int) -> TrustedAuditor | None:
+        """The auditor with that key, unless it was revoked before the batch."""
+        auditor = self.auditors.get(key)
+        if auditor and (auditor.last_batch is None or batch <= auditor.last_batch):
+            return auditor
+        return None
+
+    def check_cosignatures(
+        self,
+        header: SignedHeader,
+        cosignatures: Sequence[Cosignature],
+        also: Sequence[Requirement] = (),
+    ) -> int:
         """Refuses unless every requirement is met. Returns the number of cosigners."""
         counted = []
         for cosignature in cosignatures:
             cosignature.check(header)
-            auditor = self.auditors.get(cosignature.key)
-            if auditor and (auditor.last_batch is None or header.batch <= auditor.last_batch):
+            if auditor := self.auditor_at(cosignature.key, header.batch):
                 counted.append((auditor, cosignature))
 
         def fewest_names(requirement: Requirement) -> int:
@@ -71,7 +85,7 @@ class Trust:
                         names[number].add(auditor.name)
             return min(map(len, names))
 
-        for requirement in self.requirements:
+        for requirement in (*self.requirements, *also):
             found = fewest_names(requirement)
             require(found >= requirement.at_least, f"{found} cosigners do not meet {requirement}")
         return fewest_names(Requirement(at_least=0))

@@ -1,0 +1,86 @@
+"""What the exchange keeps in its part of a cluster folder."""
+
+import logging
+import os
+import ssl
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..errors import Refused, require
+from ..headers import SignedHeader
+from ..store import sync_folder
+from ..strict_json import array, hex_bytes, text
+from ..wire import decode
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    name: str
+    address: str
+
+
+class Folder:
+    def __init__(self, cluster: str | os.PathLike[str]) -> None:
+        self.path = Path(cluster).absolute() / "exchange"
+
+    def ledger_nodes(self) -> list[Node]:
+        members = self._members("ledger")
+        require(members, f"{self.path / 'roster.toml'} lists no ledger node")
+        return [Node(text(member.get("name")), text(member.get("address"))) for member in members]
+
+    def public_url(self) -> str | None:
+        urls = (member.get("public_url") for member in self._members("prover"))
+        return next((text(url) for url in urls if url is not None), None)
+
+    def tls(self) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        try:
+            context.load_verify_locations(self.path / "ca.pem")
+            context.load_cert_chain(self.path / "cert.pem", self.path / "key.pem")
+        except OSError as error:
+            raise OSError(f"ca.pem, cert.pem or key.pem in {self.path}: {error}") from error
+        return context
+
+    def seen(self) -> SignedHeader | None:
+        try:
+            return decode(SignedHeader.read, hex_bytes((self.path / "seen").read_text().strip()))
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError, Refused) as error:
+            log.warning("ignoring %s: %s", self.path / "seen", error)
+            return None
+
+    def keep_seen(self, header: SignedHeader) -> None:
+        """Never fails: the batch is saved whether or not its header can be kept."""
+        if later(self.seen(), header) is not header:
+            return
+        try:
+            descriptor, staged = tempfile.mkstemp(prefix=".seen-", dir=self.path)
+            try:
+                with os.fdopen(descriptor, "w") as file:
+                    print(header.encoded.hex(), file=file, flush=True)
+                    os.fsync(descriptor)
+                Path(staged).replace(self.path / "seen")
+            finally:
+                Path(staged).unlink(missing_ok=True)
+            sync_folder(self.path)
+        except OSError as error:
+            log.warning("cannot write %s: %s", self.path / "seen", error)
+
+    def _members(self, role: str) -> list[dict[str, object]]:
+        path = self.path / "roster.toml"
+        try:
+            members = array(tomllib.loads(path.read_text("utf-8")).get("members", []))
+        except (ValueError, Refused) as error:
+            raise Refused(f"{path} is not a roster: {error}") from error
+        return [one for one in members if isinstance(one, dict) and one.get("role") == role]
+
+
+def later(kept: SignedHeader | None, new: SignedHeader) -> SignedHeader:
+    """Which header to show the ledger. Another ledger's would protect nothing."""
+    return kept if kept and kept.ledger == new.ledger and kept.batch >= new.batch else new

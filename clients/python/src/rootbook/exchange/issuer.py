@@ -1,0 +1,101 @@
+"""Users' proof keys, and the links that carry them."""
+
+import os
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass
+from urllib.parse import quote_plus
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from ..entries import parse_account, parse_asset, proof_key_of
+from ..errors import Refused, require
+from ..identity import load_key
+from ..signatures import key_id
+from ..strict_json import hex_bytes, u64
+from ..trust import Trust
+from ..wire import digest, preamble
+from .folder import Folder
+
+_MAX_ASSETS = 1000
+_SIGNING_KEY = re.compile(r"signing-key-([0-9]+)\.pem")
+_URL = re.compile(r"https?://[^/#?\s][^#?\s]*")
+
+
+@dataclass(frozen=True, slots=True)
+class _Certifier:
+    trust_version: tuple[int, int, int]
+    ledger: bytes
+    key: Ed25519PrivateKey
+    key_id: bytes
+
+
+class Issuer:
+    """Needs no server, and threads may share it. Keep what it gives out of logs.
+
+    `url` is where users reach a proof server, and by default the first in the roster.
+    """
+
+    def __init__(self, cluster: str | os.PathLike[str], url: str | None = None) -> None:
+        self._folder = Folder(cluster)
+        self._trust_path = self._folder.path.parent / "trust.json"
+        self._url = url or self._folder.public_url()
+        require(
+            self._url is None or _URL.fullmatch(self._url),
+            "give an address such as https://proofs.example, with no # or ?",
+        )
+        secret_path = self._folder.path / "secret"
+        try:
+            self._secret = hex_bytes(secret_path.read_text("ascii", "replace").strip(), 32)
+        except Refused:
+            raise Refused(f"{secret_path} is not 64 hex digits") from None
+        self._certifier = self._load_certifier()
+
+    def key(self, account: str) -> str:
+        """What `rootbook key` prints. Whoever has it can see all of the account's balances."""
+        # A process that outlives `signing-key retire` must stop using a key that may be stolen.
+        if self._certifier.trust_version != self._trust_version():
+            self._certifier = self._load_certifier()
+        by, name = self._certifier, parse_account(account)
+        proof_key = proof_key_of(self._secret, name)
+        signed = (
+            preamble("K") + by.ledger + digest(proof_key) + by.key_id + bytes([len(name)]) + name
+        )
+        return (preamble("U") + proof_key + signed + by.key.sign(signed)).hex()
+
+    def link(self, account: str, *assets: str, batch: int | None = None) -> str:
+        """What `rootbook link` prints. Name every asset that the account holds."""
+        if self._url is None:
+            raise Refused("the roster has no proof server, so give the Issuer a url")
+        key, names = self.key(account), _distinct(assets)
+        # Browsers' form encoding differs from Python's in these two characters.
+        encoded = quote_plus(account, safe="*").replace("~", "%7E")
+        return (
+            f"{self._url.rstrip('/')}/#account={encoded}&key={key}"
+            + (f"&assets={','.join(names)}" if names else "")
+            + ("" if batch is None else f"&batch={u64(batch)}")
+        )
+
+    def _trust_version(self) -> tuple[int, int, int]:
+        status = self._trust_path.stat()
+        return status.st_ino, status.st_mtime_ns, status.st_size
+
+    def _load_certifier(self) -> _Certifier:
+        version, keyring = self._trust_version(), Trust.load(self._trust_path).keyring
+        trusted = {known.key for known in keyring.keys if known.certifies}
+        numbered = [
+            (int(found[1]), path)
+            for path in self._folder.path.iterdir()
+            if (found := _SIGNING_KEY.fullmatch(path.name))
+        ]
+        for _, path in sorted(numbered, reverse=True):
+            key = load_key(path)
+            if (public := key.public_key().public_bytes_raw()) in trusted:
+                return _Certifier(version, keyring.ledger, key, key_id(public))
+        raise Refused(f"{self._folder.path} has no signing key that trust.json lets certify")
+
+
+def _distinct(assets: Iterable[str]) -> list[str]:
+    names = list(dict.fromkeys(parse_asset(asset).decode() for asset in assets))
+    require(len(names) <= _MAX_ASSETS, f"a link names at most {_MAX_ASSETS} assets")
+    return names

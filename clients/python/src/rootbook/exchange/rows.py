@@ -1,0 +1,108 @@
+"""A batch's rows, checked and encoded as they are added."""
+
+from collections.abc import Iterable
+from decimal import Context, Decimal, Inexact, InvalidOperation
+from functools import lru_cache
+from typing import ClassVar
+
+from ..amounts import parse_amount
+from ..entries import parse_account, parse_asset
+from ..errors import Refused, require
+from ..wire import digest
+
+Amount = Decimal | str | int
+"""So much of an asset: `1`, `"1.0"` and `Decimal(1)` are each one whole coin."""
+
+_CHUNK_ROWS = 512
+_NEGATIVE = 0x80
+_UNIT = Decimal("1E-18")
+# A u128 has 39 digits. The caller's own context would round to 28 in silence.
+_EXACT = Context(prec=39, Emin=-99, Emax=99, clamp=0, traps=[Inexact, InvalidOperation])
+
+
+class Rows:
+    kind: ClassVar[int]
+
+    def __init__(self) -> None:
+        self._rows: list[bytes] = []
+
+    def __len__(self) -> int:
+        return len(self._rows)
+
+    def encode(self) -> tuple[bytes, bytes]:
+        """The request's table, and its chunks."""
+        rows = self._rows
+        chunks = [b"".join(rows[at : at + _CHUNK_ROWS]) for at in range(0, len(rows), _CHUNK_ROWS)]
+        listed = b"".join(len(chunk).to_bytes(4) + digest(chunk) for chunk in chunks)
+        return bytes([self.kind]) + len(rows).to_bytes(4) + listed, b"".join(chunks)
+
+    def _append(self, account: str, asset: str, amount: Amount, sign: int | None) -> None:
+        """With a `sign`, the amount may have none of its own."""
+        try:
+            name, units = parse_account(account), _units(amount)
+            if sign is not None:
+                require(units >= 0, "the amount is negative")
+                units *= sign
+            length = (units.bit_length() + 7) // 8
+            marked = length | _NEGATIVE if units < 0 else length
+            size = abs(units).to_bytes(length)
+            self._rows.append(b"%c%b%b%c%b" % (len(name), name, _asset(asset), marked, size))
+        except Refused as refusal:
+            raise Refused(f"row {len(self)}: {refusal}") from None
+
+
+class Changes(Rows):
+    """Credits and debits. Only an entry's net change counts."""
+
+    kind = 1
+
+    def __init__(self, rows: Iterable[tuple[str, str, Amount]] = ()) -> None:
+        super().__init__()
+        for account, asset, change in rows:
+            self._append(account, asset, change, None)
+
+    def add(self, account: str, asset: str, change: Amount) -> None:
+        """A credit, or a debit if `change` is negative."""
+        self._append(account, asset, change, None)
+
+    def credit(self, account: str, asset: str, amount: Amount) -> None:
+        self._append(account, asset, amount, 1)
+
+    def debit(self, account: str, asset: str, amount: Amount) -> None:
+        self._append(account, asset, amount, -1)
+
+
+class Balances(Rows):
+    """New balances, each entry once. Zero deletes an entry."""
+
+    kind = 2
+
+    def __init__(self, rows: Iterable[tuple[str, str, Amount]] = ()) -> None:
+        super().__init__()
+        for account, asset, balance in rows:
+            self.set(account, asset, balance)
+
+    def set(self, account: str, asset: str, balance: Amount) -> None:
+        self._append(account, asset, balance, 1)
+
+
+@lru_cache(maxsize=4096)
+def _asset(text: str) -> bytes:
+    asset = parse_asset(text)
+    return bytes([len(asset)]) + asset
+
+
+def _units(amount: Amount) -> int:
+    if isinstance(amount, str):
+        return -parse_amount(amount[1:]) if amount.startswith("-") else parse_amount(amount)
+    if isinstance(amount, Decimal):
+        try:
+            units = int(_EXACT.scaleb(_EXACT.quantize(amount, _UNIT), 18))
+        except (ArithmeticError, ValueError):
+            raise Refused("the amount is too large, not a number, or has over 18 places") from None
+    elif type(amount) is int:
+        units = amount * 10**18
+    else:
+        raise TypeError(f"an amount is a Decimal, a str or an int, not {type(amount).__name__}")
+    require(units.bit_length() <= 128, "the amount is too large")
+    return units

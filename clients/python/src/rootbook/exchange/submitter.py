@@ -1,0 +1,138 @@
+"""Submitting with safe retries. The steps are those of docs/ledger-api.md."""
+
+import asyncio
+import json
+import os
+import time
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Self
+
+from ..errors import Refused
+from ..headers import SignedHeader
+from ..strict_json import hex_bytes
+from ..wire import decode
+from .folder import Folder
+from .nodes import Nodes, Ticket, Undecided, pauses
+from .outcomes import Outcome, Rejected, Saved, Unknown
+from .request import Request, check_id
+from .rows import Balances, Changes
+
+PATIENCE_SECONDS = 30.0
+
+_TOO_LARGE, _DISK_FULL = 413, 507
+_STOPPED_BY_ANY_FENCE = 0
+
+_Answer = SignedHeader | Rejected
+
+
+class AsyncExchange:
+    """A connection to the ledger of a cluster folder, for one event loop."""
+
+    def __init__(self, cluster: str | os.PathLike[str]) -> None:
+        self._nodes = Nodes(Folder(cluster))
+        self._turn = asyncio.Lock()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._nodes.close()
+
+    async def submit(
+        self,
+        rows: Changes | Balances,
+        *,
+        id: int,
+        after: int | None,
+        timeout: float = PATIENCE_SECONDS,
+    ) -> Outcome:
+        """Saves the batch at most once, and only if `after` is the last saved id, or None.
+
+        Submits that overlap go one at a time, in the order in which they began. The outcome of
+        one that is cancelled is unknown.
+        """
+        began = time.monotonic()
+        return await self._settle(self._submit(Request.of(rows, id, after), began), timeout)
+
+    async def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
+        """Says that the id is saved, with whatever rows, or else ends every submit of it."""
+        return await self._settle(self._outcome(check_id(id)), timeout)
+
+    async def _settle(self, asking: Coroutine[object, object, _Answer], timeout: float) -> Outcome:
+        try:
+            async with asyncio.timeout(timeout):
+                answer = await asking
+        except TimeoutError:
+            return Unknown(self._nodes.troubles())
+        if isinstance(answer, Rejected):
+            await self._nodes.answered(None)
+            return answer
+        await self._nodes.answered(answer)
+        return Saved(answer.batch, answer.post_root)
+
+    async def _submit(self, request: Request, began: float) -> _Answer:
+        async with self._turn:
+            ticket = await self._nodes.find_leader(request.id)
+            if _fenced_since(ticket, began):
+                ticket = await self._nodes.find_leader(request.id)
+            # Every attempt carries this one number, so that a fence on one stops them all.
+            number = _STOPPED_BY_ANY_FENCE if _fenced_since(ticket, began) else ticket.number
+            waits = pauses()
+            while True:
+                with suppress(Undecided):
+                    return await self._attempt(request, number, ticket)
+                await asyncio.sleep(next(waits))
+                ticket = await self._nodes.find_leader(request.id)
+
+    async def _attempt(self, request: Request, number: int, ticket: Ticket) -> _Answer:
+        # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
+        try:
+            if request.row_count > ticket.max_rows:
+                raise Undecided("too many rows", _TOO_LARGE)
+            body, kind = request.encode(number, ticket.term), "application/octet-stream"
+            return _read(
+                await self._nodes.call_leader(ticket, request.id, "/v1/submit", body, kind)
+            )
+        except Undecided as undecided:
+            if undecided.status == _TOO_LARGE:
+                if isinstance(earlier := await self._outcome(request.id), SignedHeader):
+                    return Rejected("saved_with_other_rows", {"batch": earlier.batch})
+                return Rejected("too_many_rows", {"limit": ticket.max_rows})
+            if undecided.status == _DISK_FULL and isinstance(
+                await self._outcome(request.id), Rejected
+            ):
+                return Rejected("disk_full")
+            raise
+
+    async def _outcome(self, id: int) -> _Answer:
+        began, waits = time.monotonic(), pauses()
+        body, kind = json.dumps({"id": id}).encode(), "application/json"
+        while True:
+            ticket = await self._nodes.find_leader(id)
+            with suppress(Undecided):
+                answer = _read(await self._nodes.call_leader(ticket, id, "/v1/outcome", body, kind))
+                break
+            await asyncio.sleep(next(waits))
+        if isinstance(answer, Rejected):
+            # Otherwise a submit that follows at once may take itself for one that this ended.
+            await asyncio.sleep(min(max(time.monotonic() - began, 0.005), 0.25))
+        return answer
+
+
+def _fenced_since(ticket: Ticket, began: float) -> bool:
+    ago = ticket.fenced_ms_ago
+    return ago is not None and ago < 1000 * (time.monotonic() - began)
+
+
+def _read(answer: dict[str, object]) -> _Answer:
+    match answer:
+        case {"outcome": "saved", "header": str(header)}:
+            with suppress(Refused):
+                return decode(SignedHeader.read, hex_bytes(header))
+        case {"outcome": "rejected", "reason": {"code": str(code), **details}}:
+            return Rejected(code, {str(name): value for name, value in details.items()})
+    raise Undecided("the answer is neither saved nor rejected")

@@ -1,0 +1,54 @@
+import json
+from pathlib import Path
+
+import pytest
+from real_cluster import Cluster, init, rootbook
+
+from rootbook import Refused
+from rootbook.exchange import Changes, Exchange, Issuer, Saved
+
+ACCOUNTS = ["1001", "".join(map(chr, range(32, 127))), "Zoë 口座 😀", "é" * 64, "a\tb\nc"]
+
+
+@pytest.mark.parametrize("account", ACCOUNTS, ids=range(len(ACCOUNTS)))
+def test_keys_and_links_are_the_commands(running: Cluster, account: str) -> None:
+    folder, url = running.folder, "https://proofs.example/books/"
+    assert Issuer(folder).key(account) == rootbook("key", "-c", folder, account)
+    assert Issuer(folder).link(account) == rootbook("link", "-c", folder, account)
+    assets = ["usdt", "BTC", "USDT", "x_1.-"]
+    expected = rootbook("link", "-c", folder, "--url", url, account, *assets)
+    assert Issuer(folder, url).link(account, *assets) == expected
+    assert Issuer(folder, url).link(account, *assets, batch=0) == expected + "&batch=0"
+
+
+def test_a_running_issuer_takes_up_a_new_signing_key(running: Cluster) -> None:
+    running.revive()
+    folder, issuer = running.folder, Issuer(running.folder)
+    old = issuer.key("1001")
+    rootbook("signing-key", "add", "-c", folder)
+    assert Issuer(folder).key("1001") == old == rootbook("key", "-c", folder, "1001")
+    for name in ("ledger-1", "ledger-2", "ledger-3"):
+        running.kill(name)
+        running.revive()
+    rootbook("signing-key", "use", "-c", folder)
+    with Exchange(folder) as exchange:
+        last = running.status()["id"]
+        for id in (last + 1, last + 2):
+            assert isinstance(exchange.submit(Changes(), id=id, after=id - 1), Saved)
+    rootbook("signing-key", "retire", "-c", folder)
+    assert old != issuer.key("1001") == rootbook("key", "-c", folder, "1001")
+
+
+def test_it_refuses_what_would_not_work(tmp_path: Path) -> None:
+    folder = init(tmp_path)
+    issuer = Issuer(folder)
+    for account, *assets in ([""], ["é" * 65], ["a", "B,C"], ["a", *map(str, range(1001))]):
+        with pytest.raises(Refused):
+            issuer.link(account, *assets)
+    with pytest.raises(Refused, match="no # or"):
+        Issuer(folder, "https://proofs.example/#")
+    trust = json.loads((folder / "trust.json").read_text())
+    trust["ledger_keys"][0] |= {"last_batch": 0, "certifies": False}
+    (folder / "trust.json").write_text(json.dumps(trust))
+    with pytest.raises(Refused, match="no signing key"):
+        issuer.key("1001")

@@ -1,0 +1,237 @@
+"""Submits to a real cluster. Each test has an account of its own, and ends with its balance."""
+
+import asyncio
+import json
+import shutil
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+from real_cluster import Call, Cluster, GoBetween, Reply, rootbook
+
+from rootbook.exchange import (
+    AsyncExchange,
+    Balances,
+    Changes,
+    Exchange,
+    Outcome,
+    Rejected,
+    Saved,
+    Unknown,
+)
+
+TICKET, TERM = slice(13, 21), slice(21, 29)
+
+
+class Books:
+    def __init__(self, cluster: Cluster, between: GoBetween, exchange: Exchange) -> None:
+        self.cluster, self.between, self.exchange = cluster, between, exchange
+        status = cluster.status()
+        self.after, self.id, self.batch = status["id"], status["id"] + 1, status["batch"] + 1
+        self.account = between.folder.name
+
+    def submit(self, change: str = "1", timeout: float = 30) -> Outcome:
+        rows = Changes([(self.account, "BTC", change)])
+        return self.exchange.submit(rows, id=self.id, after=self.after, timeout=timeout)
+
+    def assert_saved_once(self, outcome: Outcome, balance: str = "1") -> None:
+        assert isinstance(outcome, Saved)
+        self.cluster.revive()
+        status = self.cluster.status()
+        assert (outcome.batch, outcome.root.hex()) == (status["batch"], status["root"])
+        assert outcome.batch == self.batch
+        assert self.cluster.balance(self.account, "BTC", self.batch) == balance
+
+
+@pytest.fixture
+def books(running: Cluster, tmp_path: Path) -> Iterator[Books]:
+    running.revive()
+    with closing(GoBetween(running.folder, tmp_path)) as between, Exchange(tmp_path) as exchange:
+        yield Books(running, between, exchange)
+
+
+def lose_the_answer(call: Call) -> Reply:
+    call.deliver()
+    return None
+
+
+def test_a_resent_id_applies_once_and_only_with_the_same_rows(books: Books) -> None:
+    saved = books.submit()
+    assert books.submit() == saved == books.exchange.outcome(books.id)
+    assert books.submit("2") == Rejected("saved_with_other_rows", {"batch": books.batch})
+    books.assert_saved_once(saved)
+
+
+def test_an_overdraft_changes_nothing_and_frees_its_id(books: Books) -> None:
+    rows = Changes()
+    rows.credit(books.account, "BTC", 7)
+    rows.debit("1001", "BTC", "5.000000000000000001")
+    outcome = books.exchange.submit(rows, id=books.id, after=books.after)
+    assert outcome == Rejected("overdraft", {"row": 1})
+    books.assert_saved_once(books.submit())
+
+
+def test_after_keeps_a_batch_from_being_skipped(books: Books) -> None:
+    outcome = books.exchange.submit(Changes(), id=books.id + 1, after=books.id)
+    assert outcome == Rejected("not_after", {"after": books.id, "last_id": books.after})
+
+
+def test_the_command_sees_the_same_rows(books: Books, tmp_path: Path) -> None:
+    largest = "340282366920938463463.374607431768211455"
+    rows = [(books.account, "btc", largest), *((f"é{n}", "X.1", f"{n}.5") for n in range(1200))]
+    balances = Balances((account, asset, Decimal(amount)) for account, asset, amount in rows)
+    saved = books.exchange.submit(balances, id=books.id, after=None)
+    file = tmp_path / "batch.csv"
+    file.write_text("account,asset,balance\n" + "\n".join(map(",".join, rows)), "utf-8")
+    rootbook("submit", "-c", books.cluster.folder, file, "--id", books.id)
+    books.assert_saved_once(saved, largest)
+
+
+def test_a_lost_answer_is_asked_for_again_with_the_same_ticket(books: Books) -> None:
+    books.between.faults = [
+        lambda _: (429, b'{"error": "the queue is full"}'),
+        lose_the_answer,
+        lambda _: (200, b'{"outcome": "retry"}'),
+        lambda _: (200, b'{"outcome": "rejec'),
+        lambda _: (400, b'{"error": "a bad checksum"}'),
+    ]
+    books.assert_saved_once(books.submit())
+    assert len(books.between.submits()) >= 6
+    assert len({call.body[TICKET] for call in books.between.submits()}) == 1
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("is_logged", [False, True], ids=["unsent", "logged"])
+def test_it_rides_through_losing_the_leader(books: Books, fault: str, is_logged: bool) -> None:
+    ended = threading.Event()
+
+    def strike(call: Call) -> Reply:
+        def stop() -> None:
+            getattr(books.cluster, fault)(call.node.name)
+
+        if is_logged:
+            call.deliver(once_logged=stop)
+        else:
+            stop()
+            call.deliver()  # A paused leader reads this when it wakes.
+        if fault == "pause":
+            ended.wait()
+        return None
+
+    books.between.faults = [strike]
+    outcome = books.submit(timeout=19)  # Too soon for the 20 s of silence to be what saves it.
+    ended.set()
+    books.assert_saved_once(outcome)
+    first, *_, last = books.between.submits()
+    assert first.node != last.node
+    assert first.body[TICKET] == last.body[TICKET]
+    assert first.body[TERM] < last.body[TERM]
+
+
+def test_without_a_majority_it_is_unknown_until_sent_again(books: Books) -> None:
+    def pause_the_others(call: Call) -> Reply:
+        for name in {"ledger-1", "ledger-2", "ledger-3"} - {call.node.name}:
+            books.cluster.pause(name)
+        return call.deliver()
+
+    books.between.faults = [pause_the_others]
+    assert isinstance(books.submit(timeout=2), Unknown)
+    assert isinstance(books.exchange.outcome(books.id, timeout=1), Unknown)
+    books.cluster.revive()
+    # The abandoned `outcome` may land after all, and end the next submit.
+    if (outcome := books.submit()) == Rejected("fenced"):
+        outcome = books.submit()
+    books.assert_saved_once(outcome)
+
+
+def test_outcome_ends_a_submit_that_is_under_way(books: Books) -> None:
+    answers: list[Outcome] = []
+
+    def fence_then_break(_: Call) -> Reply:
+        answers.append(books.exchange.outcome(books.id))
+        return None
+
+    books.between.faults = [fence_then_break]
+    assert [books.submit("7"), *answers] == [Rejected("fenced")] * 2
+    late = books.between.submits()[0].deliver()
+    assert late is not None
+    assert b"saved" not in late[1]
+    books.assert_saved_once(books.submit())
+
+
+def test_outcome_ends_a_submit_that_has_no_ticket_yet(books: Books, tmp_path: Path) -> None:
+    roster = tmp_path / "exchange/roster.toml"
+    reachable = roster.read_text()
+    roster.write_text(reachable.replace('name = "ledger-', 'name = "moved-'))
+
+    async def race() -> list[Outcome]:
+        async with AsyncExchange(tmp_path) as cut_off, AsyncExchange(books.cluster.folder) as other:
+            rows = Changes([(books.account, "BTC", 7)])
+            submit = asyncio.create_task(cut_off.submit(rows, id=books.id, after=books.after))
+            ended = await other.outcome(books.id)
+            roster.write_text(reachable)
+            return [ended, await submit]
+
+    assert asyncio.run(race()) == [Rejected("fenced")] * 2
+    assert books.between.submits()[0].body[TICKET] == bytes(8)
+    books.assert_saved_once(books.submit())
+
+
+def test_too_many_rows_never_hides_a_saved_id(books: Books) -> None:
+    rows = Changes((str(n), "BTC", 1) for n in range(2001))
+    outcome = books.exchange.submit(rows, id=books.id, after=books.after)
+    assert outcome == Rejected("too_many_rows", {"limit": 2000})
+    books.assert_saved_once(books.submit())
+    outcome = books.exchange.submit(rows, id=books.id, after=books.after)
+    assert outcome == Rejected("saved_with_other_rows", {"batch": books.batch})
+
+
+def test_a_full_disk_never_hides_a_saved_id(books: Books) -> None:
+    def full(_: Call) -> Reply:
+        return 507, b'{"error": "the disk is full"}'
+
+    books.between.faults = [full]
+    assert books.submit() == Rejected("disk_full")
+    books.between.faults = [lose_the_answer, full]
+    books.assert_saved_once(books.submit())
+
+
+def test_the_newest_header_is_kept_and_shown(books: Books, tmp_path: Path) -> None:
+    books.assert_saved_once(books.submit())
+    assert isinstance(books.exchange.outcome(books.after), Saved)
+    receipt = rootbook("prove", "-c", books.cluster.folder, "--batch", books.batch, "1001", "BTC")
+    header = json.loads(receipt)["header"]
+    assert (tmp_path / "exchange/seen").read_text() == header + "\n"
+    assert books.between.calls[-1].seen == header
+    with Exchange(tmp_path) as restarted:
+        restarted.outcome(books.id)
+    assert books.between.calls[-1].seen == header
+
+
+def test_a_header_that_cannot_be_kept_is_still_saved(books: Books, tmp_path: Path) -> None:
+    shutil.rmtree(tmp_path / "exchange")
+    books.assert_saved_once(books.submit())
+
+
+def test_overlapping_submits_keep_their_order(books: Books) -> None:
+    async def submit_all() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            rows, ids = Changes([(books.account, "BTC", 1)]), range(books.id, books.id + 5)
+            return await asyncio.gather(*(exchange.submit(rows, id=n, after=n - 1) for n in ids))
+
+    batches = [outcome.batch for outcome in asyncio.run(submit_all()) if isinstance(outcome, Saved)]
+    assert batches == list(range(books.batch, books.batch + 5))
+    assert books.cluster.balance(books.account, "BTC", batches[-1]) == "5"
+
+
+def test_threads_that_send_one_batch_get_one_answer(books: Books) -> None:
+    with ThreadPoolExecutor(4) as pool:
+        [outcome] = set(pool.map(books.submit, ["1"] * 4))
+    books.assert_saved_once(outcome)
+    books.exchange.close()
+    with pytest.raises(RuntimeError, match="closed"):
+        books.submit()
