@@ -1,0 +1,67 @@
+# Pinned batches and the archive
+
+## The problem
+
+A hundred roots last 50 seconds, and a regulator asks about last quarter. The hubs kept a week of deltas, but nothing kept
+a state to apply them to: segments and snapshot pieces move on every few minutes. So the archive held 3 TB from which no
+batch older than about 700 could be rebuilt. Cosignatures went after 256 batches.
+
+## How to get a batch out of a running server
+
+| Option | Why not, or why |
+|---|---|
+| Hold the version in the store and copy its records | The obvious way. While it is held, nothing that later batches replace is freed. At 300 million entries a paced copy lasts several hundred batches, and a version is about 36 MB, so gigabytes (estimated). It also gives nothing to a server that was down. |
+| Make folding stop at the batch, and link the segments | No extra writing, but it ties the engine's pace to a disk that may be full, and a segment cannot prove without a tree in memory. |
+| Open a second store on the copy | Its tree and index are in memory: gigabytes for each pin, or seconds of hashing at each first use. |
+| **Merge a base with the deltas since** | Chosen. An open segment file costs no memory, and stays readable after folding replaces it. |
+
+The merge needs no tree: sort the changes, keep each path's last, and hash the result as it streams by. The base can be a
+live segment, another server's pin, an earlier pin or the ledger's piece. So pinning on time, catching up, repair,
+`rebuild`, `totals` and `reconcile` are one piece of code, and none of them believes its source.
+
+Deltas hold new values, not differences. So changes collected since batch A also bring a base at any later batch up to
+date. That is what lets slices whose segments are at different batches share one pass over the deltas, and makes it
+harmless when the ledger folds a piece between a look at it and its download.
+
+## The file
+
+Records, then a complete tree of hashes and counts down to buckets of 32 to 64 records. A path alone names the nodes that
+it passes, so they are read at once, and the counts passed on the left give the bucket's offset. There is no index, nothing
+is kept open, and a proof uses no checksum: the walk is hashed up to the signed subtree instead. The nodes add 1.25 to 2.5
+bytes an entry.
+
+A damaged slice is marked and not removed, because on a lone server it may be the only copy, and all but one bucket still
+proves. The front and the orders are written twice, since a few bad bytes there would cost the whole pin.
+
+## Which batch, and who decides
+
+"The last batch before midnight" is the state at midnight, which is what a regulator means. It follows from signed headers,
+so no message is needed, and a new server finds each day's by binary search. Putting pins in the header or the replicated log
+would have changed released formats for the sake of something that no root depends on.
+
+Orders are not in the log for the same reason. Servers copy them from one another, and the greatest for each batch wins, so
+an `unpin` is not undone by a server that comes back with the old order.
+
+On a full disk the new pin waits. Dropping the oldest would break a promise for good, whereas the new one can be rebuilt for
+another week. Expiry takes both the header's time and the server's clock, so one wild clock deletes nothing.
+
+The hubs' default went from seven days to eight, because the oldest partial day has deltas and no base.
+
+## What the tests found
+
+- With every file of a pin damaged, the slices that no proof touched stayed damaged. The scrub's first pass had run before
+  the front came back from another server, and the next was an hour away. A pin that finds old slices now wakes the scrub.
+
+Reading the code for an upgraded cluster showed another fault. Its last week has deltas and no base, so the schedule named seven
+pins that could never be written, each listed to users and raising an alarm until it expired. A scheduled pin with no base, no
+slices and no cosignatures is now dropped until some server has part of it.
+
+## What is left
+
+- A batch that is pinned more than 256 batches late has no cosignatures, and so no receipts. Tying a receipt to a later
+  cosigned header, as a statement of totals does, needs a new receipt format in three verifiers.
+- Each pin is a whole copy, though most entries do not change in a day.
+- The ledger's pieces move on during a long rebuild of a recent batch. The remaining slices then start from the last pin,
+  which is right but replays up to a day.
+- The effect of writing a pin on roots and proofs has not been measured. On cores with ten times as many runnable threads,
+  writing slowed to about 4 MB/s, from 46 on quiet ones: it yields, as folding does.
