@@ -408,7 +408,7 @@ components:
       description: The ledger's queue is full. Pause, and send it again.
       content: *refusal
     NotTheLeader:
-      description: The node does not lead in that term, is starting, or has halted. Find the leader again.
+      description: The node does not lead in that term, is starting, is waiting for a witness to its history, or has halted. Find the leader again.
       content: *refusal
     AskAnother:
       description: The server is catching up, at a limit, repairing damage or halted. Ask another.
@@ -523,6 +523,8 @@ components:
         term: {$ref: "#/components/schemas/Count"}
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+        witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
+        sent_bytes: {$ref: "#/components/schemas/Count", description: "To other members, since it started."}
         timings:
           type: array
           description: The newest batches first.

@@ -70,6 +70,7 @@ def time_spool(entries: int, batches: int) -> None:
             follower.stdout.readline()
             waits.append(time.monotonic() - began)
         follower.terminate()
+        follower.communicate()
     print(f"| `spool follow`, 1 row, spooled to saved | | {statistics.median(waits) * 1e3:.0f} | |")
 
 

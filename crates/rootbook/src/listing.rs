@@ -119,6 +119,14 @@ impl ListingFlags {
     pub fn start(&self, columns: &[&str]) -> Result<Listing> {
         let format = self.format.or(self.out.as_deref().map(Format::named_by));
         let (writer, draft): (Box<dyn Write + Send>, _) = match &self.out {
+            // A pipe or a device must be written to, and never replaced.
+            Some(target) if target.exists() && !target.is_file() => {
+                let opened = File::options().write(true).open(target);
+                (
+                    Box::new(opened.with_context(|| format!("cannot write {}", target.display()))?),
+                    None,
+                )
+            }
             Some(target) => {
                 let folder = target.parent().unwrap_or(Path::new("."));
                 let draft = tempfile::NamedTempFile::new_in(folder);
