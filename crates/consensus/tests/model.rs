@@ -29,6 +29,9 @@ struct Cluster {
     extra_entries: u8,
     roll_call: bool,
     shortcut: bool,
+    /// Whether worlds that differ only in the voters' numbers count as one. A run that is found
+    /// then renumbers them at each step.
+    symmetry: bool,
 }
 
 const MAX_VOTERS: usize = 5;
@@ -140,6 +143,97 @@ struct World {
     /// The longest log ever committed.
     committed: Log,
     commit_contradicted: bool,
+}
+
+/// Gives each voter's new number.
+type Renaming = [u8; MAX_VOTERS];
+
+impl Log {
+    fn renamed(mut self, names: &Renaming) -> Self {
+        for entry in &mut self.entries[..self.len.into()] {
+            entry.author = names[usize::from(entry.author)];
+        }
+        self
+    }
+}
+
+impl Node {
+    fn renamed(self, names: &Renaming) -> Self {
+        let set = |mask: u8| {
+            (0..MAX_VOTERS).fold(0, |renamed, old| renamed | (mask >> old & 1) << names[old])
+        };
+        let rename = |floor: Floor| match floor {
+            NO_FLOOR => floor,
+            Floor { log, term, holder } => {
+                Floor { log: log.renamed(names), term, holder: names[usize::from(holder)] }
+            }
+        };
+        let role = match self.role {
+            Role::Follower => Role::Follower,
+            Role::Candidate { votes } => Role::Candidate { votes: set(votes) },
+            Role::Leader { acknowledged: by_old, committed } => {
+                let mut acknowledged = [0; MAX_VOTERS];
+                (0..MAX_VOTERS).for_each(|old| acknowledged[usize::from(names[old])] = by_old[old]);
+                Role::Leader { acknowledged, committed }
+            }
+            Role::Calling { second_round, asked, same_boot, floor } => Role::Calling {
+                second_round,
+                asked: set(asked),
+                same_boot: set(same_boot),
+                floor: rename(floor),
+            },
+            Role::Silent { floor } => Role::Silent { floor: rename(floor) },
+            Role::Copying { floor } => Role::Copying { floor: rename(floor) },
+        };
+        Self { log: self.log.renamed(names), role, ..self }
+    }
+
+    /// The same under any renaming.
+    fn outline(&self) -> u32 {
+        let role = match self.role {
+            Role::Follower => 0,
+            Role::Candidate { .. } => 1,
+            Role::Leader { .. } => 2,
+            Role::Calling { second_round, .. } => 3 + u8::from(second_round),
+            Role::Silent { .. } => 5,
+            Role::Copying { .. } => 6,
+        };
+        let fields = [role, self.term, self.log.id().0, self.log.len, self.synced, self.old.into()];
+        fields.into_iter().fold(0, |packed, field| packed << 3 | u32::from(field))
+    }
+
+    /// What this node holds about `other`.
+    fn view_of(&self, other: usize) -> u32 {
+        let holds =
+            |floor: Floor| u8::from(floor.log.len > 0 && usize::from(floor.holder) == other);
+        u32::from(match self.role {
+            Role::Follower => 0,
+            Role::Candidate { votes } => votes >> other & 1,
+            Role::Leader { acknowledged, .. } => acknowledged[other],
+            Role::Calling { asked, same_boot, floor, .. } => {
+                (asked >> other & 1) | (same_boot >> other & 1) << 1 | holds(floor) << 2
+            }
+            Role::Silent { floor } | Role::Copying { floor } => holds(floor),
+        })
+    }
+}
+
+impl World {
+    /// The same world with its voters sorted by what tells them apart. No step depends on a voter's
+    /// number, so any renaming is sound. Ties only leave some equal worlds to be visited twice.
+    fn sorted(&self, voters: usize) -> Self {
+        let mut order: [usize; MAX_VOTERS] = std::array::from_fn(|voter| voter);
+        let keys = order.map(|voter| {
+            let mut views = self.nodes.map(|node| node.outline() << 3 | node.view_of(voter));
+            views.sort_unstable();
+            (self.nodes[voter].outline(), views)
+        });
+        order[..voters].sort_by_key(|&voter| keys[voter]);
+        let mut names = Renaming::default();
+        order.iter().zip(0..).for_each(|(&old, new)| names[old] = new);
+        let nodes = order.map(|old| self.nodes[old].renamed(&names));
+        Self { nodes, committed: self.committed.renamed(&names), ..*self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -381,7 +475,7 @@ impl Model for Cluster {
     fn next_state(&self, world: &World, (at, step): Self::Action) -> Option<World> {
         let mut next = world.clone();
         self.take(&mut next, at, step)?;
-        (next != *world).then_some(next)
+        (next != *world).then(|| if self.symmetry { next.sorted(self.voters) } else { next })
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -410,6 +504,7 @@ const THREE: Cluster = Cluster {
     extra_entries: 0,
     roll_call: true,
     shortcut: false,
+    symmetry: false,
 };
 
 /// Three voters can take the shortcut too, and leave room for more faults than five do.
@@ -418,6 +513,23 @@ const THREE_WITH_SHORTCUT: Cluster =
 
 const FIVE_BY_SHORTCUT: Cluster =
     Cluster { voters: 5, restarts: 1, extra_entries: 1, roll_call: false, shortcut: true, ..THREE };
+
+const FIVE: Cluster = Cluster { voters: 5, restarts: 1, symmetry: true, ..THREE };
+
+#[test]
+fn five_voters_lose_nothing_by_the_roll_call() {
+    assert_eq!(FIVE.find_loss(), None);
+    assert!(Cluster { rule: Rule::NoRollCall, ..FIVE }.find_loss().is_some());
+}
+
+#[test]
+fn symmetry_hides_no_loss() {
+    use Rule::*;
+    for rule in [NoRollCall, OneRound, QuorumOnly, SyncedEntriesOnly, VoteNotAdopted] {
+        let shortest = |symmetry| Cluster { rule, symmetry, ..THREE }.find_loss().unwrap().len();
+        assert_eq!(shortest(true), shortest(false), "{rule:?}");
+    }
+}
 
 #[test]
 fn the_roll_call_and_the_direct_copy_lose_nothing() {
@@ -456,4 +568,10 @@ fn three_terms_lose_nothing() {
 #[ignore = "too slow for every run"]
 fn five_voters_with_two_old_disks_lose_nothing_by_the_shortcut() {
     assert_eq!(Cluster { restarts: 2, ..FIVE_BY_SHORTCUT }.find_loss(), None);
+}
+
+#[test]
+#[ignore = "too slow for every run"]
+fn five_voters_with_two_old_disks_lose_nothing_by_the_roll_call() {
+    assert_eq!(Cluster { restarts: 2, ..FIVE }.find_loss(), None);
 }

@@ -9,7 +9,9 @@ use super::blocks::{line_breaks, split_line};
 use crate::Cause;
 
 pub struct Cells<'a> {
-    reader: Reader,
+    /// Built at the first quote. Its tables cost far more than a line, and each line that might
+    /// be the header is tried with every separator.
+    reader: Option<Reader>,
     separator: u8,
     /// Whether the file puts a space after each separator.
     spaced: bool,
@@ -32,10 +34,7 @@ impl Cell<'_> {
 
 impl<'a> Cells<'a> {
     pub fn new(text: &'a str, first_line: u64, separator: u8, spaced: bool) -> Self {
-        let mut reader = ReaderBuilder::new().delimiter(separator).build();
-        // A new reader drops a leading byte-order mark, which here would be part of an account.
-        reader.read_field(b"\n", &mut [0]);
-        let unquoted = Vec::new();
+        let (reader, unquoted) = (None, Vec::new());
         Self { reader, separator, spaced, rest: text, next_line: first_line, row: vec![], unquoted }
     }
 
@@ -83,8 +82,11 @@ impl<'a> Cells<'a> {
 
     fn next_quoted_cell(&mut self) -> Result<Cell<'a>, Cause> {
         self.unquoted.resize(self.unquoted.len().max(self.rest.len()), 0);
-        let (result, read, written) =
-            self.reader.read_field(self.rest.as_bytes(), &mut self.unquoted);
+        let build = || ReaderBuilder::new().delimiter(self.separator).build();
+        let (result, read, written) = self
+            .reader
+            .get_or_insert_with(build)
+            .read_field(self.rest.as_bytes(), &mut self.unquoted);
         let length = read - usize::from(matches!(result, ReadFieldResult::Field { .. }));
         let (raw, rest) = self.rest.split_at(length);
         let unquoted = &self.unquoted[..written];

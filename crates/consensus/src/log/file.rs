@@ -53,15 +53,21 @@ impl LogFile {
     /// A new, durable file of `size` zeros. They are really written: a sync that has no blocks to
     /// allocate and no size to change does not wait for the file system's journal.
     pub fn create(disk: &dyn Disk, stamp: Stamp, size: u64) -> io::Result<Arc<Self>> {
-        let handle = disk.create(&stamp.file_name())?;
+        let file = Self { stamp, handle: disk.create(&stamp.file_name())? };
+        file.wipe(size)?;
+        disk.sync()?;
+        Ok(Arc::new(file))
+    }
+
+    /// Durably writes `size` zeros from the start.
+    pub fn wipe(&self, size: u64) -> io::Result<()> {
         let zeros = vec![0; size.min(CHUNK_BYTES) as usize];
         for chunk in chunks(0..size) {
-            handle.write_at(chunk.start, &zeros[..(chunk.end - chunk.start) as usize])?;
+            self.handle.write_at(chunk.start, &zeros[..(chunk.end - chunk.start) as usize])?;
             // A little at a time, so that the log's own syncs never queue behind much.
-            handle.sync()?;
+            self.handle.sync()?;
         }
-        disk.sync()?;
-        Ok(Arc::new(Self { stamp, handle }))
+        Ok(())
     }
 
     /// The header and payload at `offset`, or `None` if no sound record is there.

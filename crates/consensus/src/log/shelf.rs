@@ -11,9 +11,6 @@ use super::Log;
 use super::file::LogFile;
 use super::record::Stamp;
 
-/// Purges come in bursts, so a few spent files are kept to save writing zeros for the next ones.
-const SPENT_FILES_KEPT: usize = 4;
-
 pub struct Closed {
     pub file: Arc<LogFile>,
     pub highest_index: Option<u64>,
@@ -32,7 +29,7 @@ pub struct Shelf {
 }
 
 enum Chore {
-    Prepare { stamp: Stamp, spent: Option<Arc<LogFile>> },
+    Prepare { stamp: Stamp, spent: Option<Arc<LogFile>>, is_wanted: bool },
     Delete(Arc<LogFile>),
 }
 
@@ -59,8 +56,9 @@ impl Shelf {
             .filter(move |&at| at < first_needed || self.closed[at].highest_index.is_none())
     }
 
+    /// A spent file holds account names, so it never waits: it is wiped for the spare, or deleted.
     fn has_chore(&self, purged: u64) -> bool {
-        self.term_is_safe && (self.spare_wanted || self.spent(purged).count() > SPENT_FILES_KEPT)
+        self.term_is_safe && (self.spare_wanted || self.spent(purged).next().is_some())
     }
 
     fn next_chore(&mut self, purged: u64, salt: impl FnOnce() -> u64) -> Option<Chore> {
@@ -69,8 +67,9 @@ impl Shelf {
         }
         let oldest = self.spent(purged).next();
         let spent = oldest.map(|at| self.closed.remove(at).file);
-        if self.spare_wanted {
-            return Some(Chore::Prepare { stamp: self.next_stamp(salt()), spent });
+        if self.spare.is_none() {
+            let (stamp, is_wanted) = (self.next_stamp(salt()), self.spare_wanted);
+            return Some(Chore::Prepare { stamp, spent, is_wanted });
         }
         spent.map(Chore::Delete)
     }
@@ -92,8 +91,8 @@ impl Log {
         while let Some(chore) = self.take_chore() {
             let done = match chore {
                 Chore::Delete(file) => self.disk.remove(&file.stamp.file_name()),
-                Chore::Prepare { stamp, spent } => {
-                    let prepared = self.prepare(stamp, spent);
+                Chore::Prepare { stamp, spent, is_wanted } => {
+                    let prepared = self.prepare(stamp, spent, is_wanted);
                     let shelf = &mut self.state.lock().shelf;
                     shelf.spare_wanted = false;
                     prepared.map(|spare| shelf.spare = spare)
@@ -122,6 +121,7 @@ impl Log {
         &self,
         stamp: Stamp,
         spent: Option<Arc<LogFile>>,
+        is_wanted: bool,
     ) -> io::Result<Option<Arc<LogFile>>> {
         let size = self.settings.file_bytes;
         if let Some(spent) = spent {
@@ -129,11 +129,14 @@ impl Log {
             if (size..=size.saturating_mul(2)).contains(&spent.handle.size()?) {
                 self.disk.rename(&name, &stamp.file_name())?;
                 self.disk.sync()?;
-                return LogFile::open(&*self.disk, stamp).map(Some);
+                // Under its new salt no record counts, so a crash half-way leaves no damage.
+                let spare = LogFile::open(&*self.disk, stamp)?;
+                return spare.wipe(spare.handle.size()?).map(|()| Some(spare));
             }
             self.disk.remove(&name)?;
         }
-        if self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes) {
+        if !is_wanted || self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes)
+        {
             return Ok(None);
         }
         let created = LogFile::create(&*self.disk, stamp, size);

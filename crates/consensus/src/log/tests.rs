@@ -236,6 +236,27 @@ async fn files_are_recycled_and_what_they_held_never_comes_back() {
     }
 }
 
+/// Requests hold account names, and four spent files and a recycled one once kept theirs.
+#[tokio::test]
+async fn a_purged_file_keeps_nothing_that_it_held() {
+    let disk = founded();
+    let log = open(&disk).await.unwrap();
+    for index in 1..=40 {
+        let body = if index <= 30 { "an account's name" } else { "something else..." };
+        append(&log, vec![Logged { body: body.repeat(10).into(), ..entry(1, index) }])
+            .await
+            .unwrap();
+    }
+    let last = LogId { term: 1, index: 39 };
+    log.save_manifest(manifest(last)).await.unwrap();
+    log.purge(last);
+    let folder = disk.folder(FOLDER).unwrap();
+    for name in folder.list().unwrap() {
+        let bytes = folder.read(&name).unwrap().unwrap();
+        assert!(!bytes.windows(7).any(|word| word == b"account"), "{name}");
+    }
+}
+
 #[tokio::test]
 async fn a_message_is_limited_in_bytes_but_always_has_an_entry() {
     let settings = Settings { message_bytes: 500, ..Settings::default() };

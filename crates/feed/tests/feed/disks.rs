@@ -193,3 +193,19 @@ async fn a_stray_file_with_a_huge_number_is_named_and_hides_no_other_damage() {
     let files = ["999999999999.batch", "000000000000.headers", "000000655360.headers"];
     assert_eq!(named[..3], files.map(|file| format!("archive/{file}")));
 }
+
+/// A slice's stated length was once allocated, up to 4 GiB, before the file's was looked at.
+#[tokio::test(start_paused = true)]
+async fn a_slice_that_runs_past_its_file_is_refused_by_its_length() {
+    let (chain, disk) = (Chain::new(2), MemoryDisk::new());
+    Kept::uncached(&disk).await.add(&chain, 0..=2).await;
+    let (folder, name) = (disk.folder("archive").unwrap(), "000000000001.batch");
+    let mut file = folder.read(name).unwrap().unwrap();
+    let end = 8 + u32::from_be_bytes(file[4..8].try_into().unwrap()) as usize;
+    file[end - 4..end].fill(0xFF);
+    let checksum = crc32fast::hash(&file[..end]);
+    file[end..end + 4].copy_from_slice(&checksum.to_be_bytes());
+    folder.replace(name, &file).unwrap();
+    let [damage] = &check(&disk).unwrap()[..] else { panic!("one file is damaged") };
+    assert_eq!(damage.problem, "the file ends before slice 3 does");
+}
