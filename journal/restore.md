@@ -72,7 +72,7 @@ process that we looked at, most of that was in huge pages.
 | A test | A ledger node filled from its peers archived the batches after its oldest piece, but not that piece's own. It could not check that segment, so it could not restart without a peer. |
 | The simulator | The fix for that retried a 410 for ever, if the peers pruned that batch during the restore. It now takes later pieces. |
 | Reading | A halt was reported before it was durable, so a power cut could undo it. It is now written first, unless the disk takes over 2 s. |
-| Reading | A segment does not record its totals' blinder, which an open auditor's evidence needs. It is fetched when needed. |
+| Reading | A segment does not record its totals' blinder, which an open auditor's evidence needs. It was fetched when needed, and is [now kept](review-findings.md#fixed-after-the-first-release). |
 
 We also removed 13 checks and durable steps, one at a time, to see whether the tests noticed. They missed two:
 the check of a node's own segment against the signed table, and the check that the replayed chain runs through
@@ -81,7 +81,5 @@ now has a test that fails without it.
 
 ## Known limits
 
-- An open auditor that restarts at genesis can get genesis's blinder only from a piece of batch 0. If batch 1
-  is bad and no such piece is left, it refuses the batch for ever but has no evidence.
 - A piece whose totals differ from the signed commitment is refused for ever, but is not evidence, since nobody
   signed the blinder that came with it.

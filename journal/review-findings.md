@@ -26,6 +26,17 @@ Asking the relays at each election was set aside: one silent relay would add its
 failover. Asking once, when a node first learns of a leader, is enough, since a disk can only be rolled
 back while its node is stopped.
 
+## Fixed after the first release
+
+The review left these open. [A stolen retired key](stolen-keys.md) has its own page.
+
+| Bug | Fix | Set aside |
+|---|---|---|
+| A halted ledger node kept its open streams alive with heartbeats, so a relay of a wholly halted ledger said `ready`. | A halt ends them. New ones were already refused. | A frame that says "halted": every follower in every language would have to learn it. |
+| A segment records no blinder. An open auditor restarted on a segment at its last accepted batch had to ask the ledger for one before it could accuse that ledger, and reported repairing for ever if refused. | It folds one batch short, so replay supplies the blinder. For a piece at the very batch where it joins, the blinder goes in a small file. | A blinder in the segment changes a released format. One in each accepted header's record adds 2 KiB to every sync. |
+| Up to four spent Raft files, and the unwritten part of a recycled one, kept account names. | A spent file is deleted at once, or renamed and then filled with zeros to be the next. | Wiping before the rename: a crash half-way would look like damage. |
+| The scrub read every header before any delta, so its pass grew by 46 minutes a year (by arithmetic). | Headers have their own round, of 1 GiB an hour. | |
+
 ## Suspicions that did not hold
 
 One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
@@ -53,15 +64,7 @@ The rest were settled by reading.
 
 - If most ledger disks are rolled back, no relay answers within `canvass_ms`, and the exchange shows no
   header, a second header can be signed. Followers that saw the first then halt with both as evidence.
-- `last_batch` does not contain a stolen retired key. The thief can sign a handover dated before it, to a
-  key of their own, and can certify a false proof key. A receipt's root still needs the cosignatures, but a
-  false absence under a true root does not. Closing this changes the specification and every verifier.
 - After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
   cosignatures say so.
 - A sector that goes bad under a running node still ends the process once.
-- A halted ledger node keeps its open streams alive, so a relay of a wholly halted ledger says `ready`.
-- Headers are kept for ever, 23 GB a year on each hub at two batches a second, and the scrub's pass grows
-  with them.
-- Up to four spent Raft files keep account names until they are written over.
-- An open auditor restarted at a batch whose blinder is no longer served cannot build evidence against the
-  next. It never cosigns that batch, but reports repairing, not halted.
+- Headers are kept for ever, 23 GB a year on each hub at two batches a second.

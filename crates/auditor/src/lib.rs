@@ -29,7 +29,7 @@ pub struct Settings {
     /// How often each hub is sent all the recent cosignatures again, in case it lost them in a
     /// restart too quick to notice.
     pub repost_ms: u64,
-    /// An auditor proves nothing, so it keeps one version whatever this says.
+    /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
     pub replica: rootbook_replica::Settings,
     pub feed: ClientSettings,
 }
@@ -86,9 +86,10 @@ impl<R: Kept> Auditor<R> {
         key: SigningKey,
         mut settings: Settings,
     ) -> Self {
-        settings.replica.store.retained_versions = 1;
+        // With two, folding stops a batch short, and a restart gets its blinders from that delta.
+        settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
-        let follower = Follower::new(host, feed.clone(), settings.replica.clone());
+        let follower = Follower::new(host, feed.clone(), settings.replica.clone()).auditing();
         let (cosignatures, signed) = watch::channel(VecDeque::new());
         let outbox = Outbox {
             transport,

@@ -42,7 +42,7 @@ impl Batch {
     }
 
     /// Roughly what it takes in memory or on disk.
-    pub(crate) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         let table = size_of_val(&*self.published.table) + size_of::<Published>();
         (table + self.slices.iter().map(Bytes::len).sum::<usize>()) as u64
     }

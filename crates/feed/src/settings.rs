@@ -31,6 +31,8 @@ pub struct ArchiveSettings {
     /// The pause after a write or a repair fails.
     pub retry_ms: u64,
     pub scrub_bytes_per_s: u64,
+    /// The most headers, in bytes, that the scrub reads between two pauses.
+    pub scrub_header_bytes: u64,
     /// The pause between one pass of the scrub and the next.
     pub scrub_pause_ms: u64,
 }
@@ -46,6 +48,7 @@ impl Default for ArchiveSettings {
             backlog_bytes: 256 * MIB,
             retry_ms: 500,
             scrub_bytes_per_s: 8 * MIB,
+            scrub_header_bytes: 1024 * MIB,
             scrub_pause_ms: HOUR_MS,
         }
     }

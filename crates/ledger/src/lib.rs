@@ -132,7 +132,10 @@ pub async fn run_on(
     let _stop_when_dropped = stop.clone().drop_guard();
     let (fold_limit, fold_limits) = watch::channel(0);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
-    tasks.spawn(port.serve(routes::handler(node.clone(), feed), stop.clone()));
+    tasks.spawn(port.serve(routes::handler(node.clone(), feed.clone()), stop.clone()));
+    let halting = node.clone();
+    let end_streams = async move { halting.until_halted().map(|()| feed.end_streams()).await };
+    tasks.spawn(stop.clone().run_until_cancelled_owned(end_streams).map(drop));
     tasks.spawn(
         stop.clone()
             .run_until_cancelled_owned(take_part(node.clone(), replica, events, fold_limit))

@@ -8,7 +8,7 @@ use rootbook_feed::Batch;
 use rootbook_host::Lane;
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Digest, Form, decode_slice};
-use rootbook_store::{Change, Damage, Error};
+use rootbook_store::{Damage, Error};
 
 use crate::Replica;
 use crate::books::Kept;
@@ -23,33 +23,46 @@ pub enum Mismatch {
     Differs,
 }
 
-fn require(holds: bool) -> Result<(), Mismatch> {
+impl From<Error> for Mismatch {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Damaged(damage) => Self::Damaged(damage),
+            _ => Self::Differs,
+        }
+    }
+}
+
+pub fn require(holds: bool) -> Result<(), Mismatch> {
     if holds { Ok(()) } else { Err(Mismatch::Differs) }
 }
 
 impl<R: Kept> Replica<R> {
     /// Stages `batch` in every slice that is just before it. If any differs, none keeps it.
+    pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
+        let (batch, parent, lanes) = (batch.clone(), batch.number() - 1, self.settings.lanes());
+        let is_due = move |slice: &Slice<R>| slice.staged_batch() == parent;
+        let staged = self.stage_each(is_due, move |slice| replay_slice(slice, &batch, lanes)).await;
+        staged.inspect_err(|_| self.discard_after(parent))
+    }
+
+    /// Runs `stage` on the slices that are due, in parallel.
     ///
     /// The slices travel with the job, so dropping this future loses them until the next restore.
-    pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
-        let (mut slices, batch) = (mem::take(&mut self.slices), batch.clone());
-        let (workers, parent) = (self.host.workers.clone(), batch.number() - 1);
-        let lanes = self.settings.lanes();
+    pub(crate) async fn stage_each(
+        &mut self,
+        is_due: impl Fn(&Slice<R>) -> bool + Send + 'static,
+        stage: impl Fn(&mut Slice<R>) -> Result<(), Mismatch> + Send + Sync + 'static,
+    ) -> Result<(), Vec<(usize, Mismatch)>> {
+        let (mut slices, workers) = (mem::take(&mut self.slices), self.host.workers.clone());
         let job = move || {
-            let due =
-                slices.values_mut().filter(|slice| slice.staged_batch() + 1 == batch.number());
-            let replayed = workers.map(due, |slice| {
-                replay_slice(slice, &batch, lanes).err().map(|mismatch| (slice.number(), mismatch))
-            });
-            (slices, replayed.into_iter().flatten().collect())
+            let due = slices.values_mut().filter(|slice| is_due(slice));
+            let staged = workers
+                .map(due, |slice| stage(slice).err().map(|mismatch| (slice.number(), mismatch)));
+            (slices, staged.into_iter().flatten().collect())
         };
         let mismatches: Vec<_>;
         (self.slices, mismatches) = self.host.workers.run(Lane::Compute, job).await;
-        if mismatches.is_empty() {
-            return Ok(());
-        }
-        self.discard_after(parent);
-        Err(mismatches)
+        if mismatches.is_empty() { Ok(()) } else { Err(mismatches) }
     }
 }
 
@@ -68,17 +81,13 @@ fn replay_slice<R: Kept>(
     let paths = R::paths(lanes, &records);
     // A delete's asset is in no hash, so only comparing it with the entry's holds it to account.
     let mut keeps_assets = true;
-    let staged = slice.stage(&batch.assets, head.blinder, &paths, |index, old| {
+    let changes = slice.stage(&batch.assets, head.blinder, &paths, |index, old| {
         keeps_assets &= old.is_none_or(|old| asset_of(old) == asset_of(&records[index]));
         records[index]
-    });
-    let changes: Vec<Change<R>> = staged.map_err(|error| match error {
-        Error::Damaged(damage) => Mismatch::Damaged(damage),
-        _ => Mismatch::Differs,
     })?;
 
     require(changes.len() == records.len() && keeps_assets)?;
-    require(slice.subtree() == signed.subtree && !slice.books().contradict(signed.totals))?;
+    require(slice.matches(signed))?;
     require(R::FORM == Form::Blind || Digest::of(&slice.encode_blind(&changes)) == signed.blind)
 }
 

@@ -82,10 +82,10 @@ impl<R: Kept> Replica<R> {
         self.show()
     }
 
-    /// Publishes `edition` in every slice that is just before it, and so has staged it.
+    /// Publishes `edition` in every slice that is before it, and so has staged it.
     pub(crate) fn advance(&mut self, edition: &Arc<Edition>) {
         self.remember(edition);
-        let staged = self.slices.values_mut().filter(|slice| slice.batch() + 1 == edition.batch());
+        let staged = self.slices.values_mut().filter(|slice| slice.batch() < edition.batch());
         staged.for_each(|slice| slice.publish(edition));
     }
 

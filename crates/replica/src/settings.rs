@@ -15,6 +15,9 @@ pub struct Settings {
     pub slices: Option<SliceRange>,
     /// Snapshot pieces downloaded at once. Each takes a few MiB of buffers, whatever its size.
     pub pieces_at_once: usize,
+    /// A restore crosses the batches before the window in strides of this many bytes of deltas,
+    /// which it holds in memory. With 0 it replays each.
+    pub stride_bytes: u64,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,
     /// The pause between two steps of folding and scrubbing, and between two looks for evidence.
@@ -32,6 +35,7 @@ impl Default for Settings {
         Self {
             slices: None,
             pieces_at_once: 3,
+            stride_bytes: 256 << 20,
             retry_ms: 200,
             upkeep_ms: 250,
             scrub_records_per_s: 100_000,

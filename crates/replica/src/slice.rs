@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use rootbook_protocol::{AssetList, Blinder, Leaf, Path, Subtree, encode_slice};
+use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, encode_slice};
 use rootbook_store::{ApplyError, Change, Error};
 
 use crate::books::{Books, Kept};
@@ -73,6 +73,33 @@ impl<R: Kept> Slice<R> {
         Ok(changes)
     }
 
+    /// Stages a later `batch` from the records of every delta up to it, oldest first.
+    pub fn leap(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        blinder: Option<Blinder>,
+        records: &[R],
+    ) -> Result<(), Error> {
+        let changes = self.tree.leap(batch, assets, records)?.changes;
+        self.books.push_back(self.books().after(&changes, blinder));
+        Ok(())
+    }
+
+    /// Whether the newest batch, staged or published, is as the ledger signed it.
+    pub fn matches(&self, signed: &SliceSummary) -> bool {
+        self.subtree() == signed.subtree && !self.books().contradict(signed.totals)
+    }
+
+    /// Takes `blinder` for the published batch's, if that opens the signed totals.
+    pub fn try_blinder(&mut self, blinder: Blinder) {
+        let mut books = self.books[0].clone();
+        books.blinder = Some(blinder);
+        if !books.contradict(self.edition.published.table[self.number].totals) {
+            self.books[0] = books;
+        }
+    }
+
     /// The blind form of the newest staged batch's changes.
     pub fn encode_blind(&self, changes: &[Change<R>]) -> Vec<u8> {
         let leaf = |change: &Change<R>| Leaf { path: change.path, value_hash: change.value_hash };
@@ -86,7 +113,7 @@ impl<R: Kept> Slice<R> {
 
     /// Publishes the oldest staged batch, which `edition` describes.
     pub fn publish(&mut self, edition: &Arc<Edition>) {
-        assert_eq!(edition.batch(), self.batch() + 1, "batches are published in order");
+        assert!(edition.batch() > self.batch(), "batches are published in order");
         self.tree.publish(edition.batch()).expect("the batch was staged");
         self.books.pop_front();
         self.edition = edition.clone();

@@ -149,7 +149,13 @@ struct Fold<R> {
 impl<R: Hashable> Fold<R> {
     /// Starts on the slice with the oldest segment, if any can move forward.
     fn start_next(slices: &[Reader<R>], limit: u64) -> Result<Option<Self>, (usize, Error)> {
-        let target = |slice: &Reader<R>| limit.min(*slice.retained().start());
+        // A batch that was leapt over has no run, and no state to write.
+        let target = |slice: &Reader<R>| {
+            let latest = limit.min(*slice.retained().start());
+            let runs = &slice.shared.history.lock().runs;
+            let place = runs.partition_point(|run| run.batch <= latest).checked_sub(1);
+            place.map_or(0, |place| runs[place].batch)
+        };
         let behind = slices.iter().filter(|slice| slice.segment_batch() < target(slice));
         let Some(slice) = behind.min_by_key(|slice| slice.segment_batch()) else { return Ok(None) };
         Self::start(&slice.shared, target(slice)).map(Some).map_err(|error| (slice.slice(), error))
@@ -244,7 +250,7 @@ impl<R: Hashable> Fold<R> {
 }
 
 /// Sorts changes, given oldest first, by path, and keeps the newest for each.
-fn last_changes<R: Copy>(paths: &[Path], records: &[R]) -> Vec<(Path, R)> {
+pub fn last_changes<R: Copy>(paths: &[Path], records: &[R]) -> Vec<(Path, R)> {
     let mut order: Vec<_> = paths.iter().map(leading_word).zip(0..).collect();
     order.sort_unstable_by(|&(left_word, left), &(right_word, right): &(u64, usize)| {
         left_word.cmp(&right_word).then_with(|| (&paths[left], right).cmp(&(&paths[right], left)))

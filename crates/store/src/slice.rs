@@ -7,6 +7,7 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
 use crate::apply::{Staged, apply};
+use crate::fold::last_changes;
 use crate::shared::{Shared, Version, Window};
 use crate::slab::Slot;
 use crate::{Applied, ApplyError, Error, Reader};
@@ -90,6 +91,28 @@ impl<R: Hashable> Slice<R> {
         self.apply(batch, assets, &paths, set).map_err(|ApplyError::Store(error)| error)
     }
 
+    /// Stages a later `batch` in one step, from the records of every delta up to it, oldest first.
+    /// The versions in between never exist, and publishing it drops those before.
+    pub fn leap(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        records: &[R],
+    ) -> Result<Applied<R>, Error> {
+        if batch <= self.batch() {
+            return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
+        }
+        let paths = R::paths(self.shared.store.lanes, records);
+        let (paths, records): (Vec<_>, Vec<_>) = last_changes(&paths, records).into_iter().unzip();
+        let set =
+            |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
+        let parent = Version { batch: batch - 1, ..self.tip() };
+        let applied = apply(&self.shared, parent, assets, &paths, set);
+        let (staged, applied) = applied.map_err(|ApplyError::Store(error)| error)?;
+        self.staged.push_back(staged);
+        Ok(applied)
+    }
+
     /// Forgets every staged version after `batch`. Published ones stay.
     pub fn discard_after(&mut self, batch: u64) {
         while let Some(staged) = self.staged.pop_back_if(|staged| staged.version.batch > batch) {
@@ -111,9 +134,11 @@ impl<R: Hashable> Slice<R> {
     }
 
     fn publish_one(&mut self, Staged { version, run, replaced_nodes, .. }: Staged) {
+        let is_leap = version.batch > self.published.batch + 1;
         self.published = version;
         self.replaced_nodes.push_back((version.batch, replaced_nodes));
-        let older = self.shared.store.settings.retained_versions.saturating_sub(1);
+        let retained = if is_leap { 1 } else { self.shared.store.settings.retained_versions };
+        let older = retained.saturating_sub(1);
 
         let mut history = self.shared.history.lock();
         let reach = self.shared.move_window(&mut history, |window| {

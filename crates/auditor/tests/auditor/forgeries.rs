@@ -2,6 +2,7 @@
 
 use rootbook_protocol::*;
 use rootbook_replica::{Replica, RestoreError};
+use rootbook_wire::{State, StatusCode};
 
 use crate::support::*;
 use crate::{FORMS, Rig};
@@ -316,4 +317,41 @@ async fn a_piece_from_one_side_of_a_fork_does_not_join_the_other() {
         panic!("the restore went through");
     };
     assert_eq!(evidence.check(&keyring()), Ok(Finding { batch: Some(20), fault: Fault::Fork }));
+}
+
+fn wrong_totals() -> Forgery {
+    Forgery::Table(|unsigned, _| unsigned.table[SLICE].totals.0[0] ^= 1)
+}
+
+/// A segment records no blinder, so a ledger that withheld it once kept the auditor repairing.
+#[tokio::test(start_paused = true)]
+async fn evidence_after_a_restart_needs_no_blinder_from_the_ledger() {
+    for batches in [0, 9] {
+        let mut rig = Rig::following(Form::Open, batches).await;
+        settle().await;
+        rig.cut_power(1).await;
+        rig.world.hub().reports.clear();
+        rig.start();
+        let is_ready = |report: &rootbook_feed::hub::Report| report.state == State::Ready;
+        until("it was ready", || rig.world.hub().reports.iter().any(is_ready)).await;
+
+        let withheld = if batches == 0 { "/v1/pieces" } else { "/v1/batches/9/open" };
+        rig.world.hub().refusal = Some((withheld, StatusCode::GONE));
+        let mut chain = rig.world.chain();
+        wrong_totals().commit(&mut chain);
+        rig.world.serve(&chain);
+        assert!(slice_is(SliceFault::Totals)(rig.halts().await.fault));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_is_posted_again_after_a_403() {
+    let rig = Rig::following(Form::Open, 1).await;
+    rig.world.hub().refusal = Some(("/v1/evidence", StatusCode::FORBIDDEN));
+    let mut chain = rig.world.chain();
+    wrong_totals().commit(&mut chain);
+    rig.world.serve(&chain);
+    until("it was refused", || rig.world.hub().refused > 0).await;
+    rig.world.hub().refusal = None;
+    assert_eq!(rig.halts().await.batch, Some(2));
 }

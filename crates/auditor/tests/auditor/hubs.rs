@@ -161,3 +161,18 @@ async fn a_wider_range_is_not_claimed_for_earlier_batches() {
     let cosignature = rig.world.hub().cosignatures[&5];
     assert_eq!((cosignature.slices.to_string(), cosignature.since), ("0-3".into(), 4));
 }
+
+#[tokio::test(start_paused = true)]
+async fn cosignatures_are_posted_again_after_any_refusal_but_400_and_413() {
+    for (status, is_final) in [(400, true), (413, true), (403, false), (404, false), (503, false)] {
+        let mut rig = Rig::new(Form::Blind, 1).await;
+        rig.settings.repost_ms = 3_600_000;
+        rig.world.hub().refusal = Some(("/v1/cosignatures", status.try_into().unwrap()));
+        rig.start();
+        settle().await;
+        assert_eq!(rig.world.hub().refused == 1, is_final, "{status}");
+        rig.world.hub().refusal = None;
+        rig.cosigns(rig.world.grow(1)).await;
+        assert_eq!(rig.cosigned().contains(&0), !is_final, "{status}");
+    }
+}

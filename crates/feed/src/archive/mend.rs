@@ -47,19 +47,22 @@ impl Archive {
         tokio::select! {
             biased;
             never = self.repair(peers) => never,
-            never = self.scrub() => never,
+            never = self.scrub_headers() => never,
+            never = self.scrub_batches() => never,
         }
     }
 
-    async fn scrub(&self) -> Infallible {
+    /// Headers are kept for ever, so each stint reads only so many, from where the last left off.
+    async fn scrub_headers(&self) -> Infallible {
         let settings = self.0.settings;
-        let pace = |bytes: u64| {
-            sleep(Duration::from_secs_f64(bytes as f64 / settings.scrub_bytes_per_s.max(1) as f64))
-        };
+        let runs_in_a_stint = settings.scrub_header_bytes.div_ceil(header_file::bytes(MAX_HEADERS));
+        let mut unread_runs = 0;
         loop {
             let end = self.until(|state| state.newest()).await + 1;
+            let last = if unread_runs == 0 { end.div_ceil(RUN) } else { unread_runs };
+            unread_runs = last.saturating_sub(runs_in_a_stint.max(1));
             // Newest first, since those are the ones asked for.
-            for first in (0..end.div_ceil(RUN)).rev().map(|run| run * RUN) {
+            for first in (unread_runs..last).rev().map(|run| run * RUN) {
                 let slots = self.slots(Lane::Background, first..end.min(first + RUN)).await;
                 self.0.state.lock().note_handovers(slots.iter().filter_map(Slot::header));
                 let absent = (first..).zip(&slots).filter(|(_, slot)| slot.header().is_none());
@@ -67,13 +70,26 @@ impl Archive {
                     self.0.state.lock().absent_headers.insert(batch);
                     self.0.to_mend.notify_one();
                 }
-                pace(header_file::bytes(slots.len())).await;
+                self.pace(header_file::bytes(slots.len())).await;
             }
+            sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
+        }
+    }
+
+    async fn pace(&self, bytes_read: u64) {
+        let rate = self.0.settings.scrub_bytes_per_s.max(1);
+        sleep(Duration::from_secs_f64(bytes_read as f64 / rate as f64)).await;
+    }
+
+    async fn scrub_batches(&self) -> Infallible {
+        let settings = self.0.settings;
+        loop {
+            let end = self.until(|state| state.newest()).await + 1;
             let mut before = end;
             while let Some((batch, size)) = self.next_to_scrub(before) {
                 let _the_mender_is_told =
                     self.read_file(Lane::Background, batch, Wanted::Whole).await;
-                pace(size).await;
+                self.pace(size).await;
                 before = batch;
             }
             self.0.mending.scrubs.inc();

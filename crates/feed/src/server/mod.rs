@@ -19,6 +19,7 @@ use rootbook_host::Host;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
 use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+use tokio_util::sync::CancellationToken;
 
 use crate::archive::Wanted;
 use crate::hub::{MAX_COSIGNATURES, Report, joined};
@@ -63,6 +64,7 @@ struct Shared {
     settings: ServerSettings,
     /// Each of a follower's streams holds a clone of its entry.
     seats: Mutex<BTreeMap<String, Arc<()>>>,
+    streams_end: CancellationToken,
 }
 
 impl FeedServer {
@@ -98,7 +100,17 @@ impl FeedServer {
     ) -> Self {
         let stopwatch = Stopwatch::start(host, shelf.archive.clone(), board.clone());
         let (shelf, desk, seats) = (Arc::new(shelf), Desk::new(host), Mutex::default());
-        Self(Arc::new(Shared { shelf, board, desk, stopwatch, pieces, settings, seats }))
+        let streams_end = CancellationToken::new();
+        Self(Arc::new(Shared {
+            shelf,
+            board,
+            desk,
+            stopwatch,
+            pieces,
+            settings,
+            seats,
+            streams_end,
+        }))
     }
 
     /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
@@ -195,6 +207,11 @@ impl FeedServer {
         }
     }
 
+    /// For a node that will publish no more, whose heartbeats would pass for an idle ledger's.
+    pub fn end_streams(&self) {
+        self.0.streams_end.cancel();
+    }
+
     /// Durably keeps evidence that the node `name` found itself.
     pub async fn keep_evidence(&self, name: &str, evidence: &Evidence) -> Result<(), Refusal> {
         self.0.desk.file_evidence(name, evidence.encode().into()).await
@@ -216,7 +233,8 @@ impl FeedServer {
         let is_hub = matches!(caller.role, Role::Ledger | Role::Relay);
         let limit = if is_hub { usize::MAX } else { self.0.settings.streams_per_follower };
         let seat = self.seat(caller, "streams", limit)?;
-        Ok(reply::stream(start.await?.inspect(move |_| _ = &seat)))
+        let chunks = start.await?.take_until(self.0.streams_end.clone().cancelled_owned());
+        Ok(reply::stream(chunks.inspect(move |_| _ = &seat)))
     }
 
     fn seat(&self, caller: &Caller, what: &str, limit: usize) -> Result<Arc<()>, Refusal> {

@@ -173,3 +173,21 @@ async fn a_relay_shows_the_ledger_what_its_auditors_have_seen_if_it_is_signed() 
     let shown = ledger.conduct.lock().calls.iter().rev().find_map(|(_, seen)| *seen);
     assert_eq!(shown, Some(chain.signed(5)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() {
+    let newest = MAX_HEADERS as u64 + 1;
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::sized(newest, 0, 0));
+    let archive = &mut cluster.settings.archive;
+    (archive.scrub_header_bytes, archive.scrub_pause_ms) = (1, 20_000);
+    let _ledger = cluster.hub("ledger-1", &chain, 0..=newest).await;
+    let disk = MemoryDisk::new();
+    let _relay = cluster.relay("relay-1", &disk);
+    // Stints take the newer and the older headers in turn.
+    pass_seconds(30).await;
+    disk.flip_bit("archive/000000000000.headers", 800);
+    pass_seconds(20).await;
+    assert_eq!(check(&disk).unwrap().len(), 1);
+    pass_seconds(20).await;
+    assert_eq!(check(&disk).unwrap(), []);
+}

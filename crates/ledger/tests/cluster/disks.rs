@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_host::{Aftermath, DiskFault, DiskImage};
+use rootbook_host::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
 use rootbook_protocol::PROVABLE_ROOTS;
-use rootbook_wire::{State, reply};
+use rootbook_wire::{NodeStatus, State, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -223,6 +223,28 @@ async fn a_follower_that_shows_another_header_for_a_batch_halts_the_node() {
     let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
     call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
     cluster.until(0, "halted", |status| status.node.state == State::Halted).await;
+}
+
+/// The halted node's stream once went on with its heartbeats.
+#[tokio::test(start_paused = true)]
+async fn the_relay_of_a_halted_ledger_is_stale() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.trade(3).await;
+    let trust = tokio::sync::watch::channel(cluster.trust.clone().into()).1;
+    let (host, transport) = (Host::inline(MemoryDisk::new()), cluster.transport("relay"));
+    let shutdown = CancellationToken::new();
+    tokio::spawn(rootbook_feed::relay::run(host, transport, trust, Default::default(), shutdown));
+    let relay = cluster.transport("auditor").peer("relay");
+    let state = async || relay.get("/v1/status").json::<NodeStatus>().await.unwrap().state;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(state().await, State::Ready);
+
+    let mut other = cluster.headers(0).await[2].header;
+    other.post_root.0[0] ^= 1;
+    let call = cluster.transport("auditor").peer("ledger-0").get("/v1/head");
+    call.header("rootbook-seen", other.sign(&key(1)).to_string()).send().await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(state().await, State::Stale);
 }
 
 #[tokio::test(start_paused = true)]

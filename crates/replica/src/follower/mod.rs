@@ -1,5 +1,6 @@
 //! The loop of every auditor and proof server: fetch, check, apply, compare.
 
+mod blinders;
 mod logbook;
 mod pending;
 mod records;
@@ -56,6 +57,7 @@ pub struct Follower<R = OpenRecord> {
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
+    is_auditing: bool,
 }
 
 /// Why the loop stopped taking batches.
@@ -78,7 +80,12 @@ impl<R: Kept> Follower<R> {
             Progress { phase: Phase::Joining, accepted: None, detail: None, evidence: None };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        Self { replica, feed, progress, ages, is_outdated: false }
+        Self { replica, feed, progress, ages, is_outdated: false, is_auditing: false }
+    }
+
+    /// Has a restore leap only over batches that it has accepted before, and judge all others.
+    pub fn auditing(self) -> Self {
+        Self { is_auditing: true, ..self }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -237,8 +244,10 @@ impl<R: Kept> Follower<R> {
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Result<Accepted, RestoreError> {
         let before = records.last();
+        let batch = before.map_or(0, |before| before.batch());
         let goal = Goal {
-            batch: before.map_or(0, |before| before.batch()),
+            batch,
+            last_leap: if self.is_auditing { batch } else { u64::MAX },
             is_exact: records.is_next_unjudged(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
@@ -246,6 +255,7 @@ impl<R: Kept> Follower<R> {
         let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
         let history = History::new(&self.feed, None, R::FORM);
         let repaired = self.replica.reach(&history, &goal, &tell).await?;
+        blinders::settle(&mut self.replica, records).await;
 
         let signed = self.replica.edition().signed();
         let slices = self.replica.layout.as_ref().expect("it has been restored").range;

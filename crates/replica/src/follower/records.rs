@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Progress;
+use super::blinders::BLINDERS_FILE;
 use super::logbook::{Accepted, Logbook};
 
 /// Under `data/`. While this file exists, the node stays halted.
@@ -111,6 +112,14 @@ impl Records {
         if self.unjudged.replace(batch) != Some(batch) {
             self.disk.insist(move |disk| disk.replace(UNJUDGED_FILE, &batch.to_be_bytes())).await;
         }
+    }
+
+    pub async fn blinders(&self) -> Vec<u8> {
+        self.disk.insist(|disk| disk.read(BLINDERS_FILE)).await.unwrap_or_default()
+    }
+
+    pub async fn keep_blinders(&self, bytes: Vec<u8>) {
+        self.disk.insist(move |disk| disk.replace(BLINDERS_FILE, &bytes)).await;
     }
 
     pub async fn keep_evidence(&mut self, evidence: &Evidence) {

@@ -3,7 +3,8 @@
 //! 1. Get each slice at *some* batch: from memory, else its own segment, else a peer's piece. Check
 //!    it against that batch's signed slice table.
 //! 2. Replay from the oldest of those batches to the newest, or on to the goal. Each slice joins in
-//!    once the replay reaches it, and is checked at every batch.
+//!    once the replay reaches it. It is checked at every batch of the window, and before that only
+//!    where a [`leap`] lands.
 //!
 //! That is a restart, a join, a catch-up and a repair. The only writes are whole, checked segments,
 //! so after a crash at any point the same procedure starts again, with more to start from.
@@ -11,6 +12,7 @@
 mod base;
 mod bounded;
 mod history;
+mod leap;
 mod piece;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +29,7 @@ use tokio::time::sleep;
 use base::Bases;
 pub use bounded::Stuck;
 pub use history::History;
+use leap::Stride;
 pub use piece::PieceReader;
 
 use crate::books::Kept;
@@ -53,6 +56,8 @@ pub struct Goal {
     pub anchor: Option<SignedHeader>,
     /// Whether the batch after it is known to be gone, so that landing there would be no use.
     pub is_outdated: bool,
+    /// Every batch after this one is replayed by itself, and so judged by every rule.
+    pub last_leap: u64,
 }
 
 /// Why one attempt at a restore ended early. Whatever it got, the next attempt keeps.
@@ -116,7 +121,13 @@ impl<R: Kept> Replica<R> {
         archive: Option<&Archive>,
         at_least: u64,
     ) -> Result<Pinned<R>, RestoreError> {
-        let goal = Goal { batch: at_least, is_exact: false, anchor: None, is_outdated: false };
+        let goal = Goal {
+            batch: at_least,
+            is_exact: false,
+            anchor: None,
+            is_outdated: false,
+            last_leap: u64::MAX,
+        };
         let repaired = self.reach(&History::new(feed, archive, R::FORM), &goal, &drop).await?;
         Ok(self.show_repaired(&repaired))
     }
@@ -306,18 +317,59 @@ impl<R: Kept> Restore<'_, R> {
         if let (Some(&first), Some(&last)) = (behind.first(), behind.last()) {
             let range = SliceRange::new(first, last).expect("the slices are in order");
             let mut deltas = self.history.after(oldest.signed(), range);
+            let mut stride = Stride::default();
             for number in oldest.batch() + 1..=target {
                 (self.tell)(format!("replaying batch {number} of {target}"));
-                let batch = deltas.next().await.map_err(Setback::lacking_delta)?;
-                self.replay_one(&batch).await?;
+                match deltas.next().await {
+                    Ok(batch) => stride.push(batch),
+                    Err(error) => {
+                        self.cross(stride).await?;
+                        return Err(Setback::lacking_delta(error));
+                    }
+                }
+                if number >= self.window_start(target).min(self.goal.last_leap)
+                    || stride.bytes >= self.replica.settings.stride_bytes
+                {
+                    self.cross(std::mem::take(&mut stride)).await?;
+                }
             }
         }
         Ok(())
     }
 
-    async fn replay_one(&mut self, batch: &rootbook_feed::Batch) -> Result<(), Setback> {
+    /// The first batch up to `target` that anyone may yet ask for.
+    fn window_start(&self, target: u64) -> u64 {
+        let seen = self.history.feed.newest_seen().map_or(0, |signed| signed.header.batch);
+        let older = self.replica.settings.retained_versions() as u64 - 1;
+        target.max(seen).saturating_sub(older).min(target)
+    }
+
+    /// Brings the slices to the stride's last batch.
+    async fn cross(&mut self, Stride { batches, .. }: Stride) -> Result<(), Setback> {
+        if let [skipped @ .., last] = &batches[..]
+            && !skipped.is_empty()
+        {
+            skipped.iter().try_for_each(|batch| self.admit(batch).map(drop))?;
+            let edition = self.admit(last)?;
+            if self.replica.leap(batches.clone()).await.is_ok() {
+                self.replica.advance(&edition);
+                return Ok(());
+            }
+        }
+        // Only a single batch can be judged, so a leap that goes wrong is taken again in steps.
+        for batch in &batches {
+            self.replay_one(batch).await?;
+        }
+        Ok(())
+    }
+
+    fn admit(&self, batch: &rootbook_feed::Batch) -> Result<Arc<Edition>, Box<Evidence>> {
         let edition = Edition::new(batch.published.clone(), batch.assets.clone())?;
-        self.check_landmarks(edition.signed())?;
+        self.check_landmarks(edition.signed()).map(|()| edition)
+    }
+
+    async fn replay_one(&mut self, batch: &rootbook_feed::Batch) -> Result<(), Setback> {
+        let edition = self.admit(batch)?;
         if let Err(mismatches) = self.replica.replay(batch).await {
             self.replica.judge(self.history.feed, batch, &mismatches).await?;
             let damaged = mismatches.iter().map(|(slice, _)| *slice).collect();

@@ -1,7 +1,7 @@
 //! Following with a window, as a proof server does.
 
 use rootbook_host::MemoryDisk;
-use rootbook_protocol::Path;
+use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
 use rootbook_replica::{Follower, Phase, Progress, ProveError, Reader, Settings};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -93,4 +93,40 @@ async fn a_range_holds_and_fetches_its_own_slices_alone() {
         start(&world, &MemoryDisk::new(), Settings { slices: "2-4".parse().ok(), ..settings(4) });
     until("it halted", || unfit.progress.borrow().phase == Phase::Halted).await;
     assert!(unfit.progress.borrow().detail.as_ref().unwrap().contains("2-4"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn strides_of_any_length_land_on_the_same_window() {
+    let mut chain = Chain::new(2, 30);
+    chain.grow(60);
+    for stride_bytes in [0, 5_000, 20_000, u64::MAX] {
+        let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
+        world.hub().pieces = vec![57, 0, 17, 3];
+        let follower = start(&world, &disk, Settings { stride_bytes, ..settings(4) });
+        follower.reaches(60).await;
+        assert_eq!(follower.reader.window(), Some(57..=60));
+        (57..=60).for_each(|batch| prove_everything(&follower.reader, &chain, batch));
+        assert_eq!(world.hub().pieces_served.len(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leap_that_lands_on_a_wrong_root_is_traced_to_its_batch() {
+    let mut chain = Chain::new(2, 30);
+    chain.grow(3);
+    let draft = chain.draft(24);
+    let mut unsigned = chain.compute(draft);
+    // It shows in the next batch's table, though no delta has it.
+    let hidden = OpenRecord { tag: Tag([1; 32]), asset: 0, amount: Amount::ONE };
+    unsigned.entries.insert(hidden.tag.path(), hidden);
+    chain.sign(unsigned, |_| {});
+    chain.grow(2);
+    let mut pieces = vec![6; 4];
+    pieces[chain.slicing.slice_of(&hidden.tag.path())] = 0;
+    let world = World::new(chain, 1).await;
+    world.hub().pieces = pieces;
+    let follower = start(&world, &MemoryDisk::new(), settings(1));
+    until("it halted", || follower.progress.borrow().phase == Phase::Halted).await;
+    let evidence = follower.progress.borrow().evidence.clone().unwrap();
+    assert_eq!(evidence.check(&keyring()).unwrap().batch, Some(5));
 }

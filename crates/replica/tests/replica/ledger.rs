@@ -217,3 +217,24 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
     let (node, ()) = tokio::join!(start, prune);
     assert_eq!(node.expect("it never ended").replica.reader().window(), Some(16..=16));
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_segment_is_written_for_a_batch_that_was_leapt_over() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(20);
+    let (disk, world) = (found(&chain), World::new(chain.clone(), 1).await);
+    let mut node = Node::start(&world, &disk, 20).await;
+    let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
+    for (limit, expected) in [(10, 0), (17, 17)] {
+        node.fold_limit.send_replace(limit);
+        for _ in 0..2 * WINDOW {
+            let head = world.grow(1);
+            let chain = world.chain();
+            node.stage(&chain, head, |_| false).unwrap();
+            node.replica.publish(chain.signed(head));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let piece: Vec<_> = pieces.piece(Form::Open, 0).await.unwrap().try_collect().await.unwrap();
+        assert_eq!(piece.concat(), chain.piece(expected, Form::Open, 0));
+    }
+}

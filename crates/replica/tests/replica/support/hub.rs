@@ -9,7 +9,7 @@ use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_feed::hub::Report;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
-use rootbook_wire::{Refusal, Request, Response, Transport};
+use rootbook_wire::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +25,9 @@ pub struct Hub(Arc<Mutex<HubState>>);
 pub struct HubState {
     pub chain: Chain,
     pub is_down: bool,
+    /// Calls whose path starts thus get this status, and are counted.
+    pub refusal: Option<(&'static str, StatusCode)>,
+    pub refused: usize,
     /// Batches before this one are gone, but for their headers.
     pub kept_from: u64,
     /// The batch of each slice's piece.
@@ -43,6 +46,8 @@ impl Hub {
             pieces: vec![0; chain.slicing.count()],
             chain,
             is_down: false,
+            refusal: None,
+            refused: 0,
             kept_from: 0,
             tamper: None,
             pieces_served: Vec::new(),
@@ -64,6 +69,11 @@ impl Hub {
             return Err(Refusal::unavailable("down"));
         }
         let uri = request.uri().clone();
+        let refusal = self.lock().refusal.filter(|(path, _)| uri.path().starts_with(path));
+        if let Some((_, status)) = refusal {
+            self.lock().refused += 1;
+            return Err(Refusal::new(status, "refused"));
+        }
         match segments(&uri)[1..] {
             ["cosignatures"] => {
                 let posted = Cosignature::decode_joined(&read_body(request, 1 << 20).await?);

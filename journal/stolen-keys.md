@@ -1,0 +1,50 @@
+# A stolen retired key
+
+## The problem
+
+`last_batch` ends a key's headers, but the date on a header is whatever its signer writes. So the thief of a retired
+key could sign a handover dated before `last_batch`, to a key of their own that had no end. They could also certify
+a made-up proof key. Any made-up key finds nothing in the tree, so that is a false absence under a true, cosigned
+root. And any member who held the stolen key could halt every ledger node, with a second header for an old batch.
+
+We wrote 17 vectors first. The verifier and auditor, given only the new trust field to parse, failed 8.
+
+## Handovers: closed for every trust file that retires the key
+
+`signing-key retire` always lists the successor, so a retired key's word on who comes next is never needed. It now
+introduces nobody. That needs no new field, and protects the trust files that are already published.
+
+One released vector stood in the way. It retires a key without listing the successor, and expects the handover to
+hold. It differs from the attack in one thing: the successor signed the cosigned header, which no thief's key can
+have. So that is the one exception.
+
+| Set aside | Why |
+|---|---|
+| Pin the handover's hash in the trust file | Released verifiers refuse unknown fields, so every ordinary change of key would break them. Published files would stay open. |
+| Accept a handover only at exactly `last_batch` | The thief dates it there. |
+| Cosign handovers, and carry those cosignatures | Larger receipts for ever, and old handovers have none. |
+
+## Certificates: the operator must say that the key is stolen
+
+A released credential is a proof key and a signature by the old key. The thief can make the same bytes for another
+proof key, and only the secret tells which is true. So no offline verifier can accept users' old certificates and
+refuse the thief's. One of the two has to give, and we let the operator's knowledge decide: `retire` keeps them, as
+its manual promised, and `retire --stolen` writes `"certifies": false`. A released verifier refuses such a file
+whole, which is the safe way to fail. **A theft that nobody has noticed still allows a false absence.**
+
+The price of withdrawing is small. The proof key stays the same, balances need no certificate, and an old receipt
+for an absence holds again with a new certificate put in it.
+
+| Set aside | Why |
+|---|---|
+| Count a certificate only up to its key's `last_batch` | A released vector forbids it, every user would need a new key at every change, and the thief keeps all the older roots. |
+| Withdraw at every `retire` | It breaks every saved absence and every released verifier on a routine day, so operators would stop changing keys. |
+| Certify with a key derived from the secret | An old key leaks with an old disk or backup, and the secret is in the same folder. That key could never be changed. |
+| Have proof servers renew certificates | They would learn accounts. |
+
+These were argued, not built.
+
+## Halts
+
+A ledger node now ignores a differing header under a retired key for a batch that its history holds. An auditor
+still halts on one. If it did not, an exchange could disown any fork by retiring the key that signed it.
