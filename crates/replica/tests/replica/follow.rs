@@ -120,7 +120,10 @@ async fn a_leap_that_lands_on_a_wrong_root_is_traced_to_its_batch() {
     let hidden = OpenRecord { tag: Tag([1; 32]), asset: 0, amount: Amount::ONE };
     unsigned.entries.insert(hidden.tag.path(), hidden);
     chain.sign(unsigned, |_| {});
-    chain.grow(2);
+    for _ in 0..2 {
+        let empty = chain.draft(0);
+        chain.sign(chain.compute(empty), |_| {});
+    }
     let mut pieces = vec![6; 4];
     pieces[chain.slicing.slice_of(&hidden.tag.path())] = 0;
     let world = World::new(chain, 1).await;
