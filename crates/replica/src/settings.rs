@@ -16,7 +16,8 @@ pub struct Settings {
     /// Snapshot pieces downloaded at once. Each takes a few MiB of buffers, whatever its size.
     pub pieces_at_once: usize,
     /// A restore crosses the batches before the window in strides of this many bytes of deltas,
-    /// which it holds in memory. With 0 it replays each.
+    /// which it holds in memory, or its share of them if it has under 64 slices.
+    /// With 0 it replays each.
     pub stride_bytes: u64,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,

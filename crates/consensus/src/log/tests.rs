@@ -242,7 +242,7 @@ async fn a_purged_file_keeps_nothing_that_it_held() {
     let disk = founded();
     let log = open(&disk).await.unwrap();
     for index in 1..=40 {
-        let body = if index <= 30 { "an account's name" } else { "something else..." };
+        let body = if index <= 38 { "an account's name" } else { "something else..." };
         append(&log, vec![Logged { body: body.repeat(10).into(), ..entry(1, index) }])
             .await
             .unwrap();

@@ -12,17 +12,26 @@ use crate::books::Kept;
 use crate::replay::{Mismatch, require};
 use crate::slice::Slice;
 
+/// How many slices it takes to earn a whole stride.
+const FULL_SLICES: u64 = 64;
+
 /// Batches in a row that have yet to be applied.
 #[derive(Default)]
 pub struct Stride {
     pub batches: Vec<Batch>,
-    pub bytes: u64,
+    bytes: u64,
 }
 
 impl Stride {
     pub fn push(&mut self, batch: Batch) {
         self.bytes += batch.bytes();
         self.batches.push(batch);
+    }
+
+    /// A leap works in many times its slice's bytes, so a few slices may not take the whole limit.
+    pub fn is_full(&self, limit_bytes: u64) -> bool {
+        let slices = self.batches.last().map_or(0, |batch| batch.slices.len() as u64);
+        self.bytes >= limit_bytes / FULL_SLICES * slices.min(FULL_SLICES)
     }
 }
 

@@ -99,7 +99,7 @@ async fn a_range_holds_and_fetches_its_own_slices_alone() {
 async fn strides_of_any_length_land_on_the_same_window() {
     let mut chain = Chain::new(2, 30);
     chain.grow(60);
-    for stride_bytes in [0, 5_000, 20_000, u64::MAX] {
+    for stride_bytes in [0, 80_000, 320_000, u64::MAX] {
         let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
         world.hub().pieces = vec![57, 0, 17, 3];
         let follower = start(&world, &disk, Settings { stride_bytes, ..settings(4) });
