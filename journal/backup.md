@@ -61,11 +61,16 @@ vouched for since its own start, and then any one witness will do: a relay, a pr
 Followers can thus delay a root only when all ledger nodes have restarted, every relay and proof server is down, and
 the exchange has lost its last header. The exchange can always end that by showing it.
 
+The first version waited whenever the roster listed a relay, and two of the ledger's fault tests failed. In one, every
+node lost power under the very first batches, so the exchange had no header to show, and the relay had never run. The
+ledger waited for ever for a witness that could know nothing. A node now waits only once a relay has answered it with
+a header, which it records on its disk.
+
 ## What is left
 
 - The one witness may be behind too: a lagging or emptied relay, a `seen` restored with the same machine image, or a
   lagging ledger node that stayed up while the others were rolled back.
-- A rollback to batch 0 looks like a first start, and a cluster with no relay waits for nobody.
+- A rollback to batch 0, or to before any relay had followed, looks like a first start. With no relay, nobody is awaited.
 - A header that only lost disks held gets a twin. Nobody outside saw the first.
 - An old ledger that reaches no relay, fed by an old copy of the exchange's key, can sign. No follower accepts it.
 - A restore forgets the fences behind "rejected". Attempts under way die with the old exchange key instead.
