@@ -17,10 +17,9 @@ use crate::Cluster;
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
 use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
 use crate::files::{self, Readers};
-use crate::folder::{self, Folder};
+use crate::folder::{self, Folder, NEXT_KEY};
 use crate::plan::parse_address;
 
-const NEXT_KEY: &str = "next-key.pem";
 const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
 const RELOAD_PATIENCE: Duration = Duration::from_secs(5);

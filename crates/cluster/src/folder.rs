@@ -19,6 +19,7 @@ pub const TRUST: &str = "trust.json";
 pub const AUTHORITY: &str = "ca.pem";
 pub const CERTIFICATE: &str = "cert.pem";
 pub const KEY: &str = "key.pem";
+pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
 pub const DATA: &str = "data";
 const SIGNING_KEY_PREFIX: &str = "signing-key-";
@@ -98,10 +99,15 @@ impl Folder {
     }
 
     pub fn credentials(&self) -> Result<Credentials> {
+        // Read in the opposite order to their writing, so a change of key never shows half made.
+        let next = self.key(NEXT_KEY).ok();
+        let key_pem = files::read(&self.file(KEY))?;
+        let certificate_pem = files::read(&self.file(CERTIFICATE))?;
+        let next = next.filter(|next| certifies(&certificate_pem, next));
         Ok(Credentials {
             authority_pem: files::read(&self.file(AUTHORITY))?,
-            certificate_pem: files::read(&self.file(CERTIFICATE))?,
-            key_pem: files::read(&self.file(KEY))?,
+            certificate_pem,
+            key_pem: next.map_or(key_pem, |next| next.to_pem()),
         })
     }
 
@@ -129,6 +135,12 @@ impl Folder {
         Transport::tls(Arc::new(Tcp), name, &self.credentials()?, self.roster()?)
             .with_context(|| format!("in {}", self.0.display()))
     }
+}
+
+fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {
+    x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes()).is_ok_and(|(_, block)| {
+        block.parse_x509().is_ok_and(|it| *it.public_key().subject_public_key.data == key.public())
+    })
 }
 
 fn signing_key_name(number: usize) -> String {

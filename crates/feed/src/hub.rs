@@ -1,9 +1,11 @@
 //! What an auditor tells a hub, and what a relay bears witness to. Each call may safely be repeated.
 
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
-use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
+use rootbook_wire::{Call, CallError, Peer, State};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+
+use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
 pub const MAX_COSIGNATURES: usize = 1024;
@@ -58,14 +60,20 @@ pub async fn newest_seen(
     timeout: Duration,
 ) -> Result<Option<SignedHeader>, CallError> {
     let get = |path| relay.get(path).timeout(timeout).bytes(MAX_HEAD_BYTES);
-    let decoded = match get(SEEN_PATH).await {
-        // During an upgrade, a relay may know only of its newest whole batch.
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
-            Published::decode(&get("/v1/head").await?).map(|head| Some(head.signed))
+    let (head, seen) = futures::future::join(get("/v1/head"), get(SEEN_PATH)).await;
+    let head = head.and_then(|head| Ok(Some(Published::decode(&head).map_err(malformed)?.signed)));
+    let seen =
+        seen.and_then(|seen| Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop()));
+    // An empty relay has no head, and during an upgrade a relay may tell of nothing else.
+    match (head, seen) {
+        (Ok(head), Ok(seen)) => Ok(head.into_iter().chain(seen).max_by_key(|it| it.header.batch)),
+        (head, Err(error))
+            if error.status().is_some() || matches!(error, CallError::Malformed(_)) =>
+        {
+            head
         }
-        answer => SignedHeader::decode_joined(&answer?).map(|mut headers| headers.pop()),
-    };
-    decoded.map_err(crate::frames::malformed)
+        (_, seen) => seen,
+    }
 }
 
 async fn deliver(call: Call, timeout: Duration) -> Result<(), CallError> {

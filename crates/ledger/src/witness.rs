@@ -25,6 +25,8 @@ use crate::status::{STATUS_PATH, Status};
 
 /// Holds the header that halted the node. It stays halted for as long as the file is there.
 pub const CONTRADICTION_FILE: &str = "contradiction";
+/// Empty. It is there once a relay has been seen to hold some of this history.
+const RELAYED_FILE: &str = "relayed";
 /// A node that nobody has vouched for asks again this often in each `canvass_ms`.
 const ROUNDS_PER_CANVASS: u32 = 4;
 
@@ -66,34 +68,43 @@ impl Witnesses {
 ///
 /// Silent relays hold up nothing if a peer has stayed up, since the roll call has heard that peer.
 pub async fn canvass(node: &Node) -> Infallible {
+    let (witnesses, patience) = (&node.witnesses, Duration::from_millis(node.settings.canvass_ms));
+    let disk = node.host.disk.clone();
+    let mark = node.host.workers.run(Lane::Disk, move || disk.read(RELAYED_FILE)).await;
+    let mut is_marked = !matches!(mark, Ok(None));
     // Relays that start together with the ledger are listening by the time it has a leader.
     drop(node.log.status().wait_for(|status| status.leader.is_some()).await);
-    let (witnesses, patience) = (&node.witnesses, Duration::from_millis(node.settings.canvass_ms));
-    // A new ledger has nobody to ask, and looks just like one that was put back to genesis.
-    let is_new = node.newest_seal() == Some(0);
-    while !witnesses.have_vouched() {
+    // Nobody is known to have followed this ledger, so there is nobody to wait for.
+    witnesses.note_agreement(!is_marked || node.newest_seal() == Some(0));
+    while !(witnesses.have_vouched() && is_marked) {
         let relays = node.transport.peers(Role::Relay);
         let answers = join_all(relays.iter().map(|relay| newest_seen(relay, patience))).await;
         let is_refusal = |error: &CallError| error.status() == Some(StatusCode::FORBIDDEN);
-        let is_shut_out = answers.iter().all(Result::is_err)
+        let is_shut_out = !witnesses.have_vouched()
+            && answers.iter().all(Result::is_err)
             && answers.iter().any(|answer| answer.as_ref().is_err_and(is_refusal));
         let heads = answers.into_iter().flatten().flatten();
         let heads = heads.filter(|signed| node.keyring().check(signed).is_ok());
-        if let Some(newest) = heads.max_by_key(|signed| signed.header.batch) {
+        let newest = heads.max_by_key(|signed| signed.header.batch);
+        if let Some(newest) = newest {
             while hear(node, newest).await.is_err() {
                 sleep(Duration::from_millis(node.settings.consensus.heartbeat_ms)).await;
             }
-            witnesses.note_agreement(true);
         }
-        witnesses.note_agreement(is_new || relays.is_empty());
+        witnesses.note_agreement(newest.is_some() || relays.is_empty());
         witnesses.is_shut_out.store(is_shut_out, SeqCst);
         witnesses.canvassed.cancel();
 
+        if newest.is_some() && !is_marked {
+            let disk = node.host.disk.clone();
+            let mark = node.host.workers.run(Lane::Disk, move || disk.replace(RELAYED_FILE, &[]));
+            is_marked = mark.await.is_ok();
+        }
         if !witnesses.have_vouched() && has_witnessed_peer(node, patience).await {
             witnesses.note_agreement(true);
             witnesses.is_shut_out.store(false, SeqCst);
         }
-        sleep(patience / ROUNDS_PER_CANVASS).await;
+        sleep((patience / ROUNDS_PER_CANVASS).max(Duration::from_millis(1))).await;
     }
     std::future::pending().await
 }

@@ -72,6 +72,20 @@ fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
 }
 
 #[test]
+fn a_member_whose_certificate_has_changed_and_whose_key_file_has_not_yet_still_works() {
+    let site = Site::running(SMALL);
+    step(&site, "certificates add exchange");
+    let files = ["key.pem", "next-key.pem"];
+    files.iter().for_each(|file| site.copy(&format!("c/exchange/{file}"), file));
+    step(&site, "certificates use");
+    files.iter().for_each(|file| site.copy(file, &format!("c/exchange/{file}")));
+    site.pay(1);
+    step(&site, "certificates use");
+    step(&site, "certificates retire");
+    site.assert_sound();
+}
+
+#[test]
 fn a_renewed_https_certificate_is_served_and_a_faulty_one_is_not() {
     let shell = Shell::with_cluster(SMALL);
     let issue = |name: &str| {

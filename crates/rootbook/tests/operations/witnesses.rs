@@ -9,6 +9,16 @@ use crate::site::{LEDGERS, SMALL, Site};
 
 const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
 
+/// At batch 1, with each ledger node aware that a relay follows it.
+fn followed() -> Site {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.wait_until_level();
+    let is_aware = |name: &&str| site.shell.path(&format!("c/{name}/data/relayed")).exists();
+    eventually("the relay has answered", || LEDGERS.iter().all(is_aware));
+    site
+}
+
 fn forget_seen(site: &Site) {
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
 }
@@ -16,9 +26,7 @@ fn forget_seen(site: &Site) {
 /// It once signed a second header for batch 2 here.
 #[test]
 fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
-    let site = Site::running(SMALL);
-    site.pay(1);
-    site.wait_until_level();
+    let site = followed();
     for name in LEDGERS {
         site.stop(name, Signal::TERM);
         site.copy(&format!("c/{name}/data"), name);
@@ -48,8 +56,7 @@ fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
 
 #[test]
 fn with_no_follower_running_a_peer_or_the_exchange_is_witness_enough() {
-    let site = Site::running(SMALL);
-    site.pay(1);
+    let site = followed();
     FOLLOWERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     for name in LEDGERS {
         site.stop(name, Signal::TERM);
