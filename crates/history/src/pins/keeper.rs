@@ -36,6 +36,8 @@ pub struct Keeper {
     failing: Gauge,
     /// The batches that should be pinned, each with the schedule's promise for it.
     wanted: Mutex<BTreeMap<u64, u64>>,
+    /// Those of them that the archive cannot make, which only another server can bring back.
+    lost: Mutex<BTreeSet<u64>>,
 }
 
 impl Keeper {
@@ -49,7 +51,7 @@ impl Keeper {
     ) -> Self {
         let host = Host { workers: Arc::new(Unhurried(host.workers.clone())), ..host.clone() };
         let past = Past::on(&host, transport, pins.0.trust.clone(), feed);
-        let (needs_sweep, wanted) = (AtomicBool::new(true), Mutex::default());
+        let (needs_sweep, (wanted, lost)) = (AtomicBool::new(true), Default::default());
         let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
         let (clock, to_scrub) = (host.clock, Notify::new());
         Self {
@@ -64,6 +66,7 @@ impl Keeper {
             clock,
             failing,
             wanted,
+            lost,
         }
     }
 
@@ -184,8 +187,6 @@ impl Keeper {
 
     /// Learns what this server missed: orders, batches that are no longer recent, and cosignatures.
     async fn sync(&self) {
-        // Batches that the archive has lost, which only another server can bring back.
-        let mut gone = BTreeSet::new();
         loop {
             let catalogs = self.past.catalogs().await;
             let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone()).collect();
@@ -193,17 +194,16 @@ impl Keeper {
                 tracing::warn!(%error, "cannot save the orders to pin");
             }
             let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();
-            gone.retain(|batch| wanted.contains(batch));
+            self.lost.lock().retain(|batch| wanted.contains(batch));
             for batch in wanted.into_iter().filter(|&batch| self.pins.get(batch).is_none()) {
-                let is_listed = catalogs.iter().any(|(_, catalog)| catalog.pin(batch).is_some());
-                if gone.contains(&batch) && !is_listed {
+                let mut theirs = catalogs.iter().filter_map(|(_, catalog)| catalog.pin(batch));
+                let is_hopeful = self.pins.ordered_ms(batch) > 0 || theirs.any(|pin| pin.bytes > 0);
+                if !is_hopeful && self.lost.lock().contains(&batch) {
                     continue;
                 }
                 match self.past.front(batch, &catalogs).await {
                     Ok(front) => drop(self.adopt(front).await),
-                    Err(PastError::Gone { .. }) if gone.insert(batch) => {
-                        tracing::warn!(batch, "a batch to pin is in no archive and on no server");
-                    }
+                    Err(PastError::Gone { .. }) => self.note_lost(batch),
                     Err(error) => tracing::debug!(batch, %error, "cannot pin a batch yet"),
                 }
             }
@@ -211,6 +211,26 @@ impl Keeper {
                 self.copy_cosignatures(server, catalog).await;
             }
             let _ = timeout(pause(self.settings.sync_ms), self.pins.0.to_sync.notified()).await;
+        }
+    }
+
+    /// Drops a scheduled pin that has no base and nothing worth keeping, such as one from before
+    /// the cluster made pins. Otherwise it would be listed and fail for weeks, with no remedy.
+    pub(super) fn give_up_if_empty(&self, pin: &Pin) {
+        let is_empty = {
+            let state = pin.state();
+            state.written.is_empty() && state.cosignatures.is_empty()
+        };
+        let batch = pin.batch();
+        if is_empty && self.pins.ordered_ms(batch) == 0 && self.reader.pin(batch).is_err() {
+            self.note_lost(batch);
+            self.pins.0.pins.lock().remove(&batch);
+        }
+    }
+
+    fn note_lost(&self, batch: u64) {
+        if self.lost.lock().insert(batch) {
+            tracing::warn!(batch, "a batch to pin cannot be made from the archive or any server");
         }
     }
 

@@ -71,7 +71,8 @@ impl Pins {
 
     pub fn catalog(&self) -> Catalog {
         let trust = self.0.trust.borrow().clone();
-        let pins = self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin))).collect();
+        let pins =
+            self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin.batch()))).collect();
         Catalog { pins, orders: self.0.orders.lock().values().copied().collect() }
     }
 
@@ -79,7 +80,7 @@ impl Pins {
     pub fn shown(&self) -> serde_json::Value {
         let show = |pin: Arc<Pin>| {
             let Header { batch, time_ms, post_root, .. } = pin.header();
-            let until_ms = self.ordered_ms(&pin).max(pin.state().promised_ms);
+            let until_ms = self.ordered_ms(*batch).max(pin.state().promised_ms);
             json!({ "batch": batch, "time_ms": time_ms, "root": post_root, "until_ms": until_ms })
         };
         json!({ "pins": Vec::from_iter(self.all().into_iter().map(show)) })
@@ -93,8 +94,8 @@ impl Pins {
         })
     }
 
-    fn ordered_ms(&self, pin: &Pin) -> u64 {
-        self.0.orders.lock().get(&pin.batch()).map_or(0, |order| order.until_ms)
+    fn ordered_ms(&self, batch: u64) -> u64 {
+        self.0.orders.lock().get(&batch).map_or(0, |order| order.until_ms)
     }
 
     /// Oldest first.

@@ -36,6 +36,9 @@ impl Keeper {
             };
             let (batch, written) = (pin.batch(), self.write_pin(&pin).await);
             let _swept_at_the_next_start = self.pins.in_background(folder::remove_drafts).await;
+            if matches!(written, Err(PastError::NoBase { .. } | PastError::Gone { .. })) {
+                self.give_up_if_empty(&pin);
+            }
             let trouble = written.err().map(|error| error.to_string());
             if self.pins.get(batch).is_none() {
                 self.needs_sweep.store(true, Relaxed);

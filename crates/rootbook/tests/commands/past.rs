@@ -22,6 +22,10 @@ tend_ms = 20
 leave_free_bytes = 0
 ";
 
+const FOLDS_AT_ONCE: &str =
+    "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
+const SEGMENTS: &str = "c/ledger-1/data/segments";
+
 /// Lays `settings` over the node's `node.toml`.
 fn configure(shell: &Shell, node: &str, settings: &str) {
     fn overlay(base: &mut toml::Table, changes: toml::Table) {
@@ -197,15 +201,33 @@ fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
     assert_proves(&shell, 1, "prover-1");
 }
 
+/// A cluster that is upgraded has such batches, and each once raised an alarm for 35 days.
+#[test]
+fn a_scheduled_batch_with_no_base_is_neither_listed_nor_an_alarm() {
+    let shell = cluster(1, "--auditors 0");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let _ledger = start(&shell, "ledger-1");
+    let mut ids = 1..;
+    eventually("every piece has moved on", || {
+        shell.submit(ids.next().unwrap(), "1001,BTC,1").json(0);
+        let read = |name: &String| fs::read(shell.path(&format!("{SEGMENTS}/{name}"))).ok();
+        let segments = shell.list(SEGMENTS).into_iter().filter(|it| it.ends_with(".segment"));
+        segments.filter_map(|name| read(&name)).all(|bytes| bytes[8..16] != [0; 8])
+    });
+    shell.run("rebuild -c c --batch 0").fails_with("to replay from");
+
+    let _server = start(&shell, "prover-1");
+    assert_eq!(shell.run("pin -c c --json").json(0)["copies"], 1);
+    eventually("only that one is listed", || pins(&shell).iter().all(|pin| pin["batch"] != 0));
+    assert!(!shell.run("status -c c").succeeds().contains("cannot pin"));
+    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], ids.start - 1);
+}
+
 #[test]
 fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     let shell = cluster(1, "--auditors 2");
     // The ledger's own pieces move on, and its board forgets, so only the pins can serve.
-    configure(
-        &shell,
-        "ledger-1",
-        "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }",
-    );
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.feed.board.keep_batches = 3");
     let up = shell.up();
     wait_for_pin(&shell, 0, 1);
