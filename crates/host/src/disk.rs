@@ -50,15 +50,6 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Fills `buffer` with the (offset, length) `ranges`, one after another. A real disk is asked
-    /// for them all before any is waited for.
-    fn read_many(&self, ranges: &[(u64, usize)], buffer: &mut [u8]) -> io::Result<()> {
-        ranges.iter().for_each(|&(offset, length)| self.start_reading(offset, length as u64));
-        ranges.iter().try_fold(0, |filled, &(offset, length)| {
-            self.read_at(offset, &mut buffer[filled..filled + length]).map(|()| filled + length)
-        })?;
-        Ok(())
-    }
     /// Starts to bring a range into the page cache, without waiting.
     fn start_reading(&self, _offset: u64, _length: u64) {}
     /// Writes all of `bytes`. After an error, any part of them may have landed.
@@ -68,7 +59,8 @@ pub trait File: Send + Sync {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// After an error, earlier writes may be gone for good even if a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
-    /// The contents of a file that will never change again, without copying them.
+    /// The contents of a file that will never change again, without copying them. A page that the
+    /// disk cannot read turns to zeros, even after it was first read, so copy first and then check.
     fn map(&self) -> io::Result<Bytes>;
     /// Starts writing a range out without waiting, so that a later sync has little left to do and
     /// does not hold up the log's.

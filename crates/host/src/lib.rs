@@ -4,6 +4,8 @@
 //! and in a seeded simulation. Timers are `tokio::time`, which a simulation drives too.
 
 mod disk;
+#[allow(unsafe_code)]
+mod mapping;
 mod memory_disk;
 mod metrics;
 mod network;

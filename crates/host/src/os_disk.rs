@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::mapping::Mapping;
 use crate::{Disk, File};
 
 pub struct OsDisk {
@@ -124,11 +125,8 @@ impl File for OsFile {
         self.0.sync_data()
     }
 
-    #[allow(unsafe_code)]
     fn map(&self) -> io::Result<Bytes> {
-        // SAFETY: callers map only files that they never write again, `create` never reuses a
-        // file, and the folder's lock keeps other nodes out. Readers check what they take from it.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&self.0) }?))
+        Ok(Bytes::from_owner(Mapping::new(&self.0)?))
     }
 
     #[cfg(target_os = "linux")]

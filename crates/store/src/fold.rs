@@ -10,7 +10,7 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::Path;
 
 use crate::fetch::Entries;
-use crate::overlay::{Link, Overlay};
+use crate::overlay::Link;
 use crate::prefix::{Rising, compare, leading_word};
 use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Purpose, Segment};
 use crate::shared::{Shared, Window};
@@ -78,8 +78,8 @@ impl<R: Hashable> Folder<R> {
         }
         let (last_batch, last_changes) =
             self.seen.replace((batch, changes)).unwrap_or((batch, changes));
-        let settings = &first.shared.store.settings;
-        let cycle_changes = settings.changes_in_a_cycle(entries, Overlay::<R>::CHANGE_BYTES);
+        let (store, settings) = (&first.shared.store, &first.shared.store.settings);
+        let cycle_changes = store.budget::<R>(entries / slices.len() as u64).changes_in_a_cycle;
         let share = f64::max(
             batch.saturating_sub(last_batch).min(MAX_BATCHES_IN_A_STEP) as f64
                 / settings.fold_cycle_batches.max(1) as f64,
@@ -185,7 +185,7 @@ impl<R: Hashable> Fold<R> {
 
         let store = &shared.store;
         let label = Label { form: R::FORM, slicing: store.slicing, slice: shared.slice, batch };
-        let capacity = store.capacity_for(expected_count);
+        let capacity = store.budget::<R>(expected_count).capacity;
         Ok(Self {
             shared: shared.clone(),
             base,

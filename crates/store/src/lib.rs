@@ -14,6 +14,7 @@
 //! Every call blocks and uses the calling thread alone. Callers run slices in parallel.
 
 mod apply;
+mod budget;
 mod build;
 mod error;
 mod fetch;

@@ -136,14 +136,15 @@ pub fn open<R: Hashable>(
     mut inspect: impl FnMut(&[R]),
 ) -> Result<Slice<R>, Error> {
     let (slice, batch, count) = (piece.slice(), piece.batch(), piece.count());
-    let (lanes, prefix, capacity) = (store.lanes, store.prefix(slice), store.capacity_for(count));
+    let (lanes, prefix) = (store.lanes, store.prefix(slice));
+    let capacity = store.budget::<R>(count).capacity;
     let nodes = Nodes::new(count / 4);
     let mut index = Index::new(prefix.depth, count, capacity);
 
     let assembler = IntoNodes { lanes, nodes: &nodes, capacity };
     let mut intake = Intake::new(lanes, prefix, assembler);
     for first in (0..count).step_by(BLOCK_RECORDS) {
-        let records = piece.records_if_readable(first, BLOCK_RECORDS)?;
+        let records = piece.records(first, BLOCK_RECORDS)?;
         let paths = intake.push(&records, assets).map_err(|error| match error {
             Error::BadRecord { index, .. } => {
                 piece.damage(index as usize..index as usize + 1, "a record is out of place").into()

@@ -53,6 +53,12 @@ impl<R: Hashable> Reader<R> {
         self.shared.window.load().segment.piece.clone()
     }
 
+    /// The memory that a store of slices like this one needs for a whole window of the largest
+    /// batches, if that is more than it was given.
+    pub fn needed_mib(&self) -> Option<u64> {
+        self.shared.store.budget::<R>(self.shared.window.load().newest().subtree.count).needed_mib
+    }
+
     /// For fault tests: flips a bit, as failing memory would, in the newest version's node that is
     /// `levels` nodes down on the way to `path`, or in its bucket if that comes sooner.
     /// Bits 0 to 255 are the node's hash.

@@ -7,7 +7,8 @@ use rootbook_host::Disk;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{AssetList, SliceRange, Slicing};
 
-use crate::overlay::Slabs;
+use crate::budget::{Budget, Load};
+use crate::overlay::{Overlay, Slabs};
 use crate::prefix::Prefix;
 use crate::segment::{Draft, Label, Piece, Purpose, file_name};
 use crate::{Error, Loader, Settings, Slice, load};
@@ -88,8 +89,15 @@ impl Store {
         Prefix::of_slice(self.slicing, slice)
     }
 
-    /// The bucket capacity for a slice of `count` entries, taking the others to be as large.
-    pub(crate) fn capacity_for(&self, count: u64) -> usize {
-        self.settings.capacity_for(count.saturating_mul(self.slices_held))
+    /// The budget for a slice of `count` entries, taking the others to be as large.
+    pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
+        let share = self.settings.largest_batch.min(u32::MAX.into()) * self.slices_held;
+        let load = Load {
+            entries: count * self.slices_held,
+            record_bytes: R::BYTES as u64,
+            change_bytes: Overlay::<R>::CHANGE_BYTES,
+            largest_batch: share.div_ceil(self.slicing.count() as u64),
+        };
+        Budget::new(&self.settings, load)
     }
 }

@@ -69,7 +69,7 @@ pub fn apply<R: Hashable, E>(
         segment: &window.segment,
         assets,
         paths,
-        capacity: shared.store.capacity_for(parent.subtree.count),
+        capacity: shared.store.budget::<R>(parent.subtree.count).capacity,
         descent,
         edits: Edits::new(paths.len()),
         log: Log::new(&shared.overlay, batch, paths.len()),

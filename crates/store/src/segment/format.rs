@@ -108,12 +108,16 @@ impl Layout {
         HEAD_BYTES + record * self.label.form.record_bytes()
     }
 
-    pub fn check_block(&self, file: &[u8], block: usize) -> Result<(), Fault> {
+    pub fn block_bytes(&self, block: usize) -> std::ops::Range<usize> {
         let first = block * BLOCK_RECORDS;
-        let bytes = self.offset_of(first)..self.offset_of(self.count.min(first + BLOCK_RECORDS));
+        self.offset_of(first)..self.offset_of(self.count.min(first + BLOCK_RECORDS))
+    }
+
+    /// Holds a block's `records` against its checksum in `file`.
+    pub fn check_block(&self, file: &[u8], block: usize, records: &[u8]) -> Result<(), Fault> {
         let expected = &file[self.offset_of(self.count) + 4 * block..][..4];
-        if crc32fast::hash(&file[bytes.clone()]).to_be_bytes() != expected {
-            return Err(Fault { bytes, cause: "a block fails its checksum" });
+        if crc32fast::hash(records).to_be_bytes() != expected {
+            return Err(Fault { bytes: self.block_bytes(block), cause: "a block fails its checksum" });
         }
         Ok(())
     }

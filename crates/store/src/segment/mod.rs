@@ -6,6 +6,8 @@ mod index;
 mod piece;
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::compiler_fence;
 
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::Path;
@@ -33,7 +35,7 @@ pub struct Segment<R> {
 
 impl<R: Hashable> Segment<R> {
     pub fn new(store: &Store, piece: Piece<R>, index: Index) -> Self {
-        let is_cold = store.settings.is_cold(piece.file_bytes() * store.slices_held);
+        let is_cold = store.budget::<R>(piece.count()).is_cold;
         if !is_cold {
             piece.touch_pages();
         }
@@ -95,10 +97,12 @@ impl<R: Hashable> Segment<R> {
                 } else {
                     self.piece.unchecked(records.clone())
                 };
-                let bytes = bytes.filter(|bytes| span.matches(bytes.chunks_exact(R::BYTES)));
-                let bytes = bytes
-                    .ok_or_else(|| self.piece.damage(records, "a bucket fails its checksum"))?;
-                out.extend(bytes.chunks_exact(R::BYTES).map(R::read));
+                out.extend(bytes.unwrap_or_default().chunks_exact(R::BYTES).map(R::read));
+                // A mapped page may turn to zeros at any time, so the check comes last.
+                compiler_fence(SeqCst);
+                if !bytes.is_some_and(|bytes| span.matches(bytes.chunks_exact(R::BYTES))) {
+                    return Err(self.piece.damage(records, "a bucket fails its checksum"));
+                }
             }
             done(at, start..out.len());
         }

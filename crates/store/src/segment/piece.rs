@@ -25,11 +25,11 @@ pub struct Piece<R> {
 impl<R: Record> Piece<R> {
     pub(crate) fn open(file: Arc<dyn File>, slicing: Slicing, slice: usize) -> Result<Self, Error> {
         let bytes = file.map()?;
-        // A read reports a bad sector, where touching the map would end the process. A block's
-        // checksum is under a ten-thousandth of the block, so this covers the whole tail.
-        let framing = bytes.len().min(HEAD_BYTES + bytes.len() / 10_000);
-        let ends = [(0, framing), ((bytes.len() - framing) as u64, framing)];
-        file.read_many(&ends, &mut vec![0; 2 * framing])?;
+        // Through the map, a bad sector would only be zeros. A block's checksum is under a
+        // ten-thousandth of the block, so this covers the whole tail.
+        let framing = &mut vec![0; bytes.len().min(HEAD_BYTES + bytes.len() / 10_000)];
+        file.read_at(0, framing)?;
+        file.read_at((bytes.len() - framing.len()) as u64, framing)?;
         let layout = Layout::read(&bytes).map_err(|fault| damage(slice, fault))?;
         if layout.label != (Label { form: R::FORM, slicing, slice, ..layout.label }) {
             return Err(damage(slice, misplaced()).into());
@@ -58,16 +58,9 @@ impl<R: Record> Piece<R> {
         self.read_range(self.clamp(first, limit))
     }
 
-    /// [`Self::records`], after a read that reports a bad sector. Touching it through the map would
-    /// end the process, and at every restart again.
-    pub(crate) fn records_if_readable(&self, first: u64, limit: usize) -> Result<Vec<R>, Damage> {
-        self.copy_unchecked(std::iter::once(self.clamp(first, limit)))?;
-        self.records(first, limit)
-    }
-
-    /// The same records in the delta's encoding, without a copy.
+    /// The same records in the delta's encoding.
     pub fn encoded(&self, first: u64, limit: usize) -> Result<Bytes, Damage> {
-        Ok(self.bytes.slice_ref(self.checked(self.clamp(first, limit))?))
+        self.checked(self.clamp(first, limit))
     }
 
     /// Takes the map's page faults now, so that no batch does.
@@ -90,14 +83,19 @@ impl<R: Record> Piece<R> {
         Ok(self.checked(records)?.chunks_exact(R::BYTES).map(R::read).collect())
     }
 
-    fn checked(&self, records: Range<usize>) -> Result<&[u8], Damage> {
-        let bytes = self.unchecked(records.clone());
-        let bytes = bytes.ok_or_else(|| self.outside(records.clone()))?;
-        for block in records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS) {
-            let checked = self.layout.check_block(&self.bytes, block);
+    /// Reads whole blocks from the file itself. Through the map, a pass over a cold file would fill
+    /// the page tables and wait for each fault.
+    fn checked(&self, records: Range<usize>) -> Result<Bytes, Damage> {
+        self.unchecked(records.clone()).ok_or_else(|| self.outside(records.clone()))?;
+        let blocks = records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS);
+        let whole = blocks.start * BLOCK_RECORDS..self.layout.count.min(blocks.end * BLOCK_RECORDS);
+        let copy = self.copy_unchecked(std::iter::once(whole.clone()))?;
+        for (block, bytes) in blocks.zip(copy.chunks(BLOCK_RECORDS * R::BYTES)) {
+            let checked = self.layout.check_block(&self.bytes, block, bytes);
             checked.map_err(|fault| damage(self.slice(), fault))?;
         }
-        Ok(bytes)
+        let offset = |record: usize| (record - whole.start) * R::BYTES;
+        Ok(Bytes::from(copy).slice(offset(records.start)..offset(records.end)))
     }
 
     #[inline]
@@ -178,7 +176,8 @@ pub fn check(disk: &dyn Disk) -> io::Result<Vec<Damage>> {
             Err(fault) => vec![fault],
             Ok(layout) if layout.label.slice != slice => vec![misplaced()],
             Ok(layout) => {
-                (0..layout.blocks()).filter_map(|at| layout.check_block(&file, at).err()).collect()
+                let check = |at| layout.check_block(&file, at, &file[layout.block_bytes(at)]).err();
+                (0..layout.blocks()).filter_map(check).collect()
             }
         };
         found.extend(faults.into_iter().map(|fault| damage(slice, fault)));

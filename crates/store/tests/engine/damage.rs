@@ -110,7 +110,24 @@ fn a_flipped_bit_in_the_tree_is_scrubbed_out_or_harmless_and_never_panics() {
     }
 }
 
-/// Through the map, such a sector is a signal that would end the process at every restart.
+/// A mapped page past the end of its file raises the same signal as one on a bad sector.
+#[test]
+fn pages_that_cannot_be_read_under_a_running_store_are_damage_and_not_a_crash() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(OsDisk::lock(folder.path()).unwrap());
+    let genesis = by_path(keys(&mut rng(8), 5000).into_iter().map(|key| OpenRecord::new(key, 4)));
+    let mut rig = Rig::on(disk.clone(), &Setup::new(0, 4, 1), genesis.values().copied());
+    disk.open(FILE).unwrap().resize(40_960).unwrap();
+
+    let (kept, lost) = (genesis.first_key_value().unwrap(), genesis.iter().nth(4000).unwrap());
+    let names_it = |error| matches!(error, Error::Damaged(damage) if covers(&damage, 16 + 4000 * 50));
+    let pinned = rig.readers()[0].pin_newest();
+    assert!(names_it(pinned.prove(lost.0, &ASSETS).unwrap_err()));
+    assert!(names_it(rig.slices[0].apply_records(1, &ASSETS, &[*lost.1]).unwrap_err()));
+    assert!(matches!(rig.scrub(), Err((0, Error::Damaged(_)))));
+    assert_eq!(pinned.get(kept.0).unwrap(), Some(*kept.1));
+}
+
 #[test]
 fn opening_reports_an_unreadable_sector_anywhere_in_a_segment() {
     let (rng, disk) = (&mut rng(7), MemoryDisk::new());

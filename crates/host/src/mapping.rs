@@ -1,0 +1,102 @@
+//! Mapped files that survive a bad sector.
+//!
+//! When the disk cannot supply a mapped page, the kernel raises `SIGBUS`, which would end the
+//! process. The handler here puts a page of zeros in its place, for good. The reader's checksum then
+//! fails, and the damage is repaired like any other. Reads that succeed cost nothing more.
+//!
+//! Safety: the handler only walks a list of atomics that is never freed and makes system calls, and
+//! it replaces a page only inside a live [`Mapping`], which the faulting read is borrowing.
+
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::{fs, io, mem, ptr};
+
+use parking_lot::Mutex;
+
+/// The addresses of one mapping. A `start` of zero marks it free for the next.
+struct Guard {
+    start: AtomicUsize,
+    end: AtomicUsize,
+    next: OnceLock<&'static Guard>,
+}
+
+impl Guard {
+    const fn new() -> Self {
+        Self { start: AtomicUsize::new(0), end: AtomicUsize::new(0), next: OnceLock::new() }
+    }
+
+    fn covers(&self, address: usize) -> bool {
+        let (start, end) = (self.start.load(SeqCst), self.end.load(SeqCst));
+        // The second look is in case another mapping took the guard in between.
+        start != 0 && (start..end).contains(&address) && self.start.load(SeqCst) == start
+    }
+}
+
+static FIRST_GUARD: Guard = Guard::new();
+static TAKING_A_GUARD: Mutex<()> = Mutex::new(());
+/// The page size, and the handler that was there before: the runtime's, for stack overflows.
+static INSTALLED: OnceLock<(usize, libc::sigaction)> = OnceLock::new();
+
+pub struct Mapping {
+    map: memmap2::Mmap,
+    guard: &'static Guard,
+}
+
+impl Mapping {
+    pub fn new(file: &fs::File) -> io::Result<Self> {
+        INSTALLED.get_or_init(install_handler);
+        // SAFETY: callers map only files that they never write again, `create` never reuses a
+        // file, and the folder's lock keeps other nodes out. Readers check what they take from it.
+        let map = unsafe { memmap2::Mmap::map(file) }?;
+        let (_alone, mut guard) = (TAKING_A_GUARD.lock(), &FIRST_GUARD);
+        while guard.start.load(SeqCst) != 0 {
+            guard = guard.next.get_or_init(|| Box::leak(Box::new(Guard::new())));
+        }
+        guard.end.store(map.as_ptr_range().end.addr(), SeqCst);
+        guard.start.store(map.as_ptr().addr(), SeqCst);
+        Ok(Self { map, guard })
+    }
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.map
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        self.guard.start.store(0, SeqCst);
+    }
+}
+
+fn install_handler() -> (usize, libc::sigaction) {
+    // SAFETY: `sigaction` is plain data, and the handler has the signature that its flags promise.
+    unsafe {
+        let (mut action, mut before): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        action.sa_sigaction = on_bus_error as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &action, &mut before);
+        (libc::sysconf(libc::_SC_PAGESIZE) as usize, before)
+    }
+}
+
+/// On return, the read that faulted is made again.
+extern "C" fn on_bus_error(_signal: c_int, cause: *mut libc::siginfo_t, _context: *mut c_void) {
+    let Some((page_bytes, before)) = INSTALLED.get() else { return };
+    let mut guards = std::iter::successors(Some(&FIRST_GUARD), |guard| guard.next.get().copied());
+    // SAFETY: the kernel passes a valid `cause`. See the top of the file for the rest.
+    unsafe {
+        let (is_fault, address) = ((*cause).si_code > 0, (*cause).si_addr());
+        if is_fault && guards.any(|guard| guard.covers(address.addr())) {
+            let page = address.map_addr(|address| address / page_bytes * page_bytes);
+            let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+            if libc::mmap(page, *page_bytes, libc::PROT_READ, flags, -1, 0) == page {
+                return;
+            }
+        }
+        libc::sigaction(libc::SIGBUS, before, ptr::null_mut());
+    }
+}

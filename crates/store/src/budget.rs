@@ -1,0 +1,168 @@
+//! How a store shares out its memory.
+//!
+//! The window always has room for its versions of the largest batch. What gives way is first the
+//! page cache, then the fineness of the tree, and last the thrift of folding.
+
+use crate::Settings;
+use crate::settings::{MAX_BUCKET_CAPACITY, MIN_BUCKET_CAPACITY};
+use crate::slab::Slot;
+use crate::tree::{FAN_OUT, NODE_BYTES};
+
+const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
+/// Larger buckets cost much time and save little from a version, so only the size of the tree
+/// itself is a reason for them.
+const LARGE_CAPACITY: usize = 64;
+const INDEX_CELL_BYTES: u64 = 8;
+/// Every slot that is to be freed is on a list.
+const LISTED_BYTES: u64 = size_of::<Slot>() as u64;
+
+/// What a store holds, over all its slices.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub entries: u64,
+    pub record_bytes: u64,
+    /// Of a change in the overlay.
+    pub change_bytes: u64,
+    pub largest_batch: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    pub capacity: usize,
+    /// How many changes one cycle of folding may let pile up. Half as many wait on average.
+    pub changes_in_a_cycle: u64,
+    /// Whether segments will mostly be out of the page cache.
+    pub is_cold: bool,
+    /// The memory that this takes, if that is more than there is.
+    pub needed_mib: Option<u64>,
+}
+
+/// A tree that could be built, and the most that it takes.
+#[derive(Clone, Copy)]
+struct Shape {
+    capacity: usize,
+    tree_bytes: u64,
+    window_bytes: u64,
+}
+
+impl Shape {
+    fn new(settings: &Settings, load: Load, capacity: usize, buckets: u64) -> Self {
+        let changes = load.largest_batch.min(load.entries);
+        let widths = std::iter::successors(Some(buckets), |width| Some(width / FAN_OUT as u64));
+        let nodes: u64 = widths.take_while(|&width| width > 0).map(|width| width.min(changes)).sum();
+        let version = nodes * (NODE_BYTES + LISTED_BYTES) + changes * waiting_bytes(load);
+        Self {
+            capacity,
+            tree_bytes: buckets * (NODE_BYTES * 4 / 3 + INDEX_CELL_BYTES),
+            // One more is being staged.
+            window_bytes: version.saturating_mul(settings.retained_versions as u64 + 1),
+        }
+    }
+
+    /// The tree of the settings, then ever coarser ones. Each of those has all its buckets at one
+    /// depth, with room for them to grow, so it takes what its size says.
+    fn candidates(settings: &Settings, load: Load) -> impl Iterator<Item = Self> {
+        let finest = settings.bucket_capacity.clamp(MIN_BUCKET_CAPACITY, MAX_BUCKET_CAPACITY);
+        // Buckets are a third full just after a wave of splits.
+        let most = 3 * load.entries / finest as u64 + 1;
+        let widths = (0..=most.ilog(FAN_OUT as u64)).rev().map(|k| (FAN_OUT as u64).pow(k));
+        let even = widths.map(move |width| ((2 * load.entries / width) as usize + 4, width));
+        let even = even.filter(move |(capacity, _)| (finest..=MAX_BUCKET_CAPACITY).contains(capacity));
+        let all = std::iter::once((finest, most)).chain(even);
+        all.map(move |(capacity, buckets)| Self::new(settings, load, capacity, buckets))
+    }
+
+    fn bytes(self) -> u64 {
+        self.tree_bytes.saturating_add(self.window_bytes)
+    }
+}
+
+/// Of an unfolded change, with an eighth more for the records that splits copy.
+fn waiting_bytes(load: Load) -> u64 {
+    (load.change_bytes + LISTED_BYTES) * 9 / 8
+}
+
+impl Budget {
+    pub fn new(settings: &Settings, load: Load) -> Self {
+        let memory = match settings.memory_mib {
+            0 => u64::MAX,
+            mib => mib.saturating_mul(1 << 20),
+        };
+        // The rest is for the batch and the fold under way, the role, and some page cache.
+        let (heap, with_cache) = (memory / 4 * 3, memory / 8 * 7);
+        let segment_bytes = load.entries * load.record_bytes;
+
+        // This keeps the bytes written below the bytes changed.
+        let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
+        let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
+        let most_waiting = settings.fold_cycle_batches.saturating_mul(load.largest_batch);
+        let wanted_bytes = most_waiting.min(thrifty).saturating_mul(waiting_bytes(load)) / 2;
+        let least_bytes = wanted_bytes.min(memory / 8);
+
+        let total = |shape: &Shape| shape.bytes().saturating_add(least_bytes);
+        let is_small = |shape: &Shape| shape.tree_bytes <= memory / 10 * 3;
+        let fits = |shape: &Shape| is_small(shape) && total(shape) <= heap;
+        let is_warm = |shape: &Shape| total(shape).saturating_add(segment_bytes) <= with_cache;
+        let shapes = || Shape::candidates(settings, load);
+        let quick = || shapes().take_while(|shape| shape.capacity <= LARGE_CAPACITY);
+        let shape = (quick().find(|shape| fits(shape) && is_warm(shape)))
+            .or_else(|| quick().find(fits))
+            .or_else(|| quick().last().filter(is_small))
+            .or_else(|| shapes().find(is_small))
+            .or_else(|| shapes().last())
+            .expect("the settings' own tree is a candidate");
+
+        let is_cold = !is_warm(&shape);
+        let room = if is_cold { heap } else { heap.min(with_cache - segment_bytes) };
+        let waiting = room.saturating_sub(shape.bytes()).max(least_bytes) / waiting_bytes(load);
+        Self {
+            capacity: shape.capacity,
+            changes_in_a_cycle: (2 * waiting).clamp(1, thrifty),
+            // Versions that may never come are no reason to read a small ledger the slow way.
+            is_cold: is_cold && segment_bytes > memory / 8,
+            needed_mib: (total(&shape) > heap).then(|| {
+                let needed = (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);
+                needed.div_ceil(1 << 20)
+            }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OPEN: Load =
+        Load { entries: 300_000_000, record_bytes: 50, change_bytes: 64, largest_batch: 100_000 };
+    const BLIND: Load = Load { record_bytes: 64, change_bytes: 72, ..OPEN };
+
+    fn budget(memory_mib: u64, retained_versions: usize, load: Load) -> Budget {
+        Budget::new(&Settings { memory_mib, retained_versions, ..Settings::default() }, load)
+    }
+
+    #[test]
+    fn the_full_ledger_fits_small_machines_without_folding_faster() {
+        for budget in [budget(8192, 100, OPEN), budget(4096, 1, BLIND)] {
+            assert_eq!((budget.capacity, budget.is_cold, budget.needed_mib), (39, true, None));
+            assert!(budget.changes_in_a_cycle >= 700 * 50_000, "{budget:?}");
+        }
+    }
+
+    #[test]
+    fn the_tree_gives_way_to_the_segments_only_if_that_makes_them_fit() {
+        let shape = |gib: u64| {
+            let budget = budget(gib << 10, 100, OPEN);
+            (budget.capacity, budget.is_cold)
+        };
+        let expected = [(4, false), (4, false), (12, false), (39, false), (12, true)];
+        assert_eq!([0, 64, 32, 24, 16].map(shape), expected);
+    }
+
+    #[test]
+    fn a_window_that_cannot_fit_names_the_memory_in_which_it_does() {
+        let load = Load { largest_batch: 1_000_000, ..OPEN };
+        let needed = budget(8192, 100, load).needed_mib.unwrap();
+        assert_eq!(budget(needed + 1, 100, load).needed_mib, None);
+        assert!(budget(needed / 10 * 9, 100, load).needed_mib.is_some());
+    }
+}
