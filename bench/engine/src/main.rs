@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bench_harness::measure::{
-    Cost, evict_segments, megabytes, memory_mb, milliseconds, percentile,
-};
+use bench_harness::measure::{Cost, megabytes, memory_mb, milliseconds, percentile};
 use bench_harness::rootbook::{FromUpdate, Rootbook};
 use bench_harness::traffic::{Mix, Traffic};
 use clap::Parser;
@@ -53,13 +51,15 @@ struct Args {
     versions: usize,
     #[arg(long, default_value_t = Settings::default().bucket_capacity)]
     bucket_capacity: usize,
+    #[arg(long, default_value_t = Settings::default().fold_cycle_batches)]
+    fold_cycle: u64,
     /// The memory that the store is told it has.
     #[arg(long, default_value_t = 0)]
     memory_mib: u64,
-    /// Before each timed batch, drop all segments from the page cache. That is harsher than any cap
-    /// that the process fits in.
-    #[arg(long, conflicts_with = "interval_ms")]
-    evict: bool,
+    /// A control group's limit file, which is set to that memory before the timed batches. The
+    /// script `capped` passes it.
+    #[arg(long)]
+    cap: Option<PathBuf>,
     /// Where the data goes. It is removed afterwards.
     #[arg(long, default_value = ".")]
     folder: PathBuf,
@@ -77,6 +77,8 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         retained_versions: args.versions,
         bucket_capacity: args.bucket_capacity,
         memory_mib: args.memory_mib,
+        largest_batch: args.changes.max(Settings::default().largest_batch),
+        fold_cycle_batches: args.fold_cycle,
         ..Settings::default()
     };
     let folder = tempfile::tempdir_in(&args.folder)?;
@@ -92,6 +94,9 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         engine.start_folding()?;
         engine.finish_folding()?;
     }
+    if let Some(limit) = &args.cap {
+        std::fs::write(limit, (args.memory_mib << 20).to_string()).context("cannot set the cap")?;
+    }
     eprintln!("warmed up");
 
     let (mut timings, mut folds, mut cost, mut replay) =
@@ -99,9 +104,6 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let (interval, mut close) = (Duration::from_millis(args.interval_ms), Instant::now());
     for _ in 0..args.batches {
         let batch: Arc<[_]> = traffic.batch(args.changes).into();
-        if args.evict {
-            evict_segments()?;
-        }
         let before = Cost::so_far();
         close += interval;
         std::thread::sleep(close.saturating_duration_since(Instant::now()));
@@ -123,11 +125,12 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let report = json!({
         "entries": args.entries, "changes": args.changes, "mix": args.mix, "blind": args.blind,
         "lanes": lanes.name(), "bucket_capacity": args.bucket_capacity, "versions": args.versions,
-        "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "evict": args.evict,
+        "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "capped": args.cap.is_some(),
         "root_p50_ms": root(50), "root_p99_ms": root(99), "root_max_ms": root(100),
         "durable_p50_ms": durable(50), "durable_p99_ms": durable(99), "durable_max_ms": durable(100),
         "fold_p50_ms": percentile(folds, 50), "cpu_ms": milliseconds(cost.cpu / batches as u32),
         "read_mb": megabytes(cost.read_bytes / batches),
+        "reads": cost.reads / batches,
         "written_mb": megabytes(cost.written_bytes / batches),
         "memory_mb": memory, "tree_mb": megabytes(usage.tree), "overlay_mb": megabytes(engine.overlay_bytes()),
         "index_mb": megabytes(usage.index), "disk_mb": megabytes(usage.disk),

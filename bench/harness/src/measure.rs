@@ -7,6 +7,8 @@ use rustix::time::{ClockId, clock_gettime};
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
     pub cpu: Duration,
+    /// Calls, whether or not they reached the disk.
+    pub reads: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
 }
@@ -16,6 +18,7 @@ impl Cost {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         Self {
             cpu: Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32),
+            reads: proc_number("io", "syscr:"),
             read_bytes: proc_number("io", "read_bytes:"),
             written_bytes: proc_number("io", "write_bytes:"),
         }
@@ -25,28 +28,10 @@ impl Cost {
     pub fn add_since(&mut self, start: Self) {
         let now = Self::so_far();
         self.cpu += now.cpu - start.cpu;
+        self.reads += now.reads - start.reads;
         self.read_bytes += now.read_bytes - start.read_bytes;
         self.written_bytes += now.written_bytes - start.written_bytes;
     }
-}
-
-/// Drops every segment that this process has mapped from the page cache.
-pub fn evict_segments() -> anyhow::Result<()> {
-    for line in std::fs::read_to_string("/proc/self/maps")?.lines() {
-        let Some(name) = line.find('/').map(|at| &line[at..]) else { continue };
-        if !name.ends_with(".segment") {
-            continue;
-        }
-        let mut bounds = line.split(['-', ' ']).map(|hex| usize::from_str_radix(hex, 16).ok());
-        let (Some(start), Some(end)) = (bounds.next().flatten(), bounds.next().flatten()) else {
-            continue;
-        };
-        // SAFETY: the range is a read-only map of a file, which reads the same afterwards, and no
-        // fold is under way to unmap it.
-        unsafe { rustix::mm::madvise(start as _, end - start, rustix::mm::Advice::LinuxDontNeed) }?;
-        rustix::fs::fadvise(std::fs::File::open(name)?, 0, None, rustix::fs::Advice::DontNeed)?;
-    }
-    Ok(())
 }
 
 /// Resident memory, without the page cache.

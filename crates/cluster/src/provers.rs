@@ -64,7 +64,7 @@ impl Cluster {
 
         let path = self.folder(&name).0;
         let (draft, authority) = (Draft::of(&path)?, self.authority()?);
-        seat.furnish(&Folder(draft.path().to_owned()), &key, &authority, None)?;
+        seat.furnish(&Folder(draft.path().to_owned()), &key, &authority, None, self.max_rows()?)?;
         draft.finish()?;
         if seat.needs_public_tls() {
             self.vouch_for_public_ports(&old)?;

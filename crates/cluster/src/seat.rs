@@ -48,12 +48,17 @@ impl Seat {
         key: &NodeKey,
         authority: &Authority,
         compute_threads: Option<usize>,
+        max_rows: u32,
     ) -> Result<()> {
         let hosts = std::slice::from_ref(&self.host);
         folder.write_credentials(&authority.issue(&self.name, hosts, key)?)?;
         let mut config = Config::new(&self.name, self.role, &self.host);
         (config.machine.share, config.machine.memory_share) = (self.share, self.memory_share);
         config.machine.compute_threads = compute_threads;
+        let usual = rootbook_replica::Settings::default().store.largest_batch;
+        if self.role != Role::Relay && u64::from(max_rows) != usual {
+            config.settings = toml::toml! { replica.store.largest_batch = max_rows };
+        }
         config.listen = self.port.map(|port| listen_address(&self.host, port));
         if let Some(port) = self.public_port {
             let mut public = Public::new(listen_address(&self.host, port), self.behind_proxy);

@@ -35,6 +35,7 @@ struct Crew<R> {
     folder: Folder<R>,
     scrubber: Scrubber,
     is_disk_failing: bool,
+    has_asked_for_memory: bool,
 }
 
 impl<R: Kept> Upkeep<R> {
@@ -45,6 +46,7 @@ impl<R: Kept> Upkeep<R> {
             folder: Folder::default(),
             scrubber: Scrubber::default(),
             is_disk_failing: false,
+            has_asked_for_memory: false,
         };
         Self(Arc::new(Shared {
             workers: host.workers.clone(),
@@ -93,6 +95,12 @@ impl<R: Kept> Shared<R> {
         let damaged = self.reader.damaged_slices();
         let mut slices = self.slices.lock().clone();
         slices.retain(|slice| !damaged.contains(&slice.slice()));
+
+        if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
+            && !std::mem::replace(&mut crew.has_asked_for_memory, true)
+        {
+            tracing::warn!(needed_mib, "a whole window of the largest batches would not fit in memory");
+        }
 
         match crew.folder.step(&slices, fold_limit) {
             Ok(folded) => crew.is_disk_failing &= folded.segments == 0,

@@ -76,23 +76,22 @@ impl Descent {
         while let Some(&Visit { depth, .. }) = going.first() {
             going.iter().for_each(|visit| nodes.prefetch_body(visit.node));
             let first = branches.len();
-            branches.resize(first + going.len(), blank);
             let (mut branch, mut last_seat, mut kept) = (first - 1, None, 0);
             for at in 0..going.len() {
                 let visit = going[at];
                 let children = nodes.children(visit.node, depth);
                 let children = children.ok_or_else(|| dangling(visit.prefix(paths)))?;
                 branch += usize::from(last_seat.replace(visit.seat) != Some(visit.seat));
-                (branches[branch].visit, branches[branch].children) = (visit, children);
+                branches.truncate(branch);
+                branches.push(Branch { visit, children, ..blank });
 
                 let child = digit(&paths[visit.update as usize], depth, DIGIT_BITS);
-                let (node, seat) = (children[child], Seat::new(branch, child));
+                let (node, seat) = (branches[branch].children[child], Seat::new(branch, child));
                 let below = Visit { node, seat, depth: depth + DIGIT_BITS, ..visit };
                 (ends[visit.update as usize], going[kept]) = (below, below);
                 kept += usize::from(node.kind() == Kind::Inner);
             }
             going.truncate(kept);
-            branches.truncate(branch + 1);
             levels.push(first..branch + 1);
         }
         Ok(Self { branches, levels, ends })
