@@ -35,6 +35,9 @@ struct Args {
     /// Timed batches.
     #[arg(long, default_value_t = 600)]
     batches: u64,
+    /// Empty batches after those, before the sizes are taken.
+    #[arg(long, default_value_t = 0)]
+    idle: u64,
     /// Close timed batches at this cadence, with folding running freely. With 0, a batch follows as
     /// soon as the step of folding after the last one ends.
     #[arg(long, default_value_t = 0)]
@@ -89,11 +92,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let opening = start.elapsed();
 
     let mut traffic = Traffic::new(args.mix, args.entries);
-    for _ in 0..args.warm_up {
-        engine.commit(&traffic.batch(args.changes).into())?;
-        engine.start_folding()?;
-        engine.finish_folding()?;
-    }
+    run_untimed(&mut engine, &mut traffic, args.warm_up, args.changes)?;
     if let Some(limit) = &args.cap {
         std::fs::write(limit, (args.memory_mib << 20).to_string()).context("cannot set the cap")?;
     }
@@ -116,6 +115,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         replay = replay.max(engine.replay_batches());
     }
     engine.finish_folding()?;
+    run_untimed(&mut engine, &mut traffic, args.idle, 0)?;
     ensure!(engine.crown().entries() == traffic.entries(), "the count of entries is wrong");
 
     let (memory, usage) = (memory_mb(), engine.usage());
@@ -123,11 +123,12 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let durable = |percent| percentile(timings.iter().map(|timing| timing.durable), percent);
     let batches = args.batches.max(1);
     let report = json!({
-        "entries": args.entries, "changes": args.changes, "mix": args.mix, "blind": args.blind,
+        "entries": args.entries, "batches": args.batches, "changes": args.changes, "mix": args.mix, "blind": args.blind,
         "lanes": lanes.name(), "bucket_capacity": args.bucket_capacity, "versions": args.versions,
         "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "capped": args.cap.is_some(),
         "root_p50_ms": root(50), "root_p99_ms": root(99), "root_max_ms": root(100),
         "durable_p50_ms": durable(50), "durable_p99_ms": durable(99), "durable_max_ms": durable(100),
+        "over_500_ms": timings.iter().filter(|timing| timing.durable.as_millis() >= 500).count(),
         "fold_p50_ms": percentile(folds, 50), "cpu_ms": milliseconds(cost.cpu / batches as u32),
         "read_mb": megabytes(cost.read_bytes / batches),
         "reads": cost.reads / batches,
@@ -139,6 +140,15 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         "root": engine.crown().root().to_hex()[..16],
     });
     println!("{report}");
+    Ok(())
+}
+
+fn run_untimed<R: FromUpdate>(engine: &mut Rootbook<R>, traffic: &mut Traffic, batches: u64, changes: u64) -> Result<()> {
+    for _ in 0..batches {
+        engine.commit(&traffic.batch(changes).into())?;
+        engine.start_folding()?;
+        engine.finish_folding()?;
+    }
     Ok(())
 }
 

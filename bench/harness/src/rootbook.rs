@@ -1,6 +1,7 @@
 //! The engine as a node drives it: slices in parallel, a synced log beside them, folding behind.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -130,16 +131,18 @@ impl<R: FromUpdate> Rootbook<R> {
 
         let batch = self.slices[0].batch() + 1;
         let (lanes, assets) = (self.lanes, &self.assets);
-        let parts = self.workers.map(updates.chunks(2048), |part| Part::<R>::new(lanes, part));
-        let applied = self.workers.map(self.slices.iter_mut().enumerate(), |(index, slice)| {
-            let (paths, records) = Part::gather(&parts, index);
-            let set =
-                |at: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[at]));
-            slice
-                .apply(batch, assets, &paths, set)
-                .map(|applied| (applied.subtree, applied.changes.len()))
+        let workers = &self.workers;
+        // As in a node, a compute thread leads both steps, so the others do not sleep in between.
+        let applied = workers.map([&mut self.slices], |slices| {
+            let parts = workers.map(updates.chunks(1024), |part| Part::<R>::new(lanes, part));
+            workers.map(slices.iter_mut().enumerate(), |(index, slice)| {
+                let (paths, records) = Part::gather(&parts, index);
+                let set = |at: usize, _: Option<&R>| Ok::<_, Infallible>(Some(records[at]));
+                let applied = slice.apply(batch, assets, &paths, set);
+                applied.map(|applied| (applied.subtree, applied.changes.len()))
+            })
         });
-        let applied = applied.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let applied = applied.into_iter().flatten().collect::<Result<Vec<_>, _>>()?;
         let crown = Crown::new(SLICING, applied.iter().map(|&(subtree, _)| subtree));
         let root = start.elapsed();
         ensure!(applied.iter().map(|(_, changes)| changes).sum::<usize>() == updates.len());

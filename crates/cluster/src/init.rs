@@ -120,7 +120,7 @@ impl<'a> Founding<'a> {
     fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {
         let folder = self.write_member(&seat.name)?;
         folder.write_trust(&self.trust)?;
-        seat.furnish(&folder, key, &self.authority, self.plan.compute_threads)?;
+        seat.furnish(&folder, key, &self.authority, self.plan.compute_threads, self.plan.max_rows)?;
         if seat.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
     }
 
