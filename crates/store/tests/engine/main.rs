@@ -3,6 +3,7 @@
 mod damage;
 mod disk_faults;
 mod folding;
+mod memory;
 mod rig;
 mod roots;
 mod shapes;
