@@ -19,6 +19,7 @@ const LISTED_BYTES: u64 = size_of::<Slot>() as u64;
 /// What a store holds, over all its slices.
 #[derive(Clone, Copy)]
 pub struct Load {
+    pub slices: u64,
     pub entries: u64,
     pub record_bytes: u64,
     /// Of a change in the overlay.
@@ -29,7 +30,7 @@ pub struct Load {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     pub capacity: usize,
-    /// How many changes one cycle of folding may let pile up. Half as many wait on average.
+    /// How many changes one cycle of folding may let pile up.
     pub changes_in_a_cycle: u64,
     /// Whether segments will mostly be out of the page cache.
     pub is_cold: bool,
@@ -96,7 +97,9 @@ impl Budget {
         let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
         let most_waiting = settings.fold_cycle_batches.saturating_mul(load.largest_batch);
-        let wanted_bytes = most_waiting.min(thrifty).saturating_mul(waiting_bytes(load)) / 2;
+        // Half a cycle's changes are waiting, and those of the turns that one fold spans.
+        let bytes_a_change = waiting_bytes(load) * (load.slices + 4) / (2 * load.slices);
+        let wanted_bytes = most_waiting.min(thrifty).saturating_mul(bytes_a_change);
         let least_bytes = wanted_bytes.min(memory / 8);
 
         let total = |shape: &Shape| shape.bytes().saturating_add(least_bytes);
@@ -114,10 +117,10 @@ impl Budget {
 
         let is_cold = !is_warm(&shape);
         let room = if is_cold { heap } else { heap.min(with_cache - segment_bytes) };
-        let waiting = room.saturating_sub(shape.bytes()).max(least_bytes) / waiting_bytes(load);
+        let affordable = room.saturating_sub(shape.bytes()).max(least_bytes) / bytes_a_change;
         Self {
             capacity: shape.capacity,
-            changes_in_a_cycle: (2 * waiting).clamp(1, thrifty),
+            changes_in_a_cycle: affordable.clamp(1, thrifty),
             // Versions that may never come are no reason to read a small ledger the slow way.
             is_cold: is_cold && segment_bytes > memory / 8,
             needed_mib: (total(&shape) > heap).then(|| {
@@ -133,7 +136,7 @@ mod tests {
     use super::*;
 
     const OPEN: Load =
-        Load { entries: 300_000_000, record_bytes: 50, change_bytes: 64, largest_batch: 100_000 };
+        Load { slices: 64, entries: 300_000_000, record_bytes: 50, change_bytes: 64, largest_batch: 100_000 };
     const BLIND: Load = Load { record_bytes: 64, change_bytes: 72, ..OPEN };
 
     fn budget(memory_mib: u64, retained_versions: usize, load: Load) -> Budget {

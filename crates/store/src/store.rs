@@ -93,6 +93,7 @@ impl Store {
     pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
         let share = self.settings.largest_batch.min(u32::MAX.into()) * self.slices_held;
         let load = Load {
+            slices: self.slices_held,
             entries: count * self.slices_held,
             record_bytes: R::BYTES as u64,
             change_bytes: Overlay::<R>::CHANGE_BYTES,
