@@ -143,7 +143,12 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn run_untimed<R: FromUpdate>(engine: &mut Rootbook<R>, traffic: &mut Traffic, batches: u64, changes: u64) -> Result<()> {
+fn run_untimed<R: FromUpdate>(
+    engine: &mut Rootbook<R>,
+    traffic: &mut Traffic,
+    batches: u64,
+    changes: u64,
+) -> Result<()> {
     for _ in 0..batches {
         engine.commit(&traffic.batch(changes).into())?;
         engine.start_folding()?;

@@ -99,7 +99,10 @@ impl<R: Kept> Shared<R> {
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
             && !std::mem::replace(&mut crew.has_asked_for_memory, true)
         {
-            tracing::warn!(needed_mib, "a whole window of the largest batches would not fit in memory");
+            tracing::warn!(
+                needed_mib,
+                "a whole window of the largest batches would not fit in memory"
+            );
         }
 
         match crew.folder.step(&slices, fold_limit) {

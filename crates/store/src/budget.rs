@@ -50,7 +50,8 @@ impl Shape {
     fn new(settings: &Settings, load: Load, capacity: usize, buckets: u64) -> Self {
         let changes = load.largest_batch.min(load.entries);
         let widths = std::iter::successors(Some(buckets), |width| Some(width / FAN_OUT as u64));
-        let nodes: u64 = widths.take_while(|&width| width > 0).map(|width| width.min(changes)).sum();
+        let nodes: u64 =
+            widths.take_while(|&width| width > 0).map(|width| width.min(changes)).sum();
         let version = nodes * (NODE_BYTES + LISTED_BYTES) + changes * waiting_bytes(load);
         Self {
             capacity,
@@ -68,7 +69,8 @@ impl Shape {
         let most = 3 * load.entries / finest as u64 + 1;
         let widths = (0..=most.ilog(FAN_OUT as u64)).rev().map(|k| (FAN_OUT as u64).pow(k));
         let even = widths.map(move |width| ((2 * load.entries / width) as usize + 4, width));
-        let even = even.filter(move |(capacity, _)| (finest..=MAX_BUCKET_CAPACITY).contains(capacity));
+        let even =
+            even.filter(move |(capacity, _)| (finest..=MAX_BUCKET_CAPACITY).contains(capacity));
         let all = std::iter::once((finest, most)).chain(even);
         all.map(move |(capacity, buckets)| Self::new(settings, load, capacity, buckets))
     }
@@ -124,7 +126,8 @@ impl Budget {
             // Versions that may never come are no reason to read a small ledger the slow way.
             is_cold: is_cold && segment_bytes > memory / 8,
             needed_mib: (total(&shape) > heap).then(|| {
-                let needed = (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);
+                let needed =
+                    (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);
                 needed.div_ceil(1 << 20)
             }),
         }
@@ -135,8 +138,13 @@ impl Budget {
 mod tests {
     use super::*;
 
-    const OPEN: Load =
-        Load { slices: 64, entries: 300_000_000, record_bytes: 50, change_bytes: 64, largest_batch: 100_000 };
+    const OPEN: Load = Load {
+        slices: 64,
+        entries: 300_000_000,
+        record_bytes: 50,
+        change_bytes: 64,
+        largest_batch: 100_000,
+    };
     const BLIND: Load = Load { record_bytes: 64, change_bytes: 72, ..OPEN };
 
     fn budget(memory_mib: u64, retained_versions: usize, load: Load) -> Budget {

@@ -117,7 +117,10 @@ impl Layout {
     pub fn check_block(&self, file: &[u8], block: usize, records: &[u8]) -> Result<(), Fault> {
         let expected = &file[self.offset_of(self.count) + 4 * block..][..4];
         if crc32fast::hash(records).to_be_bytes() != expected {
-            return Err(Fault { bytes: self.block_bytes(block), cause: "a block fails its checksum" });
+            return Err(Fault {
+                bytes: self.block_bytes(block),
+                cause: "a block fails its checksum",
+            });
         }
         Ok(())
     }

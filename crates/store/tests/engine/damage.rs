@@ -120,7 +120,8 @@ fn pages_that_cannot_be_read_under_a_running_store_are_damage_and_not_a_crash() 
     disk.open(FILE).unwrap().resize(40_960).unwrap();
 
     let (kept, lost) = (genesis.first_key_value().unwrap(), genesis.iter().nth(4000).unwrap());
-    let names_it = |error| matches!(error, Error::Damaged(damage) if covers(&damage, 16 + 4000 * 50));
+    let names_it =
+        |error| matches!(error, Error::Damaged(damage) if covers(&damage, 16 + 4000 * 50));
     let pinned = rig.readers()[0].pin_newest();
     assert!(names_it(pinned.prove(lost.0, &ASSETS).unwrap_err()));
     assert!(names_it(rig.slices[0].apply_records(1, &ASSETS, &[*lost.1]).unwrap_err()));
