@@ -108,6 +108,33 @@ very busy Zen 5 machine, so read the ratios and not the times.
 Any deep queue reaches the disk's limit, so `io_uring` would add a dependency and `unsafe` code for nothing. No
 one way is good at both, so a segment picks by comparing the ledger's size with the memory setting.
 
+A second run, on a Zen 5 machine whose disk gave about 95,000 reads a second, had the same order: 520 ms with `fadvise`
+and `pread`, 675 ms with `io_uring`, and 763 ms with direct reads of 512-byte sectors, although those moved half the bytes.
+The disk counts requests. So the only way to be faster is to leave more memory to the page cache.
+
+## A budget that counts the window
+
+`memory_mib` first gave the tree a fifth and unfolded changes a quarter, and retained versions came on top. By
+the present estimate, 100 versions of 100,000 changes take 3.4 GB even with large buckets, so the setting was not a budget.
+
+Now each candidate tree is priced with its window, and the finest that fits is taken. Below the default, the
+candidates have a capacity of twice the mean bucket at one depth. The old rule gave a capacity that could fall anywhere in a wave
+of splits, so it had to price the worst case, three times the best, and gave a 4 GiB auditor buckets of about 70 records where 18 fit.
+
+Refusing to start when the window cannot fit was considered. A trial cluster on a laptop would then never start, for the
+sake of batches that it will not see. So the node shrinks what it can and logs the figure.
+
+The first test against real use failed at once, with 36 MiB of a budget of 36. The estimate had half a cycle's changes
+waiting, but a fold fixes its target when it starts and frees nothing until it ends. With 8 slices that is up to half as much again.
+
+## A bad sector under a map
+
+A mapped page that the disk cannot read ends the process with `SIGBUS`. Reading every bucket with `pread` would avoid
+that, for 110 ms of CPU a batch against 20. Locking the maps in memory needs a privilege. A handler that maps a page of zeros over the
+fault costs nothing, and turns the sector into a failed checksum, which already leads to a repair. It has one
+trap: a page can turn to zeros between its check and its use. So buckets are now copied first and checked afterwards, and passes
+over whole blocks use `pread`.
+
 ## What the tests found
 
 The property tests passed 1,500 seeds each at the first run. The bit-flip test found one fault. A reference

@@ -68,6 +68,39 @@ Four-way nodes win on every count: binary ones hash least but visit twice as man
 rehash too many siblings. Storing hashes gains a quarter with large buckets and nothing with small ones, for
 more than twice the disk and the overlay. So buckets are rehashed, and are as small as memory allows.
 
+## Less work around the hashes
+
+The first engine spent 22% of its time in the kernels. Everything here ran on 8 cores of a shared Zen 5 virtual
+machine, where the same binary moved by a fifth from one minute to the next, so each change was judged by its share of
+the profile against the kernels', whose work is fixed.
+
+- **Inner nodes lost their plan.** Each has the same three hashes to do. Filing those one by one, choosing
+  between a stored and a planned hash for each child, and copying every result twice cost more than hashing the
+  occasional half that turns out to be lifted. A new node's hash now goes straight into its slot, and its parent reads it there.
+- **Buckets go from fetch to leaves in groups of 128.** A slice's batch had kept about 1.5 MB of scratch, by a count of its
+  buffers, beside a 1 MB cache. The price is that slots are taken before the batch is known to succeed, so the lists of them free
+  themselves when dropped. Merging got simpler: it reads the new buckets back like any others.
+- **The descent does not branch on what it reads,** and odd slots keep their body first, so that no hash crosses a cache line.
+- **Two stalls were stores read back at another width:** masking a prefix a word at a time, and indexing children
+  that had just been unpacked. Each was a sixth or more of its function.
+
+Two ideas that looked better than any of these did nothing. Shares of the profile, at 70M entries:
+
+| Engine | Kernel | Descent | Siblings: fetching and gathering | Taking slots | Tree |
+|---|---|---|---|---|---|
+| **As kept** | 19.0% | 8.4% | 9.9% | under 1% | 3.57 GB |
+| Slots reused by the page, once 8 of 64 are free | 20.4% | 8.1% | 10.9% | 7.0% | 3.76 GB |
+| The same, once 20 are free | 19.6% | 7.3% | 10.9% | 6.5% | 4.17 GB |
+| Prefetches spread between the rounds of SHA-256 | 23.6% | 8.8% | 9.0% | under 1% | 3.55 GB |
+
+The first was to spare the TLB, by keeping a batch's nodes on few pages. The stalls stayed, so it is the lines that
+cost and not the pages. Huge pages were not the trouble either: at 300M entries they held 97% of the heap and 99% of the
+mapped segments. The second was to hide memory behind hashing, and only moved the stall into the kernel. A small test
+agreed: on this machine 16 random lines took about as long beside a loop of vector work as alone.
+
+That leaves fewer lines. Nodes that hold their children's hashes would read one place for each level and not four,
+but a version would be three times as large, and 100 of them no longer fit in 8 GiB. That was worked out, not built.
+
 ## Wrong guesses
 
 - **That the hashes were the cost.** Adding them up gave about 1.5 µs of CPU a change at 30M entries. The
