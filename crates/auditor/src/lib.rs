@@ -36,7 +36,10 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        let (replica, feed) = (rootbook_replica::Settings::retaining(1), ClientSettings::default());
+        let (mut replica, feed) =
+            (rootbook_replica::Settings::retaining(1), ClientSettings::default());
+        // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
+        replica.store.fold_cycle_batches = 700;
         Self { report_ms: 500, repost_ms: 10_000, replica, feed }
     }
 }

@@ -31,7 +31,7 @@ pub struct Window<R> {
     pub segment: Arc<Segment<R>>,
     /// Consecutive batches, never none.
     pub versions: Vec<Version>,
-    /// How many changes have been published since the slice was opened.
+    /// How many changes, and copies of records, have been published since the slice was opened.
     pub changes: u64,
 }
 

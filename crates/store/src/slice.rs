@@ -146,7 +146,7 @@ impl<R: Hashable> Slice<R> {
             Window {
                 segment: window.segment.clone(),
                 versions: [kept, &[version]].concat(),
-                changes: window.changes + run.changes.len() as u64,
+                changes: window.changes + (run.changes.len() + run.copies.len()) as u64,
             }
         });
         history.runs.push_back(Arc::new(run));
