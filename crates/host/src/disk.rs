@@ -50,6 +50,15 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Fills `buffer` with the (offset, length) `ranges`, one after another. A real disk is asked
+    /// for them all before any is waited for.
+    fn read_many(&self, ranges: &[(u64, usize)], buffer: &mut [u8]) -> io::Result<()> {
+        ranges.iter().for_each(|&(offset, length)| self.start_reading(offset, length as u64));
+        ranges.iter().try_fold(0, |filled, &(offset, length)| {
+            self.read_at(offset, &mut buffer[filled..filled + length]).map(|()| filled + length)
+        })?;
+        Ok(())
+    }
     /// Starts to bring a range into the page cache, without waiting.
     fn start_reading(&self, _offset: u64, _length: u64) {}
     /// Writes all of `bytes`. After an error, any part of them may have landed.
