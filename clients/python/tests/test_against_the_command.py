@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 from real_cluster import ROOTBOOK, Cluster, rootbook
+from vectors import first_step
 
 from rootbook.cli import main
 
@@ -69,3 +70,18 @@ def test_both_give_one_verdict(
             assert json.loads(ours.out).items() <= json.loads(theirs.stdout).items()
     assert verdicts[0] == 0
     assert verdicts.count(1) > 40
+
+
+@pytest.mark.parametrize(("batches_short", "verdict"), [(0, 0), (1, 1)])
+def test_a_handover_does_not_lift_its_successors_last_batch(
+    tmp_path: Path, batches_short: int, verdict: int
+) -> None:
+    name = "retired key: its handover to the signer of a cosigned header"
+    request = first_step("stolen-keys", name)["request"]
+    trust, receipt = request["trust"], request["receipt"]
+    successor = bytes.fromhex(receipt["handovers"][-1])[265:297].hex()
+    trust["ledger_keys"].append({"key": successor, "last_batch": receipt["batch"] - batches_short})
+    (tmp_path / "trust.json").write_text(json.dumps(trust))
+    (tmp_path / "receipt.json").write_text(json.dumps(receipt))
+    arguments = ["verify", str(tmp_path / "receipt.json"), "--trust", str(tmp_path / "trust.json")]
+    assert main(arguments) == subprocess.run([ROOTBOOK, *arguments]).returncode == verdict

@@ -235,3 +235,16 @@ def test_threads_that_send_one_batch_get_one_answer(books: Books) -> None:
     books.exchange.close()
     with pytest.raises(RuntimeError, match="closed"):
         books.submit()
+
+
+def test_it_takes_up_new_certificates(running: Cluster) -> None:
+    running.revive()
+    last = running.status()["id"]
+    with Exchange(running.folder) as exchange:
+        assert isinstance(exchange.submit(Changes(), id=last + 1, after=last), Saved)
+        for step in (["add", "exchange"], ["use"], ["retire"]):
+            rootbook("certificates", *step, "-c", running.folder)
+            # A node that has just started is sure to have read the new roster.
+            running.close()
+            running.revive()
+        assert isinstance(exchange.submit(Changes(), id=last + 2, after=last + 1), Saved)

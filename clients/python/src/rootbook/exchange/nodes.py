@@ -6,6 +6,7 @@ import json
 from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import repeat
 from typing import Any, TypeVar
 
 import aiohttp
@@ -99,7 +100,8 @@ class Nodes:
         # Each node is asked at its own pace, so that a silent one holds up no other.
         if self._leader not in (None, node):
             await asyncio.sleep(_HEAD_START_SECONDS)
-        waits = pauses()
+        # While an attempt is out, the likeliest cause of the wait is a large batch.
+        waits = pauses() if above_term < 0 else repeat(_SUSPECT_SECONDS)
         while True:
             body = json.dumps({"id": id, "term": self._term}).encode()
             with suppress(Undecided, Refused):
