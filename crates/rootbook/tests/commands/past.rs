@@ -250,6 +250,9 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     shell.run("rebuild -c c --batch 99").fails_with("has not been published");
     shell.run("rebuild -c c --id 15").fails_with("no batch has the id 15");
     shell.run("rebuild -c c --at 2001-01-01T00:00:00Z").fails_with("no batch closed before");
+    shell.run("rebuild -c c --at 2999-01-01T00:00:00Z").fails_with("is still to come");
+    let now = humantime::format_rfc3339(SystemTime::now());
+    assert_eq!(shell.run(&format!("rebuild -c c --at {now} --json")).json(0)["batch"], 12);
     shell.run("rebuild --auditor c/auditor-2").fails_with("not an open auditor");
 
     let owed = |btc: &str, usdt: &str, rare: Option<&str>| {

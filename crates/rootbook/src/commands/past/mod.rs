@@ -6,9 +6,9 @@ mod totals;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use rootbook_cluster::{Cluster, OpenAuditor};
@@ -94,6 +94,7 @@ impl BatchFlags {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,
             (.., Some(at)) => {
+                ensure!(**at <= SystemTime::now(), "--at: {at} is still to come");
                 past.before(at.duration_since(UNIX_EPOCH)?.as_millis() as u64).await?
             }
             _ => past.newest().await?,
