@@ -57,7 +57,27 @@ entries, 12 batches of 2,000 rows for each trouble, all saved. Memory is the pea
 | 2,000 half-open connections on each port | 151 ms | 262 | 140 | 332 |
 
 The exchange shares four threads with the crowd here, so its times include its own wait for them.
-Whether a flood delays a root needs separate, quiet machines, and has not been measured.
+
+### What reaches the ledger
+
+On separate machines a flood can delay a root only through the ledger nodes' own work, which is the freshness rounds. So
+we measured their processor time. A release build, 3 ledger nodes, 1 relay, 3 auditors and 50,000 entries, with 40
+batches of 1,000 rows in 20 s, all published. One run each, on 16 threads at a load average of 180 to 440.
+
+| Proof servers | Trouble | Proofs answered | Busiest ledger node | Root, median | Proof, median | Peak MiB: ledger, relay, proof server |
+|---|---|---|---|---|---|---|
+| 2 | None | 20 | 1.45 s | 95 ms | 28 ms | 122, 70, 128 |
+| 2 | 1,000 proofs a second | 20,000 | 1.79 s | 119 ms | 63 ms | 138, 72, 128 |
+| 2 | 50,000 a second offered | 61,029 | 1.88 s | 153 ms | 5 s, in the generator's queue | 148, 75, 138 |
+| 2 | A paused auditor | 20 | 1.45 s | 114 ms | 18 ms | 151, 82, 138 |
+| 2 | None, again | 20 | 1.40 s | 150 ms | 22 ms | 160, 88, 138 |
+| 50 | None | 20 | 1.96 s | 330 ms | 58 ms | 131, 98, 101 |
+| 50 | 1,000 proofs a second | 19,233 | 2.33 s | 502 ms | 3.5 s | 148, 101, 111 |
+
+Proofs cost a ledger node about 0.02 of a core more here, and a paused auditor nothing. Memory rose as much with no trouble as
+with any. But starved servers hold few rounds, so this is a floor: [freshness](freshness.md) has the cost on a
+quieter machine. The two rows with no trouble differ by as much as any trouble does, so the times show only that roots went
+on. Whether a flood delays one by a few milliseconds needs quiet machines, and is still not measured.
 
 ## Fuzzing
 

@@ -65,6 +65,44 @@ A profile of an open auditor put about 40% in the hashing lanes, 11% on the back
 digests of slices. Its memory was 0.6 GB with 4 compute threads. With 32 it was 1.3 to 1.6 GB, and in the one
 process that we looked at, most of that was in huge pages.
 
+## Leaping over old deltas
+
+In a torture run proof servers were catching up half of the time. The machine was overloaded, but part of it was the
+design. Segments trail the head by 100 to 700 batches, and each of those was applied as a version of its own, though
+only the last 100 can be read. At 20 million entries that rehashes about nine levels of the tree for each change, that
+the next batches would rehash again.
+
+Now the batches before the window are merged: the last change to each path, applied once, and checked against the last
+batch's signed table. A stride holds 256 MiB of deltas, about 100 batches. If the result differs, the same batches are
+replayed singly, which finds the one to blame. The store gained one call, and its folder skips batches that never
+existed as versions.
+
+One release build, with `stride_bytes` at 0 and at its default: 20 million entries, 654 batches of 50,000 changes,
+segments from 100 to 654 batches old, files in the page cache, four hashing threads. Each ran once, on 16 threads of an AMD EPYC at
+a load average of 110 to 400, so the table has processor time, user and system. Wall time was 91 to 224 s, and says
+nothing.
+
+| | Each batch | Leaping | Peak memory |
+|---|---|---|---|
+| Ledger node, restart | 72 s | 46 s | 5.0 to 4.6 GiB |
+| Proof server, restart | 73 s | 52 s | 5.0 to 4.6 GiB |
+| Proof server, join | 80 s | 60 s | 5.1 to 5.1 GiB |
+
+That is a quarter to a third less, where we had hoped for much more. What stays is building the tree, the 100 versions of
+the window, and leaps that each still touch a fifth of the entries. The profile is flat, with hashing at 19% and the
+kernel's zeroing of new pages at 10%. In the torture run, at 6 million entries, the window was about half of the replay
+(by arithmetic), so most of its gaps were 37 nodes sharing the cores. That run has not been repeated.
+
+| Set aside | Why |
+|---|---|
+| Merge the deltas into a new segment, and build the tree once | It writes the whole ledger at each start, needs room on the disk, and loses at large sizes, where the deltas are small beside the segments. |
+| Apply empty batches and one merged batch, with no change to the store | The versions in between would be wrong, and folding could write one. |
+| No window on a ledger node, which proves nothing | Not tried. It needs another way to keep pieces 99 batches behind the head. It is the next thing to do for the gap in roots. |
+
+The first version let a joining auditor leap too. A test that puts a no-op between the pieces of a join failed, rightly: a
+merged delta hides what the specification tells an auditor to halt on. Auditors now leap only over batches that they
+accepted before. A proof server or ledger node that leaps can miss such a fault, though never a wrong root where it lands.
+
 ## Bugs found
 
 | By | Bug |

@@ -62,8 +62,8 @@ The rest were settled by reading.
 
 ## What is left
 
-- If most ledger disks are rolled back, no relay answers within `canvass_ms`, and the exchange shows no
-  header, a second header can be signed. Followers that saw the first then halt with both as evidence.
+- If most ledger disks are rolled back and [the first witness is behind too](backup.md#what-is-left), a second
+  header can be signed. Followers that saw the first then halt with both as evidence.
 - After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
   cosignatures say so.
 - A sector that goes bad under a running node still ends the process once.

@@ -70,7 +70,8 @@ disk. That was too cautious: six million took about 20 GB.
 The aim was 200 faults, and it was missed. Half of the rounds first wait up to 20 s for the cluster to be whole, which at this
 size it often was not. The five longest gaps of each sort all began with a `kill-all` or `power-cut-all`, after which 37 nodes
 rebuild their trees on the same cores. Proof servers were `joining` for 49% of the run, which matches the 503s. So the run
-shows right answers under faults, and says little of the time that a fault would cost on separate machines.
+shows right answers under faults, and says little of the time that a fault would cost on separate machines. The part of it
+that was the design is in [restore](restore.md#leaping-over-old-deltas).
 
 Seeds 101 to 116 and 121 to 128, of 40 s at the default size, had 359 faults, 18,403 batches, 404,768 proofs and no
 violation. The longest gaps were 8.0 s and 7.4 s, and the slowest recovery took 4.9 s.

@@ -570,8 +570,8 @@ fn five_voters_with_two_old_disks_lose_nothing_by_the_shortcut() {
     assert_eq!(Cluster { restarts: 2, ..FIVE_BY_SHORTCUT }.find_loss(), None);
 }
 
+/// With no election, since two terms and two faults do not finish.
 #[test]
-#[ignore = "too slow for every run"]
 fn five_voters_with_two_old_disks_lose_nothing_by_the_roll_call() {
-    assert_eq!(Cluster { restarts: 2, ..FIVE }.find_loss(), None);
+    assert_eq!(Cluster { restarts: 2, last_term: 1, ..FIVE }.find_loss(), None);
 }
