@@ -18,10 +18,15 @@ old at once. The property: no commit is contradicted, or gone from every disk.
 | 3 | Roll call and copy | 2 | 3 | 3,177,209 | 0 | yes |
 | 3 | Roll call or shortcut | 2 | 2 | 1,395,018 | 0 | yes |
 | 5 | Shortcut | 2 | 1 | 2,577,760 | 0 | yes |
+| 5 | Roll call and copy, by symmetry | 2 | 1 | 398,832 | 0 | yes |
+| 5 | Roll call and copy, by symmetry | 1 | 2 | 230,362 | 0 | yes |
 | 3 | Roll call and copy | 3 | 2 | 2,457,048 | 0 | no |
 | 5 | Shortcut | 2 | 2 | 16,206,448 | 0 | no |
 
-Five voters with the full roll call did not finish in seven minutes, so that case rests on the seeded tests. The
+Five voters with the full roll call did not finish in seven minutes. They do once each state's voters are sorted by
+what tells them apart, so that states which differ only in numbering count once. With three voters, sorting finds each
+weaker rule's loss in just as few steps. Two terms with two faults was stopped unfinished at 4 GB, so an election with
+two old disks among five rests on the seeded tests. The
 model also leaves out snapshots, and rollbacks to a branch that was later overwritten.
 
 Each weaker rule loses a commit within the bounds of the first row (the last, within those of the second and third):

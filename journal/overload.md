@@ -94,7 +94,9 @@ It found two faults, each within 1,000 executions, and none in the protocol:
 
 The `books` target ran 37 inputs a second. It looked like a slow path in our reader, but `perf` showed
 the fuzzer tracing `csv-core` as it built its tables, so that crate is now built without coverage.
-That gave only 200 a second, so it remains the least fuzzed.
+That gave only 200 a second, and the first guess had been right after all: the reader built those tables for every line
+that might be the header, with each of four separators. It now builds them at the first quote. The target then ran
+6,800 inputs a second from its seeds, and 1,763,228 in five minutes on two processes, with no fault.
 
 Executions after the fixes, all clean, in runs of under a minute each. They deserve hours.
 
@@ -107,5 +109,5 @@ Executions after the fixes, all clean, in runs of under a minute each. They dese
 | `disputes` | 566,642 | `feed-frames` | 107,003 |
 | `submit` | 460,342 | `feed-requests` | 120,510 |
 | `ledger-records` | 530,271 | `values` | 436,212 |
-| `raft-frames` | 476,825 | `books` | 10,598 |
+| `raft-frames` | 476,825 | `books` | See above |
 | `raft-log` | 369,323 | `configuration` | 124,490 |
