@@ -111,8 +111,10 @@ impl Default for Machine {
 
 impl Machine {
     /// Neighbours hash at different moments of a batch, so each may take twice its share.
-    pub fn compute_threads(&self) -> usize {
-        self.compute_threads.unwrap_or_else(|| cores(2.0 * self.share))
+    /// A proof server leaves some cores to its users.
+    pub fn compute_threads(&self, role: Role) -> usize {
+        let most = if role == Role::Prover { 0.75 } else { 1.0 };
+        self.compute_threads.unwrap_or_else(|| cores((2.0 * self.share).min(most)))
     }
 
     /// The node's part of the machine's memory, or of its control group's limit if that is less.

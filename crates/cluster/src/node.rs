@@ -94,9 +94,9 @@ impl Node {
         let signal = stop_signal()?;
         let transport = self.transport()?;
         let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
-        let host = self
-            .folder
-            .claim_data(|data| Host::real(data, self.config.machine.compute_threads()))?;
+        let host = self.folder.claim_data(|data| {
+            Host::real(data, self.config.machine.compute_threads(self.config.role))
+        })?;
         let host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         let host = (self.wrap_host)(&self.folder.0, host)?;
         vitals::start(&self.folder, &self.config, transport.vitals()).await?;

@@ -9,7 +9,7 @@ use rootbook_feed::{Archive, ArchiveSettings, FeedClient, MAX_HEADERS, Sources, 
 use rootbook_host::{Host, Tcp};
 use rootbook_protocol::{Published, Secret, SignedHeader, Trust};
 use rootbook_replica::{Replica, Stuck};
-use rootbook_wire::{Roster, Transport};
+use rootbook_wire::{Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -33,7 +33,8 @@ impl Mirror {
     /// Locks the folder's `data/`, and changes nothing in it that a restart of a node would not.
     pub async fn open(folder: &Folder, trust: Trust) -> Result<Self> {
         let machine = Machine::default();
-        let host = folder.claim_data(|data| Host::real(data, machine.compute_threads()))?;
+        let host =
+            folder.claim_data(|data| Host::real(data, machine.compute_threads(Role::Ledger)))?;
         // It keeps the deltas that its oldest segment needs, and no others.
         let settings = ArchiveSettings { keep_bytes: 0, ..ArchiveSettings::default() };
         let (archive, stop) = (Archive::open(&host, settings).await?, CancellationToken::new());

@@ -1,5 +1,7 @@
 //! Driving the store's folding and scrubbing, at low priority.
 
+mod lulls;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +10,9 @@ use rootbook_host::{Counter, Host, Lane, Workers};
 use rootbook_protocol::AssetList;
 use rootbook_store::{Error, Folder, Scrubber};
 use tokio::sync::watch;
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use self::lulls::Lulls;
 use crate::books::Kept;
 use crate::{Reader, Settings};
 
@@ -78,8 +80,9 @@ impl<R: Kept> Upkeep<R> {
 
     pub async fn run(self, fold_limit: Option<watch::Receiver<u64>>, shutdown: CancellationToken) {
         let forever = async {
+            let mut lulls = Lulls::new(self.0.pause, self.0.reader.subscribe());
             loop {
-                sleep(self.0.pause).await;
+                lulls.next().await;
                 let limit = fold_limit.as_ref().map_or(u64::MAX, |limit| *limit.borrow());
                 let (shared, mut crew) = (self.0.clone(), self.0.crew.clone().lock_owned().await);
                 self.0.workers.run(Lane::Background, move || shared.step(&mut crew, limit)).await;
