@@ -7,7 +7,8 @@ key could sign a handover dated before `last_batch`, to a key of their own that 
 a made-up proof key. Any made-up key finds nothing in the tree, so that is a false absence under a true, cosigned
 root. And any member who held the stolen key could halt every ledger node, with a second header for an old batch.
 
-We wrote 17 vectors first. The verifier and auditor, given only the new trust field to parse, failed 8.
+We wrote 17 vectors first. The verifier and auditor, given only the new trust field to parse, failed 8. An 18th came
+later, when the new rule left one of the Python client's planted mistakes uncaught.
 
 ## Handovers: closed for every trust file that retires the key
 

@@ -70,6 +70,7 @@ fn receipts() -> Vec<Case> {
     fails("a false absence beside the true handover", false_by_thief, &[no_successor(), handovers(&[to_thief(0), scene.handover])]);
     fails("the thief's own header, where no auditor is required", present, &[[retired(), handovers(&[to_thief(1)]), thiefs_header()].as_slice(), &no_auditors()].concat());
     fails("its handover to the signer of a header with no cosigner", present, &[[no_successor()].as_slice(), &no_auditors()].concat());
+    fails("a header past its last batch, though a key in use hands over to it", present, &[("/trust/ledger_keys", json!([{"key": old}, {"key": key(CURRENT).public(), "last_batch": 1}]))]);
     fails("certifies is false with no last batch", present, &[with_old_key(json!({"key": old, "certifies": false}))]);
     fails("certifies is null", present, &[with_old_key(json!({"key": old, "last_batch": 1, "certifies": null}))]);
     cases
