@@ -17,7 +17,7 @@ pub struct Settings {
     pub pieces_at_once: usize,
     /// A restore crosses the batches before the window in strides of this many bytes of deltas,
     /// which it holds in memory, or its share of them if it has under 64 slices.
-    /// With 0 it replays each.
+    /// With 0 it replays each. It is never more than a 64th of the memory.
     pub stride_bytes: u64,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,
@@ -56,6 +56,14 @@ impl Settings {
 
     pub fn retained_versions(&self) -> usize {
         self.store.retained_versions.max(1)
+    }
+
+    /// Applying a stride takes several times its size, on top of a store that may be full.
+    pub(crate) fn stride_bytes(&self) -> u64 {
+        match self.store.memory_mib {
+            0 => self.stride_bytes,
+            mib => self.stride_bytes.min(mib.saturating_mul(1 << 20) / 64),
+        }
     }
 
     pub(crate) fn lanes(&self) -> Lanes {

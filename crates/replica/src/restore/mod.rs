@@ -328,7 +328,7 @@ impl<R: Kept> Restore<'_, R> {
                     }
                 }
                 if number >= self.window_start(target).min(self.goal.last_leap)
-                    || stride.is_full(self.replica.settings.stride_bytes)
+                    || stride.is_full(self.replica.settings.stride_bytes())
                 {
                     self.cross(std::mem::take(&mut stride)).await?;
                 }
