@@ -47,7 +47,8 @@ impl Cluster {
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(
             path.join(folder::TRUST).is_file() && !path.join(folder::ROSTER).exists(),
-            "{} is not a cluster folder; `rootbook init` makes one",
+            "{} is not a cluster folder: give the one that `rootbook init` made, which holds \
+             trust.json and exchange/",
             path.display()
         );
         Ok(Self { path: path.to_owned() })

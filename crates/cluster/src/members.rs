@@ -68,6 +68,18 @@ impl Cluster {
             "{} is an auditor's name already",
             member.name
         );
+        ensure!(
+            members.iter().all(|known| known.name != member.name),
+            "{} is a member already: choose another name, or revoke that auditor first",
+            member.name
+        );
+        if let Some(known) = trust.auditors.iter().find(|known| known.key == auditor.key) {
+            bail!(
+                "that key has been enrolled before, as {}. Old receipts rest on it, so the auditor \
+                 must make a new one with `auditor keygen`",
+                known.name
+            );
+        }
         members.push(member);
         let roster = self.roster()?.with_members(members)?;
         trust.auditors.push(auditor);

@@ -34,10 +34,14 @@ impl Cluster {
     }
 
     /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
-    pub async fn use_signing_key(&self) -> Result<PublicKey> {
+    /// Returns that key, and whether it is new: the trust file still has another in force.
+    pub async fn use_signing_key(&self) -> Result<(PublicKey, bool)> {
         let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
+        let trust = self.trust()?;
+        let is_new =
+            trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
         self.submitter()?.change_signing_key(key).await?;
-        Ok(key)
+        Ok((key, is_new))
     }
 
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the

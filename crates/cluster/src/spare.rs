@@ -41,7 +41,11 @@ impl Cluster {
                 trust.auditors.retain(|auditor| ready.iter().any(|one| one.key == auditor.key.0));
                 let left = Roster::new(ready.iter().copied().cloned().collect())?;
                 let enough = set_requirement(&mut trust, None, &left, slicing).is_ok();
-                ensure!(enough, "the other auditors that are ready do not meet the trust file");
+                ensure!(
+                    enough,
+                    "the other auditors that are ready do not meet the trust file, so new \
+                     receipts would wait for this one"
+                );
                 Ok(())
             }
         };

@@ -48,10 +48,14 @@ impl SigningKey {
             }
             Self::Use(Step { cluster }) => {
                 let key = cluster.open()?.use_signing_key().await;
-                let key = key.context("the ledger has not confirmed the change")?;
-                let text = format!(
-                    "The next batch hands over to {key}. After it, run `signing-key retire`."
-                );
+                let (key, is_new) = key.context("the ledger has not confirmed the change")?;
+                let text = if is_new {
+                    format!(
+                        "The next batch hands over to {key}. After it, run `signing-key retire`."
+                    )
+                } else {
+                    format!("No key is changing: {key} signs. To change it, run `signing-key add`.")
+                };
                 output.print(json!({ "key": key }), text)
             }
             Self::Retire(Retire { cluster, stolen }) => {

@@ -15,7 +15,7 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
     let key = made["key"].as_str().unwrap();
     shell.run("node outside").fails_with("enrolment");
     let enrol = |flags: &str| shell.run(&format!("auditor enrol -c c --key {key} {flags}"));
-    enrol("--name auditor-1").fails_with("two members");
+    enrol("--name auditor-1").fails_with("is a member already");
     enrol("--name ../maker").fails_with("the name");
     enrol("--name maker --require 3").fails_with("no proof would verify");
     enrol("--name maker --require 2").succeeds();
@@ -39,6 +39,7 @@ fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
     shell.run("auditor revoke -c c --name maker --require 1").succeeds();
     assert_eq!(cosigners(), 2);
     assert!(!shell.run("status -c c").succeeds().contains("maker"));
+    enrol("--name maker --open").fails_with("must make a new one");
     shell.submit(2, "kim,BTC,1").json(0);
     shell.write("receipt.json", shell.run("prove -c c kim BTC").succeeds());
     assert_eq!(cosigners(), 1);

@@ -33,6 +33,7 @@ fn followers_and_receipts_cross_a_change_of_key() {
         node.stop(Signal::KILL);
     }
 
+    assert!(shell.run("signing-key use -c c").succeeds().starts_with("No key is changing"));
     let added = shell.run("signing-key add -c c --json").json(0);
     assert_eq!(shell.run("signing-key add -c c --json").json(0), added);
     shell.run("signing-key use -c c").fails_with("ledger-");
@@ -45,6 +46,7 @@ fn followers_and_receipts_cross_a_change_of_key() {
     };
     restart_ledgers(1);
     assert_eq!(shell.run("signing-key use -c c --json").json(0)["key"], added["key"]);
+    assert!(shell.run("signing-key use -c c").succeeds().starts_with("The next batch hands over"));
     shell.run("signing-key retire -c c").fails_with("submit a batch");
     for id in [2, 3] {
         shell.submit(id, "kim,BTC,1").json(0);
