@@ -21,6 +21,13 @@ impl Output {
         Ok(ExitCode::SUCCESS)
     }
 
+    /// Reports the error that ends a command.
+    pub fn fail(self, error: &anyhow::Error) {
+        let message = with_causes(error);
+        self.error_in_json(&message);
+        note(format_args!("error: {message}"));
+    }
+
     pub fn error_in_json(self, message: &str) {
         if self.json {
             let _said_on_standard_error_too =

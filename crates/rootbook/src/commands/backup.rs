@@ -9,7 +9,8 @@ use clap::Args;
 use rootbook_books::read_batch;
 use rootbook_cluster::{Cluster, Restoring, read_trust, verify_backup};
 
-use super::{ClusterFlag, NotationFlag, name_of, read_headers};
+use super::{ClusterFlag, NotationFlag};
+use crate::input::{name_of, read_some_headers};
 use crate::output::{Output, counted, time};
 
 #[derive(Args)]
@@ -106,9 +107,7 @@ impl Restore {
             patience: self.patience.get(),
         };
         for path in &self.headers {
-            let headers = read_headers(path)?;
-            anyhow::ensure!(!headers.is_empty(), "{} holds no signed header", name_of(path));
-            restoring.headers.extend(headers);
+            restoring.headers.extend(read_some_headers(path)?);
         }
         for path in &self.batch {
             let file = read_batch(self.notation.open(path)?, cluster.max_rows()?);

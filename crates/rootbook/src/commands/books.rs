@@ -1,6 +1,6 @@
 //! The commands that read a dump of the books: `init`, `genesis` and `root`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,7 +11,8 @@ use rootbook_books::{Commitment, Dump, Loading};
 use rootbook_cluster::{Cluster, Founded, Plan, read_secret, stop_signal};
 use serde_json::json;
 
-use super::{NotationFlag, name_of};
+use super::NotationFlag;
+use crate::input::in_file;
 use crate::output::{Output, counted};
 
 #[derive(Args)]
@@ -107,13 +108,6 @@ impl Root {
 fn print(Commitment { root, entries }: Commitment, output: Output) -> Result<ExitCode> {
     let text = format!("{root}  {}", counted(entries, "entry", "entries"));
     output.print(json!({ "root": root, "entries": entries }), text)
-}
-
-/// Names the file if the fault lies in it.
-pub(super) fn in_file(error: anyhow::Error, path: &Path) -> anyhow::Error {
-    use rootbook_books::Error::{Line, Read};
-    let is_its_fault = matches!(error.downcast_ref(), Some(Line { .. } | Read(_)));
-    if is_its_fault { error.context(name_of(path)) } else { error }
 }
 
 /// On Ctrl-C, gives a load the time to clear away its unfinished folder.

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use rootbook_cluster::{Compared, Heads};
 use serde_json::json;
 
-use super::{name_of, read_headers};
+use crate::input::read_some_headers;
 use crate::output::{Output, counted};
 
 /// As from `submit`: ask again.
@@ -43,8 +43,7 @@ pub struct Compare {
 
 impl Compare {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let shown = read_headers(&self.file)?;
-        ensure!(!shown.is_empty(), "{} holds no signed header", name_of(&self.file));
+        let shown = read_some_headers(&self.file)?;
         let Compared { agreed, ahead, doubt, fault } =
             Heads::open(&self.folder)?.compare(&shown).await?;
 

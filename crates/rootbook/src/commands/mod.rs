@@ -1,33 +1,36 @@
 //! One module for each family of subcommands, and the arguments that they share.
 
-pub mod auditor;
-pub mod backup;
-pub mod books;
-pub mod can_stop;
-pub mod certificates;
-pub mod check;
-pub mod explain;
+mod auditor;
+mod backup;
+mod books;
+mod can_stop;
+mod certificates;
+mod check;
+mod explain;
 mod heads;
-pub mod issue;
-pub mod monitor;
-pub mod past;
-pub mod prove;
-pub mod prover;
-pub mod reconcile;
-pub mod run;
-pub mod signing_key;
-pub mod spool;
-pub mod status;
-pub mod submit;
+mod issue;
+mod monitor;
+mod past;
+mod prove;
+mod prover;
+mod reconcile;
+mod run;
+mod signing_key;
+mod spool;
+mod status;
+mod submit;
+mod table;
+mod verify;
 
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use rootbook_books::{DecimalMark, Input};
 use rootbook_cluster::Cluster;
-use rootbook_protocol::{Encoded, SignedHeader};
+
+pub use self::table::Command;
+use crate::input::{name_of, read_whole};
 
 #[derive(Args)]
 struct ClusterFlag {
@@ -66,36 +69,4 @@ impl NotationFlag {
     fn open(&self, path: &Path) -> Result<Input> {
         Ok(Input::open(path).with_context(|| name_of(path))?.with_decimal_mark(self.mark()))
     }
-}
-
-fn name_of(path: &Path) -> String {
-    if path == Path::new("-") { "standard input".to_owned() } else { path.display().to_string() }
-}
-
-/// The whole of a file, or of standard input for `-`.
-fn read_whole(path: &Path, most_mib: u64) -> Result<Vec<u8>> {
-    let read = || {
-        let source: Box<dyn Read> = match path == Path::new("-") {
-            true => Box::new(std::io::stdin()),
-            false => Box::new(std::fs::File::open(path)?),
-        };
-        let mut bytes = Vec::new();
-        source.take((most_mib << 20) + 1).read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 <= most_mib << 20, "it is larger than {most_mib} MiB");
-        Ok(bytes)
-    };
-    read().with_context(|| format!("cannot read {}", name_of(path)))
-}
-
-/// The signed headers in a file, oldest first: joined as the feed gives them, or as hex anywhere in
-/// a text, such as a receipt or what `auditor heads` prints.
-fn read_headers(path: &Path) -> Result<Vec<SignedHeader>> {
-    let bytes = read_whole(path, 64)?;
-    let mut headers = SignedHeader::decode_joined(&bytes).unwrap_or_else(|_| {
-        let words = bytes.split(|byte| !byte.is_ascii_hexdigit());
-        words.filter_map(|word| str::from_utf8(word).ok()?.parse().ok()).collect()
-    });
-    headers.sort_by_key(|signed| signed.header.batch);
-    headers.dedup();
-    Ok(headers)
 }

@@ -10,10 +10,10 @@ use rootbook_exchange::Exchange;
 use rootbook_exchange::reconcile::{At, Difference, DumpFile};
 use serde_json::{Value, json};
 
-use super::books::in_file;
 use super::{ClusterFlag, NotationFlag, name_of};
+use crate::input::in_file;
 use crate::listing::{Cell, Listing, ListingFlags, Row};
-use crate::output::{Output, counted, note, with_causes};
+use crate::output::{Output, counted, note};
 
 /// As `diff` has it, and apart from 1, so that an outage is not taken for a fault in the books.
 const NOT_COMPARED: u8 = 2;
@@ -47,9 +47,7 @@ pub struct Reconcile {
 impl Reconcile {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         self.compare(output).await.or_else(|error| {
-            let message = with_causes(&error);
-            output.error_in_json(&message);
-            note(format_args!("error: {message}"));
+            output.fail(&error);
             Ok(ExitCode::from(NOT_COMPARED))
         })
     }

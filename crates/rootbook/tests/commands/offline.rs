@@ -192,3 +192,19 @@ fn a_port_that_is_taken_is_named_once() {
     let message = refused.stderr.lines().last().unwrap();
     assert_eq!(message.matches(&format!("127.0.0.1:{port}")).count(), 1, "{message}");
 }
+
+#[test]
+fn the_help_page_fits_a_terminal_and_lists_only_documented_commands() {
+    let (shell, manual) = (Shell::new(), include_str!("../../../../docs/commands.md"));
+    let page = shell.run("--help").succeeds();
+    let (_, groups) = page.split_once("To start:\n").unwrap();
+    let (groups, _) = groups.split_once("\nOptions:").unwrap();
+    for line in groups.lines().filter(|line| line.starts_with("  ")) {
+        let name = line.split_whitespace().next().unwrap();
+        assert!(line.len() <= 80, "{line}");
+        let is_named =
+            ["`", "rootbook "].iter().any(|lead| manual.contains(&format!("{lead}{name}")));
+        assert!(is_named, "the manual lacks {name}");
+        assert!(shell.run(&format!("help {name}")).succeeds().contains("Usage: rootbook"));
+    }
+}

@@ -13,7 +13,7 @@ use rootbook_cluster::read_trust;
 use rootbook_protocol::{Encoded, Evidence, Fault, Finding, Keyring, Unfounded};
 use serde_json::json;
 
-use super::{name_of, read_headers, read_whole};
+use crate::input::{name_of, read_headers, read_whole};
 use crate::output::Output;
 use locate::Trees;
 

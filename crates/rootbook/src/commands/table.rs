@@ -1,0 +1,261 @@
+//! Every command, grouped by who uses it, and the threads that each runs on.
+//!
+//! `rootbook --help` shows each group under its doc comment, with each command's first sentence.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Subcommand;
+use tokio::runtime::Builder;
+
+use super::{auditor, backup, books, can_stop, certificates, check, explain, issue, monitor, past};
+use super::{prove, prover, reconcile, run, signing_key, spool, status, submit, verify};
+use crate::help::Group;
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Start(Start),
+    #[command(flatten)]
+    Exchange(Exchange),
+    #[command(flatten)]
+    User(User),
+    #[command(flatten)]
+    Audit(Audit),
+    #[command(flatten)]
+    Operate(Operate),
+    #[command(flatten)]
+    Test(Test),
+}
+
+impl Command {
+    pub fn groups() -> [Group; 6] {
+        [
+            Group::of::<Start>(),
+            Group::of::<Exchange>(),
+            Group::of::<User>(),
+            Group::of::<Audit>(),
+            Group::of::<Operate>(),
+            Group::of::<Test>(),
+        ]
+    }
+
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Start(command) => command.run(output),
+            Self::Exchange(command) => command.run(output),
+            Self::User(command) => command.run(output),
+            Self::Audit(command) => command.run(output),
+            Self::Operate(command) => command.run(output),
+            Self::Test(command) => command.run(output),
+        }
+    }
+}
+
+/// To start
+#[derive(Subcommand)]
+pub enum Start {
+    /// Run the main job on made-up data, with a live view
+    Demo(rootbook_load::Demo),
+    /// Write a new cluster's folder, from a dump of the books
+    Init(books::Init),
+    /// Start every node of a cluster, and stop them on Ctrl-C
+    Up(run::Up),
+    /// Show every node's position
+    Status(status::Status),
+}
+
+impl Start {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Demo(demo) => on_every_core(demo.run()),
+            Self::Init(init) => on_this_thread(init.run(output)),
+            Self::Up(up) => on_this_thread(up.run(output)),
+            Self::Status(status) => on_this_thread(status.run(output)),
+        }
+    }
+}
+
+/// For the exchange
+#[derive(Subcommand)]
+pub enum Exchange {
+    /// Submit a batch. Exits 0 if saved, 1 if rejected, 2 if not yet known
+    Submit(submit::Submit),
+    /// Say for certain what became of a batch
+    Outcome(submit::Ask),
+    /// Keep batches in a folder, and submit them through any outage
+    #[command(subcommand)]
+    Spool(spool::Spool),
+    /// Issue an account's proof key and certificate
+    Key(issue::Key),
+    /// Make the link at which a user checks their balances in a browser
+    Link(issue::Link),
+    /// Compute the root of a dump, with no cluster
+    Root(books::Root),
+    /// List where a dump differs from a published batch. Exits 0 if nowhere, 2 if it cannot tell
+    Reconcile(reconcile::Reconcile),
+    /// Keep a batch provable after it leaves the latest 100
+    Pin(past::Pin),
+    /// Withdraw a `pin`
+    Unpin(past::Unpin),
+}
+
+impl Exchange {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Submit(submit) => on_this_thread(submit.run(output)),
+            Self::Outcome(ask) => on_this_thread(ask.run(output)),
+            Self::Spool(spool) => on_this_thread(spool.run(output)),
+            Self::Key(key) => key.run(output),
+            Self::Link(link) => link.run(output),
+            Self::Root(root) => root.run(output),
+            Self::Reconcile(reconcile) => on_every_core(reconcile.run(output)),
+            Self::Pin(pin) => on_this_thread(pin.run(output)),
+            Self::Unpin(unpin) => on_this_thread(unpin.run(output)),
+        }
+    }
+}
+
+/// For users
+#[derive(Subcommand)]
+pub enum User {
+    /// Fetch and check a proof, and print its receipt
+    Prove(prove::Prove),
+    /// Check a receipt, or a statement of totals, offline
+    Verify(verify::Verify),
+}
+
+impl User {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Prove(prove) => on_this_thread(prove.run(output)),
+            Self::Verify(verify) => verify.run(output),
+        }
+    }
+}
+
+/// For auditors and regulators
+#[derive(Subcommand)]
+pub enum Audit {
+    /// Make, enrol or revoke an auditor, or compare auditors' heads
+    #[command(subcommand)]
+    Auditor(auditor::Auditor),
+    /// Run an auditor's evidence again, and say who is wrong and where
+    Explain(explain::Explain),
+    /// List the old batches that stay provable, or can be rebuilt
+    Pins(past::Pins),
+    /// Rebuild a past batch's entries, and check them against its root
+    Rebuild(past::Rebuild),
+    /// Say what is owed in each asset at a batch. It can write a statement that anyone can verify
+    Totals(past::Totals),
+}
+
+impl Audit {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Auditor(auditor) => on_this_thread(auditor.run(output)),
+            Self::Explain(explain) => explain.run(output),
+            Self::Pins(pins) => on_this_thread(pins.run(output)),
+            Self::Rebuild(rebuild) => on_every_core(rebuild.run(output)),
+            Self::Totals(totals) => on_every_core(totals.run(output)),
+        }
+    }
+}
+
+/// For operators
+#[derive(Subcommand)]
+pub enum Operate {
+    /// Run one node in the foreground
+    Node(run::Node),
+    /// Make a ledger node's data on its machine, after `init --no-data`
+    Genesis(books::Genesis),
+    /// Serve a live status page, and all nodes' metrics for Prometheus
+    Monitor(monitor::Monitor),
+    /// Say whether the cluster can do without a node just now. Exits 0 if so
+    CanStop(can_stop::CanStop),
+    /// Look for damage in a stopped node's data
+    Check(check::Check),
+    /// Copy a running ledger to a folder, or update or check the copy
+    Backup(backup::Backup),
+    /// Make new ledger nodes from a backup. They end level with all that was published
+    Restore(backup::Restore),
+    /// Give a ledger node or relay a new address
+    Move(run::Move),
+    /// Add or remove a proof server, for all keys or a range of them
+    #[command(subcommand)]
+    Prover(prover::Prover),
+    /// Change the key that signs the ledger's headers
+    #[command(subcommand)]
+    SigningKey(signing_key::SigningKey),
+    /// Change members' TLS keys, or the cluster's authority. No node restarts
+    #[command(subcommand)]
+    Certificates(certificates::Certificates),
+}
+
+impl Operate {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Node(node) => node.run(output),
+            Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
+            Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
+            Self::CanStop(question) => on_this_thread(question.run(output)),
+            Self::Check(check) => check.run(output),
+            Self::Backup(backup) => on_every_core(backup.run(output)),
+            Self::Restore(restore) => on_every_core(restore.run(output)),
+            Self::Move(moving) => moving.run(output),
+            Self::Prover(prover) => prover.run(output),
+            Self::SigningKey(step) => on_this_thread(step.run(output)),
+            Self::Certificates(step) => on_this_thread(step.run(output)),
+        }
+    }
+}
+
+/// To measure and test
+#[derive(Subcommand)]
+pub enum Test {
+    /// Measure a cluster under load
+    #[command(subcommand)]
+    Bench(rootbook_load::Bench),
+    /// Cause faults in real processes, and check every promise
+    Torture(rootbook_torture::Torture),
+    /// How `torture` starts its nodes: on a disk and a clock that misbehave to order
+    #[command(hide = true)]
+    TorturedNode(run::Node),
+    /// Run any verifier or auditor through the conformance suite
+    Conform(rootbook_conform::Conform),
+    /// Put this program's own verifier and auditor behind the conformance line protocol
+    #[command(hide = true)]
+    Subject(rootbook_conform::Production),
+}
+
+impl Test {
+    fn run(self, output: Output) -> Result<ExitCode> {
+        match self {
+            Self::Bench(bench) => on_every_core(bench.run(output.json)),
+            Self::Torture(torture) => on_every_core(torture.run(output.json)),
+            Self::TorturedNode(node) => node.run_tortured(output),
+            Self::Conform(conform) => conform.run(output.json),
+            Self::Subject(production) => production.run(),
+        }
+    }
+}
+
+fn on_this_thread(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    block_on(Builder::new_current_thread(), command)
+}
+
+fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+    block_on(Builder::new_multi_thread(), command)
+}
+
+fn block_on(
+    mut builder: Builder,
+    command: impl Future<Output = Result<ExitCode>>,
+) -> Result<ExitCode> {
+    let runtime = builder.enable_all().build()?;
+    let ended = runtime.block_on(command);
+    // A name lookup that timed out may still be running, and must not hold up the exit.
+    runtime.shutdown_background();
+    ended
+}

@@ -1,0 +1,97 @@
+//! `verify`: checks a receipt, a joint receipt or a statement of totals, offline.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rootbook_cluster::read_trust;
+use rootbook_protocol::{JointReceipt, Receipt, Statement};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::past::verify_statement;
+use crate::input::{name_of, read_text};
+use crate::output::{Output, counted, harmless, time};
+
+#[derive(Args)]
+pub struct Verify {
+    /// What `rootbook prove` printed, or `rootbook totals` wrote; - for standard input
+    receipt: PathBuf,
+    /// The keys that you believe, and how many auditors you ask for
+    #[arg(long, value_name = "FILE")]
+    trust: PathBuf,
+}
+
+impl Verify {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
+        let (text, is_not_one) = (read_text(&self.receipt)?, || format!("{name} is not a receipt"));
+        let kind: Kind = serde_json::from_str(&text).with_context(is_not_one)?;
+        if kind.totals.is_some() {
+            return verify_statement(&text, &name, &trust, output);
+        }
+        let is_joint = kind.entries.is_some();
+        let receipt = read_receipt(&text, is_joint).with_context(is_not_one)?;
+        let statements = receipt.verify(&trust).with_context(|| format!("{name} does not hold"))?;
+        let Statement { account, asset, holding, header, cosigners } = &statements[0];
+        let mut fields = json!({
+            "account": account,
+            "batch": header.batch,
+            "root": header.post_root,
+            "cosigners": cosigners,
+            "time_ms": header.time_ms,
+        });
+        if is_joint {
+            let entry =
+                |one: &Statement| json!({ "asset": one.asset, "balance": one.holding.balance() });
+            fields["entries"] = statements.iter().map(entry).collect();
+        } else {
+            (fields["asset"], fields["balance"]) = (json!(asset), json!(holding.balance()));
+        }
+        output.print(fields, in_words(&statements, &receipt))
+    }
+}
+
+/// The fields that tell a statement of totals and a joint receipt from a plain one.
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+struct Kind {
+    totals: Option<IgnoredAny>,
+    entries: Option<IgnoredAny>,
+}
+
+fn read_receipt(text: &str, is_joint: bool) -> serde_json::Result<JointReceipt> {
+    if is_joint {
+        serde_json::from_str(text)
+    } else {
+        serde_json::from_str::<Receipt>(text).map(Into::into)
+    }
+}
+
+pub(super) fn in_words(statements: &[Statement], receipt: &JointReceipt) -> String {
+    let Statement { account, header, cosigners, .. } = &statements[0];
+    let holding = |Statement { holding, asset, .. }: &Statement| match holding.balance() {
+        Some(amount) => format!("{amount} {asset}"),
+        None => format!("no {asset}"),
+    };
+    let holdings = statements.iter().map(holding).collect::<Vec<_>>().join(", ");
+    let mut text = format!(
+        "Verified: account \"{}\" held {holdings}.\n  batch     {}, closed {}\n  \
+         root      {}\n  cosigned  by {}",
+        harmless(account.as_str()),
+        header.batch,
+        time(header.time_ms),
+        header.post_root,
+        counted(*cosigners as u64, "auditor", "auditors"),
+    );
+    if receipt.stale {
+        text += "\nThe server said that it was stale, so there may have been newer batches.";
+    }
+    if receipt.reveals_proof_key {
+        text +=
+            "\nThis receipt holds the proof key: its reader can see all of the account's balances.";
+    }
+    text
+}
