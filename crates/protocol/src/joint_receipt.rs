@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::answer::verify_balances;
 use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
+use crate::{Keyring, Statement, Tag, Trust};
 use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
-use crate::{Statement, Tag, Trust};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,28 +85,7 @@ impl JointReceipt {
         if (self.batch, self.root) != (header.batch, header.post_root) {
             return Err(ReceiptError::OtherHeader);
         }
-        if self.entries.iter().any(|claim| claim.balance == Some(Amount::ZERO)) {
-            return Err(ReceiptError::Shape);
-        }
-        let has_absence = self.entries.iter().any(|claim| claim.balance.is_none());
-        match (has_absence, self.reveals_proof_key, &self.proof_key, &self.certificate) {
-            (false, false, None, None) => {}
-            (true, true, Some(proof_key), Some(certificate)) => {
-                let is_certified = certificate.is_signed(&trusted.keyring)
-                    && certificate.names(&self.account, proof_key)
-                    && self
-                        .entries
-                        .iter()
-                        .all(|claim| proof_key.nonce(&claim.asset) == claim.nonce);
-                if !is_certified {
-                    return Err(match certificate.is_withdrawn(&trusted.keyring) {
-                        true => ReceiptError::Withdrawn,
-                        false => ReceiptError::Uncertified,
-                    });
-                }
-            }
-            _ => return Err(ReceiptError::Shape),
-        }
+        self.check_absences(&trusted.keyring)?;
         let read =
             |claim: &Claim| ((self.tag(claim), claim.asset), claim.balance.unwrap_or_default());
         let (entries, claimed): (Vec<_>, Vec<_>) = self.entries.iter().map(read).unzip();
@@ -119,6 +98,30 @@ impl JointReceipt {
             cosigners,
         };
         Ok(self.entries.iter().zip(holdings).map(statement).collect())
+    }
+
+    /// Any made-up nonce finds nothing in the tree, so an absence needs the certified proof key.
+    fn check_absences(&self, keyring: &Keyring) -> Result<(), ReceiptError> {
+        if self.entries.iter().any(|claim| claim.balance == Some(Amount::ZERO)) {
+            return Err(ReceiptError::Shape);
+        }
+        let has_absence = self.entries.iter().any(|claim| claim.balance.is_none());
+        let (proof_key, certificate) =
+            match (has_absence, self.reveals_proof_key, &self.proof_key, &self.certificate) {
+                (false, false, None, None) => return Ok(()),
+                (true, true, Some(proof_key), Some(certificate)) => (proof_key, certificate),
+                _ => return Err(ReceiptError::Shape),
+            };
+        let is_certified = certificate.is_signed(keyring)
+            && certificate.names(&self.account, proof_key)
+            && self.entries.iter().all(|claim| proof_key.nonce(&claim.asset) == claim.nonce);
+        if is_certified {
+            Ok(())
+        } else if certificate.is_withdrawn(keyring) {
+            Err(ReceiptError::Withdrawn)
+        } else {
+            Err(ReceiptError::Uncertified)
+        }
     }
 
     /// For each entry, the very receipt that asking for it alone would have given. So one balance

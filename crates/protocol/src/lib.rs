@@ -1,50 +1,43 @@
 //! Rootbook's encodings, hashing rules and checks, as `docs/spec.md` defines them.
 //!
-//! Nothing here touches a file, clock, thread or socket, and no input makes it panic. The modules
-//! are listed in reading order: each needs only those above it.
+//! Nothing here touches a file, clock, thread or socket, and no input makes it panic. Read it in
+//! this order. The first four rows take a user from a balance to a receipt.
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | From a balance to the root | `codec`, `amount`, `entry`, `tree`, `proof` |
+//! | What the ledger signs | `keys`, `slicing`, `header` |
+//! | Whose signatures count | `keyring`, `cosignature`, `trust` |
+//! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt` |
+//! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
+//! | What it shows when the ledger is wrong | `witness`, `dispute`, `evidence` |
+//! | What the exchange shows the public | `liabilities` |
 #![forbid(unsafe_code)]
 
-// Bytes.
-mod codec;
-
-// The commitment: from an account's balance to the root.
 mod amount;
-mod entry;
-mod tree;
-
-// Who signs, and what.
-mod joint_receipt;
-mod keys;
-
-mod slicing;
-
-mod assets;
-mod delta;
-mod totals;
-
-mod header;
-
-mod published;
-
-mod cosignature;
-mod trust;
-
-// What a user checks.
-mod proof;
-
 mod answer;
+mod assets;
 mod certificate;
-mod receipt;
-
-// What the exchange shows the public.
-mod liabilities;
-
-// What an auditor receives, and what it shows when the ledger is wrong.
-mod frame;
-mod witness;
-
+mod codec;
+mod cosignature;
+mod delta;
 mod dispute;
+mod entry;
 mod evidence;
+mod frame;
+mod header;
+mod joint_receipt;
+mod keyring;
+mod keys;
+mod liabilities;
+mod proof;
+mod published;
+mod receipt;
+mod slicing;
+mod totals;
+mod tree;
+mod trust;
+mod witness;
 
 pub use amount::{Amount, AmountError};
 pub use answer::{AnswerError, Holding, ProofAnswer, ProofRequest};
@@ -60,6 +53,7 @@ pub use evidence::{Evidence, Fault, Finding, Unfounded};
 pub use frame::FrameKind;
 pub use header::{Header, HeaderHash, LedgerId, LinkError, SignedHeader};
 pub use joint_receipt::{Claim, JointReceipt};
+pub use keyring::{Keyring, LedgerKey};
 pub use keys::{KeyId, PublicKey, Signature, SigningKey};
 pub use liabilities::{Endorsement, Liabilities, OpenedSlice, Opening, Owed};
 pub use liabilities::{TotalsError, TotalsStatement};
@@ -69,7 +63,7 @@ pub use receipt::{Receipt, ReceiptError, Statement};
 pub use slicing::{SliceRange, Slicing};
 pub use totals::{Total, Totals};
 pub use tree::{Hash, Leaf, Path, Root, Subtree, ValueHash};
-pub use trust::{Attested, Auditor, Keyring, LedgerKey, Requirement, Trust, TrustError, Trusted};
+pub use trust::{Attested, Auditor, Requirement, Trust, TrustError, Trusted};
 pub use witness::Witness;
 
 /// How many of the latest roots are always provable.
