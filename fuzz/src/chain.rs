@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use rootbook_conform::model::{self, Draft, Model, Write};
+use rootbook_model::{self as model, Draft, Model, Write};
 use rootbook_feed::{Batch, LiveTrust};
 use rootbook_protocol::*;
 
@@ -49,15 +49,8 @@ impl Stage {
     }
 
     pub fn answer(&self, entries: &[(Tag, Asset)]) -> ProofAnswer {
-        let paths: Vec<_> = entries.iter().map(|(tag, _)| tag.path()).collect();
-        ProofAnswer {
-            batch: self.published.batch(),
-            root: self.published.header().post_root,
-            stale: false,
-            balances: entries.iter().map(|(tag, _)| self.balance(tag)).collect(),
-            proof: self.model.prove(&paths),
-        }
-    }
+self.model.answer(&Vec::from_iter(entries.iter().map(|(tag, _)| tag.path())))
+}
 
     pub fn cosignature(&self, auditor: u8) -> Cosignature {
         let header = self.published.header();

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use rootbook_conform::model::SECRET;
+use rootbook_model::SECRET;
 use rootbook_protocol::*;
 
 use crate::chain::{CHAIN, TRUST, UNSLICED, credential, dispute, entry};

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::Subject;
-use crate::model::Hex;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "lowercase")]
@@ -36,6 +38,15 @@ pub enum Request {
         trust: Value,
         receipt: Value,
     },
+    #[serde(rename = "joint-receipt")]
+    JointReceipt {
+        trust: Value,
+        receipt: Value,
+    },
+    Totals {
+        trust: Value,
+        statement: Value,
+    },
     Start {
         trust: Trust,
         form: Form,
@@ -52,6 +63,9 @@ pub enum Request {
     Header {
         header: Hex,
     },
+    /// An `op` of a later release.
+    #[serde(other)]
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,10 +1,10 @@
 //! Everything that can be wrong with a batch, and what an auditor must do about each.
 
+use rootbook_model::{Draft, Entry, LEDGER, LEDGER_SEEDS, Model, SECRET, Write};
 use rootbook_protocol::*;
 
-use crate::model::{Draft, Entry, Hex, LEDGER, LEDGER_SEEDS, Model, SECRET, Write};
 use crate::script::{Delivery, accepted};
-use crate::{Expected, Request, Step};
+use crate::{Expected, Hex, Request, Step};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Forgery {

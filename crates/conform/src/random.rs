@@ -3,10 +3,10 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rootbook_model::Write;
 use rootbook_protocol::{Form, Path};
 
 use crate::forgery::FORGERIES;
-use crate::model::Write;
 use crate::script::Script;
 
 const ASSETS: [&str; 6] = ["BTC", "ETH", "X", "USD.E", "1000SATS", "A_VERY-LONG.NAME_020"];

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
+use rootbook_model::{Draft, LEDGER_SEEDS, Model, Write, key, trust};
 use rootbook_protocol::{Cosignature, Encoded, Form, Path, Root};
 use serde_json::json;
 
 use crate::forgery::Forgery;
-use crate::model::{Draft, Hex, LEDGER_SEEDS, Model, Write, key, trust};
-use crate::{Case, Expected, Request, Step};
+use crate::{Case, Expected, Hex, Request, Step};
 
 /// Any part of a script can be dropped and leave a valid one, which is what shrinking relies on.
 #[derive(Clone, Debug)]

@@ -49,10 +49,10 @@ fn first_failing_cut(script: &Script, fails: impl FnMut(&Script) -> bool) -> Opt
 
 #[cfg(test)]
 mod tests {
+    use rootbook_model::Write;
     use rootbook_protocol::{Amount, Form};
 
     use super::*;
-    use crate::model::Write;
 
     #[test]
     fn only_the_writes_that_matter_are_left() {

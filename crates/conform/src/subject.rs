@@ -11,7 +11,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, bail};
 use rootbook_protocol::Digest;
 
-use crate::{Answer, Request, model};
+use crate::{Answer, Request};
 
 pub trait Subject {
     fn ask(&mut self, request: &Request) -> Result<Answer>;
@@ -91,7 +91,7 @@ pub struct KeepingEvidence {
 
 impl KeepingEvidence {
     pub fn new(subject: Box<dyn Subject>, folder: &Path) -> Result<Self> {
-        let trust = serde_json::to_string_pretty(&model::trust())?;
+        let trust = serde_json::to_string_pretty(&rootbook_model::trust())?;
         fs::create_dir_all(folder)
             .and_then(|()| fs::write(folder.join("trust.json"), trust))
             .with_context(|| folder.display().to_string())?;

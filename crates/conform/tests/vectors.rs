@@ -1,8 +1,8 @@
 use ics23::{
     CommitmentProof, ExistenceProof, HashOp, HostFunctionsManager, InnerOp, commitment_proof,
 };
-use rootbook_conform::model::{Model, Write};
 use rootbook_conform::vectors::SUITES;
+use rootbook_model::{Model, Write};
 
 /// A released case never changes. To add cases, run this with `WRITE_VECTORS=1` and check that
 /// the diff only adds lines.

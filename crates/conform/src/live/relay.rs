@@ -18,9 +18,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::Answer;
-use crate::model::Hex;
 use crate::script::Delivery;
+use crate::{Answer, Hex};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const MAX_POST_BYTES: usize = 256 << 20;

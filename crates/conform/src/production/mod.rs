@@ -102,7 +102,7 @@ impl Session {
             }
             (_, Some(batch), Some(running)) => Ok(running.relay.offer(batch).await),
             (Request::Header { header }, _, Some(running)) => running.compare(&header.0).await,
-            _ => verifier::answer(request).map(Answer::Ok),
+            _ => verifier::answer(request),
         }
     }
 

@@ -2,14 +2,15 @@
 
 use anyhow::{Result, bail, ensure};
 use rootbook_protocol::{Account, Amount, Asset, Leaf, Proof, Receipt, Subtree, Trust, value_hash};
+use rootbook_protocol::{JointReceipt, Statement, TotalsStatement};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::Request;
+use crate::{Answer, Request};
 
 /// An error is a refusal.
-pub fn answer(request: &Request) -> Result<Value> {
-    Ok(match request {
+pub fn answer(request: &Request) -> Result<Answer> {
+    Ok(Answer::Ok(match request {
         Request::Entry { secret, account, asset, amount } => {
             let (account, amount): (Account, Amount) = (account.parse()?, amount.parse()?);
             ensure!(!amount.is_zero(), "an amount of zero is no entry");
@@ -51,8 +52,26 @@ pub fn answer(request: &Request) -> Result<Value> {
                 "cosigners": proved.cosigners,
             })
         }
+        Request::JointReceipt { trust, receipt } => {
+            let proved = JointReceipt::deserialize(receipt)?.verify(&Trust::deserialize(trust)?)?;
+            let entry =
+                |one: &Statement| json!({"asset": one.asset, "balance": one.holding.balance()});
+            json!({
+                "account": proved[0].account,
+                "entries": Value::from_iter(proved.iter().map(entry)),
+                "batch": proved[0].header.batch,
+                "root": proved[0].header.post_root,
+                "cosigners": proved[0].cosigners,
+            })
+        }
+        Request::Totals { trust, statement } => {
+            let shown =
+                TotalsStatement::deserialize(statement)?.verify(&Trust::deserialize(trust)?)?;
+            json!({"batch": shown.header.batch, "root": shown.header.post_root, "totals": shown.totals})
+        }
+        Request::Unknown => return Ok(Answer::Unsupported(true)),
         Request::Start { .. } | Request::Batch { .. } | Request::Header { .. } => {
             bail!("no auditor has started")
         }
-    })
+    }))
 }

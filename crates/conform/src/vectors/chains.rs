@@ -1,10 +1,10 @@
 //! Chains for auditors: honest ones, snapshots, and one for each forgery.
 
+use rootbook_model::{Draft, Model, Write};
 use rootbook_protocol::{Form, Path};
 
 use super::proofs::path;
 use crate::forgery::FORGERIES;
-use crate::model::{Draft, Model, Write};
 use crate::script::{Delivery, Script, accepted};
 use crate::{Case, Expected, Request, Step};
 

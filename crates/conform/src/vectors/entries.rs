@@ -1,9 +1,9 @@
 //! From names and amounts to leaves.
 
+use rootbook_model::SECRET;
 use rootbook_protocol::{Account, Amount, Asset, Leaf, value_hash};
 use serde_json::json;
 
-use crate::model::SECRET;
 use crate::{Case, Expected, Request};
 
 pub fn cases() -> Vec<Case> {

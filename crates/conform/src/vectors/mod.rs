@@ -5,6 +5,7 @@
 
 mod chains;
 mod entries;
+mod joint_receipts;
 mod proofs;
 mod receipts;
 mod signatures;
@@ -28,7 +29,7 @@ macro_rules! suite {
     };
 }
 
-pub const SUITES: [Suite; 8] = [
+pub const SUITES: [Suite; 9] = [
     suite!("entries.jsonl", entries::cases),
     suite!("signatures.jsonl", signatures::cases),
     suite!("proofs.jsonl", proofs::cases),
@@ -37,9 +38,13 @@ pub const SUITES: [Suite; 8] = [
     suite!("pieces.jsonl", chains::pieces),
     suite!("forged-chains.jsonl", chains::forged),
     suite!("stolen-keys.jsonl", stolen_keys::cases),
+    suite!("joint/receipts.jsonl", joint_receipts::cases),
 ];
 
+/// The protocol crate's tests make these, since they also check why each one is refused.
+const TOTALS: &str = include_str!("../../../../conformance/v1/optional/totals.jsonl");
+
 pub fn released() -> impl Iterator<Item = Case> {
-    let lines = SUITES.into_iter().flat_map(|suite| suite.released.lines());
+    let lines = SUITES.into_iter().flat_map(|suite| suite.released.lines()).chain(TOTALS.lines());
     lines.map(|line| serde_json::from_str(line).expect("a test has parsed every vector"))
 }

@@ -1,10 +1,10 @@
 //! Roots and proofs of small trees, and forged proofs.
 
+use rootbook_model::{Model, Write};
 use rootbook_protocol::{Form, Hash, Leaf, Path, PathProof, Proof, Root, ValueHash};
 
-use crate::model::{Hex, Model, Write};
 use crate::script::{Script, proof_step};
-use crate::{Case, Expected, Request, Step};
+use crate::{Case, Expected, Hex, Request, Step};
 
 /// The path that starts with `shared` zero bits, then `bits`.
 pub fn path(shared: usize, bits: &str) -> Path {

@@ -1,23 +1,27 @@
 //! Receipts and trust files.
 
+use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Write, key, trust};
 use rootbook_protocol::*;
 use serde_json::{Value, json};
 
-use crate::model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Write, key, trust};
 use crate::{Case, Expected, Request};
 
 /// A ledger at batch 2. Batch 1 hands over to a key that the trust file lacks.
 pub(super) struct Scene {
-    model: Model,
+    pub model: Model,
     pub handover: SignedHeader,
     pub head: SignedHeader,
 }
 
 impl Scene {
     pub fn new() -> Self {
-        let mut model = Model::new(2);
         let half = Amount::ONE.0 / 2;
-        model.commit(&["1001", "1002", "Zoë"].map(|account| Write::row(account, "BTC", half)));
+        Self::holding(&["1001", "1002", "Zoë"].map(|account| Write::row(account, "BTC", half)))
+    }
+
+    pub fn holding(genesis: &[Write]) -> Self {
+        let mut model = Model::new(2);
+        model.commit(genesis);
         model.next_signer = LEDGER_SEEDS[2];
         let handover = model.commit(&[]).sign().signed;
         Self { head: model.commit(&[]).sign().signed, model, handover }
@@ -29,19 +33,20 @@ impl Scene {
     }
 
     pub fn receipt(&self, credential: &Credential, asset: &str) -> Value {
-        let asset = asset.parse().expect("it is an asset");
-        let path = credential.proof_key.nonce(&asset).tag(credential.account(), &asset).path();
-        let answer = ProofAnswer {
-            batch: self.head.header.batch,
-            root: self.head.header.post_root,
-            stale: false,
-            balances: self.model.entries.get(&path).iter().map(|entry| entry.open.amount).collect(),
-            proof: self.model.prove(&[path]),
-        };
+        let joint = self.joint_receipt(credential, &[asset]);
+        json!(joint.separate().expect("the model's proofs are sound")[0])
+    }
+
+    pub fn joint_receipt(&self, credential: &Credential, assets: &[&str]) -> JointReceipt {
+        let assets: Vec<Asset> =
+            assets.iter().map(|name| name.parse().expect("it is an asset")).collect();
+        let path =
+            |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset).path();
+        let answer = self.model.answer(&Vec::from_iter(assets.iter().map(path)));
         let cosignatures =
             vec![self.cosign(1, Form::Open, "0-3"), self.cosign(2, Form::Blind, "0-3")];
         let attested = Attested { header: self.head, handovers: vec![self.handover], cosignatures };
-        json!(Receipt::new(credential, asset, answer, attested))
+        JointReceipt::new(credential, &assets, answer, attested)
     }
 }
 
@@ -49,8 +54,13 @@ pub(super) fn credential(account: &str, secret: Secret, signer: u8) -> Credentia
     Credential::issue(LEDGER, &secret, account.parse().expect("it is an account"), &key(signer))
 }
 
-/// A receipt and a trust file, with edits at JSON pointers. The string "gone" removes a field.
 pub(super) fn request(receipt: &Value, edits: &[(&str, Value)]) -> Request {
+    let (trust, receipt) = edited(receipt, edits);
+    Request::Receipt { trust, receipt }
+}
+
+/// A trust file and a receipt, with edits at JSON pointers. The string "gone" removes a field.
+pub(super) fn edited(receipt: &Value, edits: &[(&str, Value)]) -> (Value, Value) {
     let mut both = json!({"trust": trust(), "receipt": receipt});
     for (pointer, value) in edits {
         let (parent, field) = pointer.rsplit_once('/').expect("a pointer has a slash");
@@ -61,7 +71,7 @@ pub(super) fn request(receipt: &Value, edits: &[(&str, Value)]) -> Request {
             parent.insert(field.into(), value.clone())
         };
     }
-    Request::Receipt { trust: both["trust"].take(), receipt: both["receipt"].take() }
+    (both["trust"].take(), both["receipt"].take())
 }
 
 #[rustfmt::skip]

@@ -6,8 +6,7 @@ use rootbook_protocol::{PublicKey, Signature};
 use serde_json::json;
 use sha2::{Digest, Sha512};
 
-use crate::model::Hex;
-use crate::{Case, Expected, Request};
+use crate::{Case, Expected, Hex, Request};
 
 /// A secret scalar, and the point that is shown for it, which may have a part of small order.
 #[derive(Clone, Copy)]

@@ -1,10 +1,10 @@
 //! What the thief of a retired ledger key can sign, and what an ordinary change of key must keep.
 
+use rootbook_model::{LEDGER_SEEDS, Model, SECRET, key};
 use rootbook_protocol::*;
 use serde_json::{Value, json};
 
 use super::receipts::{Scene, credential, request};
-use crate::model::{LEDGER_SEEDS, Model, SECRET, key};
 use crate::script::{Delivery, accepted};
 use crate::{Case, Expected, Request};
 
@@ -15,6 +15,7 @@ const THIEF: u8 = 0x99;
 pub fn cases() -> Vec<Case> {
     let mut cases = receipts();
     cases.extend([true, false].map(auditor_meets_a_handover));
+    cases.extend([false, true].map(auditor_meets_a_handover_to_a_retired_key));
     cases
 }
 
@@ -95,4 +96,25 @@ fn auditor_meets_a_handover(is_listed: bool) -> Case {
     }
     steps[2].expect = Expected::Refused;
     Case { name: "stolen key: an auditor does not follow the thief's key".into(), steps }
+}
+
+/// Batch 1 hands over to another key, which the trust file retires after batch 2. Being named by
+/// the chain must not bring it back.
+fn auditor_meets_a_handover_to_a_retired_key(is_from_a_retired_key: bool) -> Case {
+    let (form, mut model) = (Form::Blind, Model::new(0));
+    let genesis = model.commit(&[]);
+    let mut start = Delivery::of(&genesis, form).into_start(form, accepted(&genesis, form, 0));
+    model.next_signer = LEDGER_SEEDS[1];
+    if let Request::Start { trust, .. } = &mut start.request {
+        trust.ledger_keys[0].last_batch = is_from_a_retired_key.then_some(1);
+        trust.ledger_keys[1].last_batch = Some(2);
+    }
+    let mut steps = vec![start];
+    for draft in [(); 3].map(|()| model.commit(&[])) {
+        steps.push(Delivery::of(&draft, form).into_batch(accepted(&draft, form, 0)));
+    }
+    steps[3].expect = Expected::Refused;
+    let from = if is_from_a_retired_key { "a retired key" } else { "a key in use" };
+    let name = format!("stolen key: a batch past its last, though {from} hands over to it");
+    Case { name, steps }
 }

@@ -30,7 +30,7 @@ fn dispute(
     after.forge(|_, table| forge(&mut table[0]));
     let changes: Vec<_> = records.iter().map(|new| new.blind(&after.assets).unwrap()).collect();
     SliceDispute {
-        witness: witness(&before.leaves(None), &changes),
+        witness: witness(&before.leaves(), &changes),
         books: (form == Form::Open).then(|| OpenBooks {
             assets: after.assets.clone(),
             blinder: before.secret.blinder(&ID, 0, 0),
@@ -38,7 +38,7 @@ fn dispute(
             replaced: changes
                 .iter()
                 .filter_map(|new| before.entries.get(&new.path))
-                .copied()
+                .map(|old| old.open)
                 .collect(),
         }),
         delta: if form == Form::Open { open } else { blind },

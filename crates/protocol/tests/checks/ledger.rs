@@ -1,138 +1,61 @@
-//! A ledger in a plain map, which rebuilds everything for every batch.
+//! The ledger of the spec's worked example.
 
-use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 
+pub use rootbook_model::{LEDGER as ID, key, walk};
+use rootbook_model::{Model, Stamp, Write};
 use rootbook_protocol::*;
-
-/// Walks `path` down sorted leaves whose top node is at `depth`.
-pub fn walk(mut leaves: &[Leaf], path: &Path, mut depth: usize) -> PathProof {
-    let mut siblings = Vec::new();
-    while leaves.len() > 1 {
-        let middle = leaves.partition_point(|leaf| !leaf.path.goes_right(depth));
-        let (left, right) = leaves.split_at(middle);
-        let (taken, other) = if path.goes_right(depth) { (right, left) } else { (left, right) };
-        depth += 1;
-        siblings.push(Subtree::of(other, depth).hash);
-        leaves = taken;
-    }
-    PathProof { siblings, end: leaves.first().copied() }
-}
-
-pub fn key(seed: u8) -> SigningKey {
-    SigningKey::from_seed([seed; 32])
-}
 
 pub fn asset(name: &str) -> Asset {
     name.parse().unwrap()
 }
 
+/// A model, and its newest batch as it was published or forged.
 #[derive(Clone)]
 pub struct Ledger {
-    pub secret: Secret,
-    pub key: SigningKey,
-    pub assets: AssetList,
-    pub entries: BTreeMap<Path, OpenRecord>,
+    model: Model,
     pub head: Published,
-    pub slicing: Slicing,
 }
 
-pub const ID: LedgerId = LedgerId([0x11; 32]);
+impl Deref for Ledger {
+    type Target = Model;
+
+    fn deref(&self) -> &Model {
+        &self.model
+    }
+}
+
+impl DerefMut for Ledger {
+    fn deref_mut(&mut self) -> &mut Model {
+        &mut self.model
+    }
+}
+
+fn write((account, name, amount): &(&str, &str, &str)) -> Write {
+    Write::row(account, name, amount.parse::<Amount>().unwrap().0)
+}
 
 impl Ledger {
-    /// The spec's worked example.
     pub fn example(slice_bits: u8) -> Self {
-        let (key, slicing) = (key(0x22), Slicing::new(slice_bits).unwrap());
-        let header = Header {
-            ledger: ID,
-            batch: 0,
-            id: 0,
-            time_ms: 1_800_000_000_000,
-            previous: HeaderHash::ZERO,
-            pre_root: Root::ZERO,
-            post_root: Root::ZERO,
-            slicing,
-            table: Digest::ZERO,
-            asset_count: 0,
-            assets: Digest::ZERO,
-            rows_mark: Digest::ZERO,
-            key_id: key.public().id(),
-            next_key: key.public(),
-        };
-        let mut ledger = Self {
-            secret: Secret(std::array::from_fn(|byte| byte as u8)),
-            head: Published { signed: header.sign(&key), table: Vec::new() },
-            key,
-            assets: AssetList::default(),
-            entries: BTreeMap::new(),
-            slicing,
-        };
+        let secret = Secret(std::array::from_fn(|byte| byte as u8));
+        let mut model = Model { secret, stamp: Stamp::regular, ..Model::new(slice_bits) };
         let rows = [("1001", "BTC", "0.5"), ("1001", "USDT", "1250.75"), ("1002", "BTC", "2")];
-        let records = ledger.records(&rows);
-        ledger.entries.extend(records.into_iter().map(|record| (record.tag.path(), record)));
-        ledger.publish(header, &[]);
-        ledger
+        Self { head: model.commit(&rows.each_ref().map(write)).sign(), model }
     }
 
     pub fn records(&mut self, rows: &[(&str, &str, &str)]) -> Vec<OpenRecord> {
-        let record = |(account, name, amount): &(&str, &str, &str)| OpenRecord {
-            tag: self.secret.tag(&account.parse().unwrap(), &asset(name)),
-            asset: self.assets.insert(asset(name)).unwrap(),
-            amount: amount.parse().unwrap(),
-        };
-        let mut records: Vec<_> = rows.iter().map(record).collect();
+        let mut records: Vec<_> = rows.iter().map(|row| self.entry(&write(row)).open).collect();
         records.sort_by_key(|record| record.tag.path());
         records
     }
 
     /// Publishes the records as they are, valid or not. Gives the delta's slices, open and blind.
     pub fn commit(&mut self, records: &[OpenRecord]) -> Vec<[Vec<u8>; 2]> {
-        let before = *self.head.header();
-        let header = Header {
-            batch: before.batch + 1,
-            id: before.id + 1,
-            time_ms: before.time_ms + 500,
-            previous: before.hash(),
-            pre_root: before.post_root,
-            key_id: before.next_key.id(),
-            ..before
-        };
-        for record in records {
-            self.entries.insert(record.tag.path(), *record);
-        }
-        self.entries.retain(|_, record| !record.is_delete());
-        let encode = |slice| {
-            let blinder = self.secret.blinder(&ID, header.batch, slice);
-            let mut open = records.to_vec();
-            open.retain(|record| self.slicing.slice_of(&record.tag.path()) == slice);
-            let blind = open.iter().map(|record| record.blind(&self.assets).unwrap());
-            let blind = encode_slice(header.batch, slice, blinder, blind);
-            [encode_slice(header.batch, slice, blinder, open.into_iter()), blind]
-        };
-        let slices: Vec<_> = (0..self.slicing.count()).map(encode).collect();
-        self.publish(header, &slices);
-        slices
-    }
-
-    fn publish(&mut self, header: Header, slices: &[[Vec<u8>; 2]]) {
-        let summary = |slice: usize| {
-            let digest =
-                |form: usize| slices.get(slice).map_or(Digest::ZERO, |s| Digest::of(&s[form]));
-            let blinder = self.secret.blinder(&ID, header.batch, slice);
-            SliceSummary {
-                open: digest(0),
-                blind: digest(1),
-                subtree: Subtree::of(&self.leaves(Some(slice)), self.slicing.bits()),
-                totals: Totals::commitment(&self.totals(slice).digest(), &blinder),
-            }
-        };
-        self.head.table = (0..self.slicing.count()).map(summary).collect();
-        self.head.signed.header = Header {
-            post_root: Subtree::of(&self.leaves(None), 0).root(),
-            asset_count: self.assets.count(),
-            assets: self.assets.digest(),
-            ..header
-        };
-        self.forge(|_, _| {});
+        let slices = self.by_slice(records.iter().map(|&record| self.in_both_forms(record)));
+        let draft = self.commit_as_given(slices);
+        self.head = draft.sign();
+        let encode = |slice| [Form::Open, Form::Blind].map(|form| draft.slice_bytes(form, slice));
+        (0..self.slicing.count()).map(encode).collect()
     }
 
     /// Changes the newest batch, and signs it again.
@@ -140,34 +63,14 @@ impl Ledger {
         let mut header = *self.head.header();
         change(&mut header, &mut self.head.table);
         header.table = SliceSummary::table_digest(&self.head.table);
-        self.head.signed = header.sign(&self.key);
+        (self.head.signed, self.model.head) = (header.sign(&key(self.signer)), Some(header));
     }
 
-    fn in_slice(&self, slice: Option<usize>) -> impl Iterator<Item = &OpenRecord> {
-        let is_in = move |path| slice.is_none_or(|slice| self.slicing.slice_of(path) == slice);
-        self.entries.iter().filter(move |(path, _)| is_in(path)).map(|(_, record)| record)
-    }
-
-    pub fn leaves(&self, slice: Option<usize>) -> Vec<Leaf> {
-        self.in_slice(slice).map(|record| record.blind(&self.assets).unwrap()).collect()
-    }
-
-    pub fn totals(&self, slice: usize) -> Totals {
-        let mut totals = Totals::default();
-        self.in_slice(Some(slice)).for_each(|record| totals.add(record));
-        totals
-    }
-
-    /// Auditors have the keys 1 to 3, and the first is open.
+    /// With the first ledger key alone. Auditors have the keys 1 to 3, and the first is open.
     pub fn trust(&self) -> Trust {
-        let auditor = |number: u8| Auditor {
-            name: format!("auditor-{number}"),
-            key: key(number).public(),
-            form: if number == 1 { Form::Open } else { Form::Blind },
-            groups: Vec::new(),
-            last_batch: None,
-        };
-        Trust::new(ID, key(0x22).public(), (1..=3).map(auditor).collect())
+        let mut trust = rootbook_model::trust();
+        trust.ledger_keys.truncate(1);
+        trust
     }
 
     pub fn cosign(&self, auditor: u8, form: Form, slices: &str) -> Cosignature {
@@ -175,24 +78,17 @@ impl Ledger {
     }
 
     pub fn credential(&self, account: &str) -> Credential {
-        Credential::issue(ID, &self.secret, account.parse().unwrap(), &self.key)
+        Credential::issue(ID, &self.secret, account.parse().unwrap(), &key(self.signer))
     }
 
     pub fn receipt_with(&self, credential: &Credential, name: &str) -> Receipt {
         let path =
             credential.proof_key.nonce(&asset(name)).tag(credential.account(), &asset(name)).path();
-        let answer = ProofAnswer {
-            batch: self.head.batch(),
-            root: self.head.header().post_root,
-            stale: false,
-            balances: vec![self.entries.get(&path).map_or(Amount::ZERO, |record| record.amount)],
-            proof: Proof::join(&[(path, walk(&self.leaves(None), &path, 0))]),
-        };
         let all = self.slicing.all().to_string();
         let cosignatures =
             vec![self.cosign(1, Form::Open, &all), self.cosign(2, Form::Blind, &all)];
         let attested = Attested { header: self.head.signed, handovers: vec![], cosignatures };
-        Receipt::new(credential, asset(name), answer, attested)
+        Receipt::new(credential, asset(name), self.answer(&[path]), attested)
     }
 
     pub fn receipt(&self, account: &str, name: &str) -> Receipt {

@@ -99,7 +99,7 @@ fn the_chain_carries_a_change_of_key() {
     let (old_trust, old_credential) = (ledger.trust(), ledger.credential("1002"));
     ledger.forge(|header, _| header.next_key = key(0x33).public());
     let (handover, old_receipt) = (ledger.head.signed, ledger.receipt("1001", "BTC"));
-    ledger.key = key(0x33);
+    (ledger.signer, ledger.next_signer) = (0x33, 0x33);
     ledger.commit(&[]);
 
     let mut receipt = ledger.receipt_with(&old_credential, "ETH");

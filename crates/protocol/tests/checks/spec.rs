@@ -2,14 +2,14 @@
 
 use rootbook_protocol::*;
 
-use crate::ledger::{ID, Ledger, asset};
+use crate::ledger::{ID, Ledger, asset, key};
 
 fn worked_example() -> Vec<(&'static str, String)> {
     let mut ledger = Ledger::example(1);
     let credential = ledger.credential("1001");
     let nonce = credential.proof_key.nonce(&asset("BTC"));
     let tag = nonce.tag(credential.account(), &asset("BTC"));
-    let leaf = ledger.entries[&tag.path()].blind(&ledger.assets).unwrap();
+    let leaf = ledger.entries[&tag.path()].blind;
     let mut values = vec![
         ("proof_key", credential.proof_key.to_hex()),
         ("nonce", nonce.to_hex()),
@@ -18,7 +18,7 @@ fn worked_example() -> Vec<(&'static str, String)> {
         ("value_hash", leaf.value_hash.to_hex()),
         ("leaf", leaf.hash().to_hex()),
         ("root 0", ledger.head.header().post_root.to_hex()),
-        ("ledger key", ledger.key.public().to_hex()),
+        ("ledger key", key(ledger.signer).public().to_hex()),
         ("asset list", hex::encode(ledger.assets.encode())),
         ("totals 0/0", hex::encode(ledger.totals(0).encode())),
         ("blinder 0/0", ledger.secret.blinder(&ID, 0, 0).to_hex()),

@@ -80,7 +80,8 @@ impl Fixture {
         let (held, watched) = watch::channel(Some(held));
         let freshness = Arc::new(Freshness::default());
         let timeout_ms = timeout.as_millis() as u64;
-        let settings = RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
+        let settings =
+            RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
         let holder = freshness.clone();
         tokio::spawn(async move { holder.hold_rounds(transport, watched, settings).await });
         Self { nodes: started, held, freshness }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use rootbook_conform::model::{Draft, Hex, LEDGER_SEEDS, Model, SECRET, Write, trust};
-use rootbook_conform::{Answer, Process, Request, Subject};
+use rootbook_conform::{Answer, Hex, Process, Request, Subject};
+use rootbook_model::{Draft, LEDGER_SEEDS, Model, SECRET, Write, trust};
 use rootbook_protocol::{Amount, Encoded, Form, Header, Path, SignedHeader, SigningKey};
 use rootbook_wire::NodeKey;
 use serde_json::{Value, json};

@@ -1,17 +1,16 @@
-//! A ledger made with a plain map and the protocol's definitions, which can be told to lie.
+//! Random batches from the model, all kept, which can be told to lie.
 
 use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+pub use rootbook_model::{LEDGER, SECRET};
+use rootbook_model::{LEDGER_SEEDS, Model, Stamp};
 use rootbook_protocol::*;
 
-pub const SECRET: Secret = Secret([7; 32]);
-pub const LEDGER: LedgerId = LedgerId([9; 32]);
-
 pub fn ledger_key() -> SigningKey {
-    SigningKey::from_seed([1; 32])
+    rootbook_model::key(LEDGER_SEEDS[0])
 }
 
 #[derive(Clone)]
@@ -38,8 +37,9 @@ pub struct Draft {
     pub slices: Vec<Vec<OpenRecord>>,
 }
 
-/// A batch that lacks only its header.
+/// A batch whose header is yet to be bound to its table and assets, and signed.
 pub struct Unsigned {
+    header: Header,
     pub table: Vec<SliceSummary>,
     pub assets: AssetList,
     pub entries: BTreeMap<Path, OpenRecord>,
@@ -52,11 +52,7 @@ impl Chain {
         let slicing = Slicing::new(slice_bits).unwrap();
         let mut chain = Self { slicing, batches: Vec::new(), random: StdRng::seed_from_u64(1) };
         let draft = chain.draft(entries);
-        let mut genesis = chain.compute(draft);
-        for summary in &mut genesis.table {
-            (summary.open, summary.blind) = Default::default();
-        }
-        chain.sign(genesis, |_| {});
+        chain.sign(chain.compute(draft), |_| {});
         chain
     }
 
@@ -116,64 +112,42 @@ impl Chain {
 
     /// Takes the draft at its word, whatever rules it breaks.
     pub fn compute(&self, Draft { assets, slices }: Draft) -> Unsigned {
-        let batch = self.batches.len() as u64;
-        let mut entries = self.batches.last().map_or(BTreeMap::new(), |last| last.entries.clone());
-        for record in slices.iter().flatten() {
-            match record.is_delete() {
-                true => entries.remove(&record.tag.path()),
-                false => entries.insert(record.tag.path(), *record),
-            };
+        let blank = Model::new(self.slicing.into());
+        let mut model = Model { assets: assets.clone(), stamp: Stamp::regular, ..blank };
+        if let Some(last) = self.batches.last() {
+            let held = last.entries.iter().map(|(&path, &old)| (path, model.in_both_forms(old)));
+            (model.entries, model.head) = (held.collect(), Some(*last.published.header()));
         }
-        let blind_one = |record: &OpenRecord| {
-            let unknown = Leaf { path: record.tag.path(), value_hash: ValueHash([1; 32]) };
-            record.blind(&assets).unwrap_or(unknown)
-        };
-        let (mut table, mut open, mut blind) = (Vec::new(), Vec::new(), Vec::new());
-        for (slice, records) in slices.iter().enumerate() {
-            let blinder = SECRET.blinder(&LEDGER, batch, slice);
-            open.push(encode_slice(batch, slice, blinder, records.iter().copied()));
-            blind.push(encode_slice(batch, slice, blinder, records.iter().map(blind_one)));
-            let held = in_slice(&entries, self.slicing, slice);
-            table.push(SliceSummary {
-                open: Digest::of(&open[slice]),
-                blind: Digest::of(&blind[slice]),
-                subtree: Subtree::of(
-                    &Vec::from_iter(held.iter().map(blind_one)),
-                    self.slicing.bits(),
-                ),
-                totals: commitment(&held, &blinder),
-            });
+        let in_both_forms =
+            |records: Vec<_>| records.into_iter().map(|new| model.in_both_forms(new)).collect();
+        let made = model.commit_as_given(slices.into_iter().map(in_both_forms).collect());
+        let [open, blind] = [Form::Open, Form::Blind].map(|form| {
+            (0..self.slicing.count()).map(|slice| made.slice_bytes(form, slice)).collect()
+        });
+        let entries = model.entries.iter().map(|(&path, entry)| (path, entry.open)).collect();
+        Unsigned {
+            header: made.sign().signed.header,
+            table: made.table,
+            assets,
+            entries,
+            open,
+            blind,
         }
-        Unsigned { table, assets, entries, open, blind }
     }
 
     pub fn sign(&mut self, unsigned: Unsigned, alter: impl FnOnce(&mut Header)) {
-        let Unsigned { table, assets, entries, open, blind } = unsigned;
-        let before = self.batches.last().map(|last| last.published.header());
-        let (batch, key) = (self.batches.len() as u64, ledger_key());
-        let mut header = Header {
-            ledger: LEDGER,
-            batch,
-            id: batch,
-            time_ms: 500 * batch,
-            previous: before.map_or(HeaderHash::ZERO, Header::hash),
-            pre_root: before.map_or(Root::ZERO, |before| before.post_root),
-            post_root: Crown::new(self.slicing, table.iter().map(|one| one.subtree)).root(),
-            slicing: self.slicing,
-            table: SliceSummary::table_digest(&table),
-            asset_count: assets.count(),
-            assets: assets.digest(),
-            rows_mark: Digest::ZERO,
-            key_id: key.public().id(),
-            next_key: key.public(),
-        };
+        let Unsigned { mut header, table, assets, entries, open, blind } = unsigned;
+        header.post_root = Crown::new(self.slicing, table.iter().map(|one| one.subtree)).root();
+        header.table = SliceSummary::table_digest(&table);
+        (header.asset_count, header.assets) = (assets.count(), assets.digest());
         alter(&mut header);
-        let published = Published { signed: header.sign(&key), table };
+        let published = Published { signed: header.sign(&ledger_key()), table };
         self.batches.push(Made { published, assets, entries, open, blind });
     }
 
     pub fn entries(&self, batch: u64, slice: usize) -> Vec<OpenRecord> {
-        in_slice(&self.at(batch).entries, self.slicing, slice)
+        let all = self.at(batch).entries.iter();
+        all.filter(|(path, _)| self.slicing.slice_of(path) == slice).map(|(_, one)| *one).collect()
     }
 
     pub fn piece(&self, batch: u64, form: Form, slice: usize) -> Vec<u8> {
@@ -191,10 +165,6 @@ impl Made {
     pub fn slice(&self, form: Form, slice: usize) -> Vec<u8> {
         if form == Form::Open { self.open[slice].clone() } else { self.blind[slice].clone() }
     }
-}
-
-fn in_slice(all: &BTreeMap<Path, OpenRecord>, slicing: Slicing, slice: usize) -> Vec<OpenRecord> {
-    all.iter().filter(|(path, _)| slicing.slice_of(path) == slice).map(|(_, one)| *one).collect()
 }
 
 pub fn commitment(records: &[OpenRecord], blinder: &Blinder) -> Digest {
