@@ -14,11 +14,11 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
+use crate::addresses::parse_address;
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
 use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder, NEXT_KEY};
-use crate::plan::parse_address;
 
 const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.

@@ -8,10 +8,10 @@ use rootbook_wire::{Credentials, Exposure, PublicCertificate, Role};
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::addresses::{is_loopback, parse_address};
 use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
-use crate::plan::{is_loopback, parse_address};
 
 /// Where a proof server's HTTPS certificate from the cluster's own authority goes.
 pub(crate) const ISSUED_PUBLIC_CERTIFICATE: &str = "public-cert.pem";

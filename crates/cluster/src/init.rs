@@ -14,7 +14,7 @@ use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Charter};
-use crate::plan::{Plan, address, is_loopback};
+use crate::plan::Plan;
 use crate::seat::Seat;
 use crate::vitals;
 
@@ -148,12 +148,6 @@ impl<'a> Founding<'a> {
         folders[1..].par_iter().try_for_each(copy)?;
         Ok(commitment)
     }
-}
-
-/// A machine's own name often leads it to loopback, so a named host listens on every address.
-pub(crate) fn listen_address(host: &str, port: u16) -> String {
-    let is_exact = is_loopback(host) || host.parse::<std::net::IpAddr>().is_ok();
-    address(if is_exact { host } else { "0.0.0.0" }, port)
 }
 
 pub(crate) fn dialling_member(name: &str, role: Role, key: [u8; 32]) -> Member {

@@ -9,32 +9,44 @@
 //! [`init`] writes the folder, [`Cluster`] reads and changes it, [`Node`] runs one subfolder, and
 //! [`Supervisor`] runs them all. `docs/files.md` lists every file.
 
-mod backup;
-mod certificates;
-mod check;
+// The folder's files.
+mod addresses;
 mod cluster;
 mod config;
 mod fields;
 mod files;
 mod folder;
+
+// Founding a cluster.
 mod genesis;
-mod heads;
 mod init;
-mod members;
-mod node;
-mod open_auditor;
 mod plan;
-mod process;
+mod seat;
+
+// Changing who is in it, and their keys.
+mod certificates;
+mod members;
 mod provers;
-mod readiness;
+mod signing;
+
+// Running one node.
+mod node;
+mod process;
 mod reload;
 mod roles;
-mod seat;
 mod service;
-mod signing;
+mod vitals;
+
+// Running them all.
+mod readiness;
 mod spare;
 mod supervisor;
-mod vitals;
+
+// Working from a node's data.
+mod backup;
+mod check;
+mod heads;
+mod open_auditor;
 
 pub use backup::{Backup, Restored, Restoring, verify_backup};
 pub use certificates::Rotated;

@@ -9,12 +9,12 @@ use rootbook_client::status::status;
 use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
 use rootbook_wire::{Member, NodeKey, Part, Role, Roster};
 
+use crate::addresses::{address, listen_address, parse_address};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
-use crate::init::{dialling_member, listen_address};
-use crate::plan::{address, parse_address};
+use crate::init::dialling_member;
 use crate::{Cluster, reload};
 
 fn role_of(form: Form) -> Role {

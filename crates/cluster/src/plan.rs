@@ -1,6 +1,6 @@
 //! Which nodes a new cluster has, and where each of them runs.
 
-use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
@@ -9,9 +9,9 @@ use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::{Secret, SliceRange, Slicing};
 use rootbook_wire::{Part, Role};
 
+use crate::addresses::{LOOPBACK, check_host};
 use crate::seat::Seat;
 
-pub(crate) const LOOPBACK: &str = "127.0.0.1";
 /// Below the ports that any common system hands to outgoing connections.
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
 const OPEN_AUDITOR_EVERY: u16 = 5;
@@ -250,30 +250,6 @@ fn memory_weight(role: Role) -> f64 {
         Role::Relay => 1.0,
         _ => 4.0,
     }
-}
-
-pub(crate) fn parse_address(text: &str) -> Result<(&str, u16)> {
-    let parts = text.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    let Some((host, port @ 1..)) = parts else { bail!("{text:?} is not HOST:PORT") };
-    let host = host.trim_matches(['[', ']']);
-    check_host(host).map(|()| (host, port))
-}
-
-fn check_host(host: &str) -> Result<()> {
-    let is_label = |label: &str| {
-        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
-    };
-    let is_host = host.parse::<IpAddr>().is_ok() || host.split('.').all(is_label);
-    ensure!(is_host, "{host:?} is not a host name or an IP address");
-    Ok(())
-}
-
-pub(crate) fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
-}
-
-pub(crate) fn address(host: &str, port: u16) -> String {
-    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 #[cfg(test)]

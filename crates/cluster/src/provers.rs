@@ -7,9 +7,10 @@ use rootbook_protocol::SliceRange;
 use rootbook_wire::{Member, NodeKey, Part, Role};
 
 use crate::Cluster;
+use crate::addresses::{address, parse_address};
 use crate::files::Draft;
 use crate::folder::Folder;
-use crate::plan::{MOST_PROVERS, address, parse_address};
+use crate::plan::MOST_PROVERS;
 use crate::seat::Seat;
 
 impl Cluster {

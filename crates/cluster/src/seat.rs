@@ -3,11 +3,10 @@
 use anyhow::Result;
 use rootbook_wire::{Authority, Member, NodeKey, Part, Role};
 
+use crate::addresses::{address, is_loopback, listen_address};
 use crate::config::{Config, Public};
 use crate::files;
 use crate::folder::{self, Folder};
-use crate::init::listen_address;
-use crate::plan::{address, is_loopback};
 
 pub(crate) struct Seat {
     pub name: String,

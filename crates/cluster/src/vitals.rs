@@ -12,9 +12,9 @@ use tokio_util::sync::CancellationToken;
 use x509_parser::pem::Pem;
 
 use crate::Cluster;
+use crate::addresses::{LOOPBACK, address, is_loopback, parse_address};
 use crate::config::{Config, Monitor};
 use crate::folder::{self, Folder};
-use crate::plan::{LOOPBACK, address, is_loopback, parse_address};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const CONNECTIONS: usize = 64;

@@ -24,13 +24,12 @@ use super::mirror::Mirror;
 use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
 use crate::Cluster;
+use crate::addresses::{listen_address, parse_address};
 use crate::certificates::{is_listening, next_key};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft};
 use crate::folder::{self, Folder};
-use crate::init::listen_address;
-use crate::plan::parse_address;
 
 /// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
 const WORKBENCH: &str = ".restoring";

@@ -1,0 +1,37 @@
+//! Hosts and ports, as operators write them.
+
+use std::net::IpAddr;
+
+use anyhow::{Result, bail, ensure};
+
+pub const LOOPBACK: &str = "127.0.0.1";
+
+pub fn parse_address(text: &str) -> Result<(&str, u16)> {
+    let parts = text.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let Some((host, port @ 1..)) = parts else { bail!("{text:?} is not HOST:PORT") };
+    let host = host.trim_matches(['[', ']']);
+    check_host(host).map(|()| (host, port))
+}
+
+pub fn check_host(host: &str) -> Result<()> {
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    };
+    let is_host = host.parse::<IpAddr>().is_ok() || host.split('.').all(is_label);
+    ensure!(is_host, "{host:?} is not a host name or an IP address");
+    Ok(())
+}
+
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}
+
+pub fn address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+/// A machine's own name often leads it to loopback, so a named host listens on every address.
+pub fn listen_address(host: &str, port: u16) -> String {
+    let is_exact = is_loopback(host) || host.parse::<IpAddr>().is_ok();
+    address(if is_exact { host } else { "0.0.0.0" }, port)
+}
