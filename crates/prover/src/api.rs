@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootbook_protocol::{Attested, Cosignature, Encoded, ProofRequest};
+use rootbook_protocol::{Attested, Cosignature, Encoded, ProofAnswer, ProofRequest, Tag};
 use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
 use rootbook_wire::{declared_bytes, parse, query, read_body, reply};
@@ -56,35 +56,44 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     let ProofRequest { batch, tags } =
         format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
 
-    let (mut answer, verdict) = if let Some(batch) = batch {
+    let (mut answer, verdict) = match batch {
         // Proved before the round, during which the oldest root could leave the window.
-        let answer = if let Some(pin) = prover.pinned.pins.get(batch) {
-            Box::pin(routing::prove_pinned(prover, pin, tags)).await?
-        } else {
-            let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
-            routing::prove(prover, pinned, tags, Leeway::None).await?
-        };
-        (answer, prover.verdict(catch_up).await)
-    } else {
-        let verdict = prover.verdict(catch_up).await;
-        if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
-            // That seal may never commit, and the answer is fresh without it.
-            let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
-        }
-        let pinned = prover.newest()?;
-        let leeway = Leeway::BackTo(match verdict {
-            Verdict::Fresh { ledger_at_most } if catch_up => ledger_at_most,
-            Verdict::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
-            Verdict::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
-        });
-        let answer = routing::prove(prover, pinned, tags, leeway).await?;
-        // A repair, or another range's holder, may have set the answer back since the round.
-        let verdict = verdict.holding(answer.batch);
-        (answer, verdict)
+        Some(batch) => (prove_at(prover, batch, tags).await?, prover.verdict(catch_up).await),
+        None => prove_newest(prover, tags, catch_up).await?,
     };
     answer.stale = verdict == Verdict::Stale;
     prover.meters.answered(arrived, answer.balances.len(), answer.stale);
     Ok(format.reply(&answer, large))
+}
+
+async fn prove_at(prover: &Prover, batch: u64, tags: Vec<Tag>) -> Result<ProofAnswer, Refusal> {
+    if let Some(pin) = prover.pinned.pins.get(batch) {
+        return Box::pin(routing::prove_pinned(prover, pin, tags)).await;
+    }
+    let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
+    routing::prove(prover, pinned, tags, Leeway::None).await
+}
+
+async fn prove_newest(
+    prover: &Prover,
+    tags: Vec<Tag>,
+    catch_up: bool,
+) -> Result<(ProofAnswer, Verdict), Refusal> {
+    let verdict = prover.verdict(catch_up).await;
+    if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
+        // That seal may never commit, and the answer is fresh without it.
+        let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
+    }
+    let pinned = prover.newest()?;
+    let leeway = Leeway::BackTo(match verdict {
+        Verdict::Fresh { ledger_at_most } if catch_up => ledger_at_most,
+        Verdict::Fresh { ledger_at_most } => ledger_at_most.saturating_sub(ALLOWED_LAG),
+        Verdict::Stale => pinned.published().batch().saturating_sub(ALLOWED_LAG),
+    });
+    let answer = routing::prove(prover, pinned, tags, leeway).await?;
+    // A repair, or another range's holder, may have set the answer back since the round.
+    let verdict = verdict.holding(answer.batch);
+    Ok((answer, verdict))
 }
 
 async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Response, Refusal> {

@@ -7,6 +7,7 @@ mod api;
 mod freshness;
 mod gate;
 mod handovers;
+mod members;
 mod meters;
 mod page;
 mod prover;
@@ -24,8 +25,7 @@ use rootbook_history::{Keeper, Pins};
 use rootbook_host::Host;
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_replica::Follower;
-use rootbook_wire::{Caller, Exposure, Method, PublicServer, Request};
-use rootbook_wire::{Role, Transport, reply};
+use rootbook_wire::{Exposure, PublicServer, Transport};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -88,21 +88,7 @@ pub async fn run(
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
-        move |caller: Caller, request: Request| {
-            let (prover, transport) = (prover.clone(), transport.clone());
-            async move {
-                match (request.method(), request.uri().path()) {
-                    (&Method::GET, "/v1/status") => {
-                        Ok(reply::json(&prover.status(transport.name()).await))
-                    }
-                    (&Method::POST, routing::SHARES_PATH) => {
-                        caller.require(&[Role::Prover])?;
-                        routing::serve_share(&prover, request).await
-                    }
-                    _ => prover.pinned.pins.handle(caller, request).await,
-                }
-            }
-        }
+        move |caller, request| members::handle(prover.clone(), transport.clone(), caller, request)
     };
     // On a task of its own, so that a storm of new connections cannot hold up the follower.
     let users = AbortOnDropHandle::new(tokio::spawn(users.serve(answer_user, shutdown.clone())));

@@ -1,6 +1,6 @@
 //! Proof servers that each hold one of the mock ledger's two slices.
 
-use rootbook_wire::{Member, Part, Role, Roster};
+use rootbook_wire::{Member, Part, Role, Roster, reply};
 
 use super::*;
 

@@ -1,0 +1,24 @@
+//! The members' port: status, other servers' shares of a proof, and pins.
+
+use std::sync::Arc;
+
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, Transport, reply};
+
+use crate::prover::Prover;
+use crate::routing::{SHARES_PATH, serve_share};
+
+pub async fn handle(
+    prover: Arc<Prover>,
+    transport: Transport,
+    caller: Caller,
+    request: Request,
+) -> Result<Response, Refusal> {
+    match (request.method(), request.uri().path()) {
+        (&Method::GET, "/v1/status") => Ok(reply::json(&prover.status(transport.name()).await)),
+        (&Method::POST, SHARES_PATH) => {
+            caller.require(&[Role::Prover])?;
+            serve_share(&prover, request).await
+        }
+        _ => prover.pinned.pins.handle(caller, request).await,
+    }
+}
