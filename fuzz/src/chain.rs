@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use rootbook_model::{self as model, Draft, Model, Write};
 use rootbook_feed::{Batch, LiveTrust};
+use rootbook_model::{self as model, Draft, Model, Write};
 use rootbook_protocol::*;
 
 pub struct Stage {
@@ -49,8 +49,8 @@ impl Stage {
     }
 
     pub fn answer(&self, entries: &[(Tag, Asset)]) -> ProofAnswer {
-self.model.answer(&Vec::from_iter(entries.iter().map(|(tag, _)| tag.path())))
-}
+        self.model.answer(&Vec::from_iter(entries.iter().map(|(tag, _)| tag.path())))
+    }
 
     pub fn cosignature(&self, auditor: u8) -> Cosignature {
         let header = self.published.header();

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use rootbook_consensus::LogId;
+use rootbook_consensus::fuzzing::record::{HEADER_BYTES, Header as RecordHeader, Kind};
+use rootbook_consensus::fuzzing::record::{Meaning, Stamp, checksum};
 use rootbook_feed::{Archive, Board};
 use rootbook_host::{Disk, Host, MemoryDisk};
 use rootbook_protocol::*;
+use rootbook_replica::Accepted;
+use rootbook_replica::fuzzing::{self as logbook, Logbook};
 use rootbook_store::{Hashable, Store};
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::{CHAIN, live_trust};
-use crate::log::record::{HEADER_BYTES, Header as RecordHeader, Kind, Meaning, Stamp, checksum};
-use crate::logbook::{self, Accepted, Logbook};
 use crate::messages::manifest;
 use crate::{Target, block_on, tagged};
 

@@ -8,40 +8,6 @@ mod messages;
 mod protocol;
 mod text;
 
-// Private decoders are compiled from their own source, so that no crate exports them for us. Each
-// sits at the path where the others look for it.
-#[allow(dead_code)]
-#[path = "../../crates/ledger/src/fences.rs"]
-mod fences;
-#[allow(dead_code)]
-#[path = "../../crates/replica/src/follower/logbook.rs"]
-mod logbook;
-#[allow(dead_code)]
-#[path = "../../crates/ledger/src/record.rs"]
-mod record;
-#[allow(dead_code)]
-#[path = "../../crates/ledger/src/state.rs"]
-mod state;
-#[path = "../../crates/ledger/src/verdict.rs"]
-mod verdict;
-
-#[allow(dead_code)]
-#[path = "../../crates/consensus/src"]
-mod log {
-    #[path = "rpc/frame.rs"]
-    pub mod frame;
-    #[path = "log/manifest.rs"]
-    mod manifest;
-    #[path = "rpc/messages.rs"]
-    pub mod messages;
-    #[path = "log/record.rs"]
-    pub mod record;
-
-    pub use manifest::Manifest;
-    pub use record::{Kind, Logged};
-}
-use rootbook_consensus::{Checkpoint, Command, LogId};
-
 pub struct Target {
     pub name: &'static str,
     /// Real encodings, made by the code under test.

@@ -3,18 +3,15 @@
 use bytes::Bytes;
 use rootbook_client::submit::request::{After, Attempt, Request};
 use rootbook_client::submit::{Kind, Reason, Row, Rows, RowsBuilder, Sign};
+use rootbook_consensus::fuzzing::messages::*;
+use rootbook_consensus::fuzzing::{self as log, Logged, Manifest, frame};
 use rootbook_consensus::{Checkpoint, Command, LogId};
+use rootbook_ledger::fuzzing::{Fences, Motion, Record, Rejection, Seal, State, Verdict};
 use rootbook_protocol::{HeaderHash, PublicKey, sha256};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Target;
-use crate::fences::{Fences, Rejection};
-use crate::log::messages::*;
-use crate::log::{self, Logged, Manifest, frame};
-use crate::record::{Motion, Record, Seal};
-use crate::state::State;
-use crate::verdict::Verdict;
 
 fn request(kind: Kind, count: u32) -> Request {
     let mut rows = RowsBuilder::new(kind);

@@ -43,7 +43,7 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
     let data = folder.file(folder::DATA);
     let spots = if data.exists() { damaged_spots(&data, role) } else { Ok(Vec::new()) };
-    let damage = |(file, offset, problem)| Damage {
+    let damage = |rootbook_host::Damage { file, offset, problem }| Damage {
         node: name.clone(),
         file: data.join(file),
         offset,
@@ -54,25 +54,20 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     Ok((name, damage))
 }
 
-/// Each spot's file, offset and problem.
-fn damaged_spots(data: &Path, role: Role) -> Result<Vec<(String, u64, String)>> {
+fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_host::Damage>> {
     let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
     let mut spots = Vec::new();
     if role == Role::Ledger {
-        let found = rootbook_consensus::check(&disk)?.into_iter();
-        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+        spots.extend(rootbook_consensus::check(&disk)?);
     }
     if !role.is_auditor() {
-        let found = rootbook_feed::check(&*disk)?.into_iter();
-        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+        spots.extend(rootbook_feed::check(&*disk)?);
     }
     if role != Role::Relay {
-        let found = rootbook_replica::check(&*disk)?.into_iter();
-        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+        spots.extend(rootbook_replica::check(&*disk)?);
     }
     if role == Role::Prover {
-        let found = rootbook_history::check(&*disk)?.into_iter();
-        spots.extend(found.map(|spot| (spot.file, spot.offset, spot.problem)));
+        spots.extend(rootbook_history::check(&*disk)?);
     }
     Ok(spots)
 }

@@ -19,6 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use rootbook_host::Damage;
 use rootbook_host::Host;
 use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -34,9 +35,14 @@ pub use self::rpc::ROUTE_PREFIX;
 pub use self::rpc::ahead::Forwarder;
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
-pub use self::types::{
-    Checkpoint, Command, Damage, Entry, Event, LogId, NoQuorum, Phase, Refused, Status,
-};
+pub use self::types::{Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status};
+
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::log::{Kind, Logged, Manifest, record};
+    pub use crate::rpc::{frame, messages};
+}
 
 /// One node's handle on the log. Clones are cheap, and the node stops when the last is dropped.
 #[derive(Clone)]

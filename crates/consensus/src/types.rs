@@ -127,18 +127,3 @@ pub enum Refused {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no leader is confirmed by a majority")]
 pub struct NoQuorum;
-
-/// A spot on disk that fails its checksum, or something needed that is missing.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Damage {
-    /// Relative to the node's `data/` folder.
-    pub file: String,
-    pub offset: u64,
-    pub problem: String,
-}
-
-impl fmt::Display for Damage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} at byte {}: {}", self.file, self.offset, self.problem)
-    }
-}

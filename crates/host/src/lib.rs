@@ -3,7 +3,10 @@
 //! Nodes reach the outside world only through a [`Host`], so the same code runs on a real machine
 //! and in a seeded simulation. Timers are `tokio::time`, which a simulation drives too.
 
+mod damage;
 mod disk;
+#[allow(unsafe_code)]
+mod linux;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory_disk;
@@ -20,6 +23,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+pub use damage::Damage;
 pub use disk::{Disk, File};
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};

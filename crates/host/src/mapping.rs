@@ -100,3 +100,32 @@ extern "C" fn on_bus_error(_signal: c_int, cause: *mut libc::siginfo_t, _context
         libc::sigaction(libc::SIGBUS, before, ptr::null_mut());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// A whole number of pages on any system.
+    const HALF: usize = 64 << 10;
+
+    fn mapped_sevens() -> (fs::File, Mapping) {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(&[7; 2 * HALF]).unwrap();
+        let mapping = Mapping::new(&file).unwrap();
+        (file, mapping)
+    }
+
+    /// Cutting a file short raises the same signal as a bad sector does.
+    #[test]
+    fn pages_that_cannot_be_read_turn_to_zeros_and_no_others_do() {
+        // The later rounds take guards that the earlier ones gave back.
+        for _ in 0..3 {
+            let [(_, sound), (file, cut)] = [mapped_sevens(), mapped_sevens()];
+            file.set_len(HALF as u64).unwrap();
+            assert!(cut.as_ref() == [[7; HALF], [0; HALF]].concat());
+            assert!(sound.as_ref() == [7; 2 * HALF]);
+        }
+    }
+}

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::mapping::Mapping;
-use crate::{Disk, File};
+use crate::{Disk, File, linux};
 
 pub struct OsDisk {
     path: PathBuf,
@@ -129,12 +129,7 @@ impl File for OsFile {
         Ok(Bytes::from_owner(Mapping::new(&self.0)?))
     }
 
-    #[cfg(target_os = "linux")]
-    #[allow(unsafe_code)]
     fn start_writeback(&self, offset: u64, length: u64) {
-        use std::os::fd::AsRawFd;
-        let (descriptor, flags) = (self.0.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
-        // SAFETY: the call takes no pointer, and the descriptor is open. A failure shows at `sync`.
-        unsafe { libc::sync_file_range(descriptor, offset as i64, length as i64, flags) };
+        linux::start_writeback(&self.0, offset, length);
     }
 }

@@ -66,6 +66,15 @@ use crate::halt::Halt;
 use crate::history::History;
 use crate::node::Node;
 
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::fences::{Fences, Rejection};
+    pub use crate::record::{Motion, Record, Seal};
+    pub use crate::state::State;
+    pub use crate::verdict::Verdict;
+}
+
 #[derive(Clone, Debug)]
 pub struct Keys {
     pub secret: Secret,

@@ -36,3 +36,9 @@ pub use stage::{StageError, Staged, Update};
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";
+
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::follower::logbook::{Logbook, check};
+}

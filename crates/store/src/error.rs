@@ -1,3 +1,5 @@
+//! What can go wrong, by what the caller must do next.
+
 use std::io;
 
 #[derive(Debug, thiserror::Error)]

@@ -190,3 +190,23 @@ pub fn prefetch<T>(place: &T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = place;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_start_as_zeros_and_lie_apart_inside_their_chunks() {
+        let (slab, last) = (Slab::new(3, 0), (1 << CHUNK_BITS) - 1);
+        assert!(slab.get(1).is_none());
+        (0..2).for_each(|chunk| slab.reserve(chunk));
+        for slot in [0, 1, last - 1, last, last + 1, 2 * last + 1] {
+            let words = slab.get_sized::<3>(slot).unwrap();
+            assert_eq!(words.each_ref().map(|word| word.swap(u64::MAX, Relaxed)), [0; 3]);
+            let chunk = slab.chunks[(slot >> CHUNK_BITS) as usize].get().unwrap();
+            let (start, words) = (chunk.as_ptr().addr(), words.as_ptr_range());
+            assert!(start <= words.start.addr() && words.end.addr() <= start + chunk.len());
+        }
+        assert!(slab.get(2 * last + 2).is_none() && slab.get(Slot::MAX).is_none());
+    }
+}

@@ -51,11 +51,6 @@ impl Refusal {
         Self::new(StatusCode::GONE, message)
     }
 
-    /// 500: the server's own fault.
-    pub fn internal(message: impl ToString) -> Self {
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, message)
-    }
-
     /// 503: try another server, or this one later.
     pub fn unavailable(message: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)

@@ -7,7 +7,7 @@ use memchr::{memchr_iter, memchr2_iter};
 use crate::{Cause, Error};
 
 /// Also the longest row: a block without the end of a row in it is refused.
-pub const BLOCK_BYTES: usize = 1 << 20;
+const BLOCK_BYTES: usize = 1 << 20;
 
 pub struct Block {
     pub first_line: u64,

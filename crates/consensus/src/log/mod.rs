@@ -7,7 +7,7 @@
 mod chain;
 mod file;
 mod manifest;
-mod record;
+pub mod record;
 mod recover;
 mod shelf;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! The loop of every auditor and proof server: fetch, check, apply, compare.
 
 mod blinders;
-mod logbook;
+pub mod logbook;
 mod pending;
 mod records;
 
