@@ -1,0 +1,162 @@
+//! What the command printed. During faults it may fail, but it may never be wrong.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hex::FromHex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Facts, Report, Rule, chain::Attested};
+use crate::{
+    books::{self, Entry},
+    event::{Command, Purpose},
+    spec::{self, Claim, Hash, Header, Reader, sha256},
+};
+
+pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
+    let Command { purpose, span, exit, output } = command;
+    let what = || format!("{purpose:?} at {span:?}");
+    let json: Value = serde_json::from_str(output).unwrap_or_default();
+    let (name, rule) = match purpose {
+        Purpose::Status => return check_status(&json, &what(), facts, report),
+        Purpose::Prove(_) => ("receipts", Rule::WrongReceipt),
+        Purpose::Drain { .. } => ("spools drained", Rule::SpoolBroken),
+        Purpose::Pin(_) => ("pins", Rule::WrongPin),
+        Purpose::Totals(_) | Purpose::VerifyTotals(_) => ("statements", Rule::WrongTotals),
+        Purpose::Backup | Purpose::VerifyBackup => ("backups", Rule::WrongBackup),
+        Purpose::Reconcile { .. } => ("reconciliations", Rule::WrongReconciliation),
+    };
+    // The dump has a false balance, so `reconcile` must say that it differs.
+    if *exit == Some(matches!(purpose, Purpose::Reconcile { .. }).into()) {
+        report.count(name, 1);
+        report.require(rule, what, check_output(command, &json, facts));
+        return;
+    }
+    let may_fail = match purpose {
+        // It waits out any outage, so only our kill may end it.
+        Purpose::Drain { .. } => exit.is_none(),
+        Purpose::Prove(_) | Purpose::Pin(_) => true,
+        _ => span.began < facts.closing,
+    };
+    if may_fail {
+        report.count(&format!("{name}: cut short"), 1);
+    } else {
+        report.breach(rule, format!("{}: exit {exit:?}: {output}", what()));
+    }
+}
+
+fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
+    let stated = || stated_header(json, facts);
+    match command.purpose {
+        Purpose::Status => {}
+        Purpose::Prove(entry) => check_receipt(json, entry, stated()?, command, facts)?,
+        Purpose::Drain { last_id } => {
+            ensure!(facts.chain.header_of_id(last_id).is_some(), "id {last_id} was not saved");
+            ensure!(json["saved"] == 0 || stated()?.id == last_id, "it ended on another id");
+        }
+        Purpose::Pin(batch) => ensure!(stated()?.batch == batch, "another batch"),
+        Purpose::Totals(batch) | Purpose::VerifyTotals(batch) => {
+            ensure!(stated()?.batch == batch, "another batch");
+            let owed = facts.replayed[batch as usize].totals.iter().enumerate();
+            let by_name: BTreeMap<_, _> = owed
+                .filter(|(_, total)| **total > 0)
+                .map(|(asset, total)| (books::asset_name(asset), books::decimal(*total)))
+                .collect();
+            let totals = by_name.iter().map(|(name, total)| json!({"asset": name, "total": total}));
+            ensure!(json["totals"] == Value::from_iter(totals), "other totals");
+        }
+        Purpose::Backup | Purpose::VerifyBackup => {
+            let batch = stated()?.batch;
+            ensure!(json["entries"] == facts.replayed[batch as usize].entries, "another count");
+            let is_last = command.span.began > facts.closing;
+            ensure!(!is_last || batch == facts.chain.newest(), "it stops at batch {batch}");
+        }
+        Purpose::Reconcile { id, falsified } => {
+            ensure!(stated()?.id == id, "another batch");
+            let counts = ["wrong_balance", "missing_from_ledger", "missing_from_dump"];
+            ensure!(
+                counts.map(|count| json[count].as_u64()) == [1, 0, 0].map(Some),
+                "other counts"
+            );
+            let found = &json["differences"][0];
+            ensure!(names(found, falsified), "it names another entry");
+            let amount = |side: &str| found[side].as_str().and_then(books::units);
+            let ledger = amount("ledger").context("no amount")?;
+            ensure!(amount("dump") == Some(ledger + 1), "other amounts");
+        }
+    }
+    Ok(())
+}
+
+/// The header with the `batch` and `root` that the JSON gives.
+fn stated_header<'a>(json: &Value, facts: &'a Facts) -> Result<&'a Header> {
+    let header = facts.chain.header(json["batch"].as_u64().with_context(|| json.to_string())?)?;
+    ensure!(json["root"] == hex::encode(header.post_root), "batch {}: another root", header.batch);
+    Ok(header)
+}
+
+fn names(json: &Value, entry: Entry) -> bool {
+    json["account"] == entry.account() && json["asset"] == entry.asset()
+}
+
+fn check_status(status: &Value, what: &str, facts: &Facts, report: &mut Report) {
+    for node in status["nodes"].as_array().into_iter().flatten() {
+        let what = || format!("{what}: {node}");
+        if node["state"] == "halted" {
+            report.breach(Rule::NodeHalted, what());
+        }
+        if !node["root"].is_null() {
+            report.count("positions", 1);
+            report.require(Rule::NodeHoldsAnotherRoot, what, stated_header(node, facts));
+        }
+    }
+}
+
+fn check_receipt(
+    receipt: &Value,
+    entry: Entry,
+    header: &Header,
+    command: &Command,
+    facts: &Facts,
+) -> Result<()> {
+    let bytes = |field: &str| Ok::<_, anyhow::Error>(hex::decode(text(receipt, field)?)?);
+    ensure!(names(receipt, entry), "for another entry");
+    let cosigners = facts.chain.cosigners(header.batch, &Attested::deserialize(receipt)?)?;
+    ensure!(facts.chain.are_enough(&cosigners), "too few cosigners");
+    let known = facts.chain.known_at(command.span.began);
+    ensure!(receipt["stale"] == true || header.batch + 2 >= known, "old, and called fresh");
+
+    let proof_key = spec::proof_key(&facts.setup.secret, &entry.account());
+    ensure!(bytes("nonce")? == spec::nonce(&proof_key, &entry.asset()), "another nonce");
+    let balance = if receipt["balance"].is_null() {
+        ensure!(Hash::from_hex(text(receipt, "proof_key")?)? == proof_key, "another proof key");
+        check_certificate(&bytes("certificate")?, &proof_key, entry, header, facts)?;
+        0
+    } else {
+        ensure!(receipt["proof_key"].is_null(), "it gives away the proof key");
+        books::units(text(receipt, "balance")?).filter(|units| *units > 0).context("no amount")?
+    };
+    let claim = Claim::new(&entry.tag(&facts.setup.secret), balance, &entry.asset());
+    spec::verify(&bytes("proof")?, &header.post_root, vec![claim])
+}
+
+fn check_certificate(
+    certificate: &[u8],
+    proof_key: &Hash,
+    entry: Entry,
+    header: &Header,
+    facts: &Facts,
+) -> Result<()> {
+    let mut reader = Reader::of_kind(certificate, b'K')?;
+    let subject = (reader.array()?, reader.array()?);
+    ensure!(subject == (header.ledger, sha256(&[proof_key])), "a certificate for another key");
+    ensure!(facts.chain.is_signed(certificate, reader.array()?), "an untrusted certificate");
+    let length = reader.u8()?.into();
+    ensure!(reader.bytes(length)? == entry.account().as_bytes(), "another account's certificate");
+    Ok(())
+}
+
+fn text<'a>(json: &'a Value, field: &str) -> Result<&'a str> {
+    json[field].as_str().with_context(|| format!("no {field}"))
+}

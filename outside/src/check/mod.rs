@@ -1,0 +1,168 @@
+//! Holds a record against the promises, with its own books and its own tree.
+
+mod batches;
+mod chain;
+mod commands;
+mod model;
+mod proofs;
+mod recovery;
+mod tree;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+
+use self::{batches::Replayed, chain::Chain};
+use crate::event::{Ask, Command, Event, Purpose, Setup, Time};
+
+const EXAMPLES: usize = 5;
+
+/// `README.md` gives the promise behind each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Rule {
+    SavedBatchLost,
+    SecondHeader,
+    RejectedBatchApplied,
+    OutOfTurn,
+    SavedIdCalledRejected,
+    SavedWithOtherRows,
+    FalseReason,
+    WrongRoot,
+    UntrustedHeader,
+    BrokenLink,
+    HeaderMissing,
+    WrongDelta,
+    BadCosignature,
+    NodeHoldsAnotherRoot,
+    NodeHalted,
+    WrongProof,
+    RootInWindowCalledTooOld,
+    PinnedBatchCalledTooOld,
+    GoodRequestRefused,
+    OldAnswerCalledFresh,
+    NoRecovery,
+    WrongReceipt,
+    SpoolBroken,
+    WrongPin,
+    WrongTotals,
+    WrongBackup,
+    WrongReconciliation,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    pub figures: BTreeMap<String, u64>,
+    pub violations: BTreeMap<Rule, Violations>,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Violations {
+    count: u64,
+    examples: Vec<String>,
+}
+
+/// What has been established by the time that answers to users are judged.
+struct Facts<'a> {
+    setup: &'a Setup,
+    chain: Chain,
+    replayed: Vec<Replayed>,
+    /// Each pinned batch, and when it was promised.
+    pins: Vec<(u64, Time)>,
+    closing: Time,
+}
+
+pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<Report> {
+    let Some(Event::Setup(setup)) = story.first() else { bail!("the record has no beginning") };
+    let closing = story.iter().find_map(|event| match event {
+        Event::Closing { at } => Some(*at),
+        _ => None,
+    });
+    let closing = closing.context("the record has no end")?;
+
+    let mut report = Report::default();
+    let chain = Chain::assemble(story, &setup.trust, &mut report)?;
+    let replayed = batches::check(story, setup, &chain, &mut report);
+    let seen_under_load = chain.seen_at.partition_point(|&seen| seen < Time::MAX);
+    report.note_longest_gap("longest gap between roots, ms", &chain.seen_at[..seen_under_load]);
+    let facts = Facts { setup, chain, replayed, pins: pins(story), closing };
+
+    proofs::check(asks, &facts, &mut report)?;
+    for event in story {
+        if let Event::Command(command) = event {
+            commands::check(command, &facts, &mut report);
+        }
+    }
+    let cosigned = check_cosignatures(story, &facts.chain, &mut report);
+    recovery::check(story, &cosigned, &facts, &mut report);
+    Ok(report)
+}
+
+fn pins(story: &[Event]) -> Vec<(u64, Time)> {
+    let ordered = story.iter().filter_map(|event| match event {
+        Event::Command(Command { purpose: Purpose::Pin(batch), span, exit: Some(0), .. }) => {
+            Some((*batch, span.ended))
+        }
+        _ => None,
+    });
+    // Proof servers pin genesis unasked.
+    ordered.chain([(0, 0)]).collect()
+}
+
+/// Gives the proof servers that held every auditor's cosignature for the last batch.
+fn check_cosignatures<'a>(
+    story: &'a [Event],
+    chain: &Chain,
+    report: &mut Report,
+) -> BTreeSet<&'a str> {
+    let mut cosigned = BTreeSet::new();
+    for event in story {
+        let Event::Attested { prover, batch, json } = event else { continue };
+        let cosigners = || chain.cosigners(*batch, &serde_json::from_str(json)?);
+        let what = || format!("{prover}, batch {batch}");
+        let Some(cosigners) = report.require(Rule::BadCosignature, what, cosigners()) else {
+            continue;
+        };
+        report.count("cosignatures", cosigners.len() as u64);
+        if *batch == chain.newest() && cosigners.len() == chain.trust.auditors.len() {
+            cosigned.insert(prover.as_str());
+        }
+    }
+    cosigned
+}
+
+impl Report {
+    fn count(&mut self, figure: &str, more: u64) {
+        match self.figures.get_mut(figure) {
+            Some(count) => *count += more,
+            None => drop(self.figures.insert(figure.into(), more)),
+        }
+    }
+
+    fn note_longest_gap(&mut self, figure: &str, times: &[Time]) {
+        self.count(
+            figure,
+            times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0) / 1000,
+        );
+    }
+
+    fn breach(&mut self, rule: Rule, example: String) {
+        self.add(rule, Violations { count: 1, examples: vec![example] });
+    }
+
+    fn require<T>(&mut self, rule: Rule, what: impl Fn() -> String, check: Result<T>) -> Option<T> {
+        check.map_err(|fault| self.breach(rule, format!("{}: {fault:#}", what()))).ok()
+    }
+
+    fn add(&mut self, rule: Rule, more: Violations) {
+        let violations = self.violations.entry(rule).or_default();
+        violations.count += more.count;
+        violations.examples.extend(more.examples);
+        violations.examples.truncate(EXAMPLES);
+    }
+
+    fn absorb(&mut self, other: Self) {
+        other.figures.into_iter().for_each(|(figure, more)| self.count(&figure, more));
+        other.violations.into_iter().for_each(|(rule, more)| self.add(rule, more));
+    }
+}

@@ -1,0 +1,176 @@
+//! The record: a folder with the story of the run, and beside it the users' far more numerous asks.
+
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Read, Write},
+    iter,
+    path::Path,
+    sync::mpsc,
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::books::Entry;
+
+pub const STORY: &str = "story";
+pub const ASKS: &str = "asks";
+
+/// Microseconds since the run began, on the recorder's one monotonic clock.
+pub type Time = u64;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Span {
+    pub began: Time,
+    pub ended: Time,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    pub entries: u32,
+    pub secret: [u8; 32],
+    pub trust: String,
+    pub hubs: Vec<String>,
+    pub provers: Vec<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Event {
+    Setup(Setup),
+    Submit(Submit),
+    Outcome {
+        id: u64,
+        span: Span,
+        answer: Answer,
+    },
+    /// A hub's newest signed header, when it changed.
+    Head {
+        hub: String,
+        at: Time,
+        header: Vec<u8>,
+    },
+    Sample(Sample),
+    /// A proof server's attested header, in JSON.
+    Attested {
+        prover: String,
+        batch: u64,
+        json: String,
+    },
+    Command(Command),
+    /// The load has stopped, and so have the faults.
+    Closing {
+        at: Time,
+    },
+    /// Every signed header that a hub had at the end.
+    History {
+        hub: String,
+        headers: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub are_balances: bool,
+    pub rows: Vec<(Entry, i128)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Submit {
+    pub id: u64,
+    pub after: u64,
+    /// It was pipelined behind a submit of `after` that was rejected.
+    pub follows_rejected: bool,
+    pub rows: Rows,
+    pub ticket: u64,
+    pub attempts: u32,
+    pub span: Span,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Saved { batch: u64, root: String, header: String },
+    Rejected { code: String, row: Option<u64> },
+    Unknown,
+}
+
+/// A published batch, with its asset list and both forms of one slice of its delta.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sample {
+    pub batch: u64,
+    pub slice: u8,
+    pub published: Vec<u8>,
+    pub assets: Vec<u8>,
+    pub open: Vec<u8>,
+    pub blind: Vec<u8>,
+}
+
+/// One run of `rootbook --json`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Command {
+    pub purpose: Purpose,
+    pub span: Span,
+    pub exit: Option<i32>,
+    pub output: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Status,
+    Prove(Entry),
+    Drain { last_id: u64 },
+    Pin(u64),
+    Totals(u64),
+    VerifyTotals(u64),
+    Backup,
+    VerifyBackup,
+    Reconcile { id: u64, falsified: Entry },
+}
+
+/// One request for a proof.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ask {
+    pub prover: u8,
+    pub entries: Vec<Entry>,
+    pub batch: Option<u64>,
+    pub catch_up: bool,
+    pub span: Span,
+    /// The HTTP status, if an answer came.
+    pub status: Option<u16>,
+    pub body: Vec<u8>,
+}
+
+/// Writes each item behind its length, until every sender has gone.
+pub fn write<T: Serialize>(path: &Path, items: mpsc::Receiver<T>) -> Result<()> {
+    let mut file = BufWriter::with_capacity(1 << 20, File::create_new(path)?);
+    for item in items {
+        let bytes = postcard::to_stdvec(&item)?;
+        file.write_all(&u32::try_from(bytes.len())?.to_be_bytes())?;
+        file.write_all(&bytes)?;
+    }
+    Ok(file.flush()?)
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<impl Iterator<Item = Result<T>> + use<T>> {
+    let file = File::open(path).with_context(|| path.display().to_string())?;
+    let mut file = BufReader::with_capacity(1 << 20, file);
+    let mut next = move || {
+        if file.fill_buf()?.is_empty() {
+            return Ok(None);
+        }
+        let mut length = [0; 4];
+        file.read_exact(&mut length)?;
+        let mut bytes = vec![0; u32::from_be_bytes(length) as usize];
+        file.read_exact(&mut bytes)?;
+        Ok(Some(postcard::from_bytes(&bytes)?))
+    };
+    Ok(iter::from_fn(move || next().transpose()))
+}
+
+pub fn read_story(record: &Path) -> Result<Vec<Event>> {
+    read(&record.join(STORY))?.collect()
+}
+
+pub fn read_asks(record: &Path) -> Result<impl Iterator<Item = Result<Ask>> + use<>> {
+    read(&record.join(ASKS))
+}

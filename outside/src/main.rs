@@ -1,0 +1,31 @@
+use std::{io, path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use clap::Parser;
+use outside::{books, check, event, record};
+
+/// Checks a Rootbook cluster from outside, knowing only its manual
+#[derive(Parser)]
+enum Command {
+    /// Print made-up books as CSV, for `rootbook init`
+    Books { entries: u32 },
+    /// Load a cluster that was founded on those books, and record what it says
+    Record(record::Options),
+    /// Hold a record against the promises. Exits 1 on a violation
+    Check { record: PathBuf },
+}
+
+fn main() -> Result<ExitCode> {
+    match Command::parse() {
+        Command::Books { entries } => books::dump(&books::genesis(entries), io::stdout().lock())?,
+        Command::Record(options) => record::run(options)?,
+        Command::Check { record } => {
+            let report = check::run(&event::read_story(&record)?, event::read_asks(&record)?)?;
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            if !report.violations.is_empty() {
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,91 @@
+//! After the faults: asks each node for all that it should have, until it does or time is up.
+
+use std::fs::File;
+
+use anyhow::Result;
+use serde_json::Value;
+
+use super::{
+    Run, commands,
+    exchange::Exchange,
+    http::Server,
+    pause,
+    users::{self, Question},
+    watch,
+};
+use crate::{
+    books::{self, Entry},
+    event::{Event, Purpose},
+    spec::{SIGNED_HEADER_BYTES, WINDOW},
+};
+
+pub async fn inspect(run: &Run, exchange: Exchange) -> Result<()> {
+    let newest = run.newest();
+    let mut auditor_count = 0;
+    until(run, async || {
+        let status = commands::run(run, Purpose::Status).await.unwrap_or_default();
+        let Some(nodes) = status["nodes"].as_array() else { return false };
+        auditor_count = nodes.iter().filter(|node| node["role"] == "auditor").count();
+        nodes.iter().all(|node| node["state"] == "ready" && node["batch"] == newest)
+    })
+    .await;
+    for hub in &run.hubs {
+        until(run, async || history(run, hub, newest).await).await;
+    }
+    for (number, prover) in run.provers.iter().enumerate() {
+        let is_whole = |attested: Value| {
+            attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
+        };
+        until(run, async || watch::attested(run, prover, newest).await.is_some_and(is_whole)).await;
+        for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain([0, run.pinned()]) {
+            until(run, async || {
+                let entries = (0..64).map(|_| Entry(fastrand::u32(..run.entry_count))).collect();
+                let question = Question { entries, batch: Some(batch), catch_up: false };
+                users::ask(run, number, question).await.1
+            })
+            .await;
+        }
+    }
+    audit_the_books(run, exchange).await
+}
+
+async fn until(run: &Run, mut is_done: impl AsyncFnMut() -> bool) {
+    while !is_done().await && run.is_patient() {
+        pause(250).await;
+    }
+}
+
+async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
+    let mut headers = Vec::new();
+    loop {
+        let from = (headers.len() / SIGNED_HEADER_BYTES) as u64;
+        match hub.get(&format!("/v1/headers?from={from}&count=4096"), 5000).await {
+            Ok(more) if !more.is_empty() => headers.extend(more),
+            _ => {
+                run.tell(Event::History { hub: hub.name.clone(), headers });
+                return from > newest;
+            }
+        }
+    }
+}
+
+/// Reconciles a dump with one false balance, states the pinned batch's totals, and backs up.
+async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
+    let Exchange { mut balances, last_id, .. } = exchange;
+    let falsified = balances.iter().position(|balance| *balance > 0).unwrap_or(0);
+    balances[falsified] += 1;
+    books::dump(&balances, File::create(commands::dump_path(run))?)?;
+    let reconcile = Purpose::Reconcile { id: last_id, falsified: Entry(falsified as u32) };
+    let in_turn = async |purposes: &[Purpose]| {
+        for &purpose in purposes {
+            commands::run(run, purpose).await;
+        }
+    };
+    let totals = [Purpose::Totals(run.pinned()), Purpose::VerifyTotals(run.pinned())];
+    tokio::join!(
+        commands::run(run, reconcile),
+        in_turn(&totals),
+        in_turn(&[Purpose::Backup, Purpose::VerifyBackup]),
+    );
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! What people do with the `rootbook` command.
+
+use std::{
+    path::PathBuf,
+    process::Stdio,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::Result;
+use serde_json::Value;
+use tokio::{io::AsyncReadExt, process, time::timeout};
+
+use super::{Run, pause};
+use crate::{
+    books::Entry,
+    event::{Command, Event, Purpose},
+};
+
+const LIMIT_MS: u64 = 300_000;
+
+pub fn dump_path(run: &Run) -> PathBuf {
+    run.options.record.join("dump.csv")
+}
+
+/// Gives the command's JSON, if it succeeded.
+pub async fn run(run: &Run, purpose: Purpose) -> Option<Value> {
+    run_for(run, purpose, LIMIT_MS).await
+}
+
+/// Kills the command when its time is up.
+pub async fn run_for(run: &Run, purpose: Purpose, limit_ms: u64) -> Option<Value> {
+    let began = run.now();
+    let (exit, output) = match execute(command_line(run, purpose), limit_ms).await {
+        Ok(ending) => ending,
+        Err(error) => (None, error.to_string()),
+    };
+    let json = serde_json::from_str(&output).ok().filter(|_| exit == Some(0));
+    run.tell(Event::Command(Command { purpose, span: run.since(began), exit, output }));
+    json
+}
+
+async fn execute(mut command: process::Command, limit_ms: u64) -> Result<(Option<i32>, String)> {
+    let mut child =
+        command.stdout(Stdio::piped()).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+    let mut stdout = child.stdout.take().expect("it is piped");
+    let mut output = Vec::new();
+    if timeout(Duration::from_millis(limit_ms), stdout.read_to_end(&mut output)).await.is_err() {
+        child.start_kill()?;
+    }
+    // Until it is reaped, a killed submitter still holds its spool.
+    Ok((child.wait().await?.code(), String::from_utf8(output)?))
+}
+
+fn command_line(run: &Run, purpose: Purpose) -> process::Command {
+    let options = &run.options;
+    let file = |name| options.record.join(name);
+    let trust = options.cluster.join("trust.json");
+    let mut command = process::Command::new(&options.rootbook);
+    command.arg("--json").env("ROOTBOOK_CLUSTER", &options.cluster);
+    match purpose {
+        Purpose::Status => command.arg("status"),
+        Purpose::Prove(entry) => command.args(["prove", &entry.account(), &entry.asset()]),
+        Purpose::Drain { .. } => command.args(["spool", "drain", "--delete"]).arg(file("spool")),
+        Purpose::Pin(batch) => command.args(["pin", "--batch", &batch.to_string()]),
+        Purpose::Totals(batch) => command
+            .args(["totals", "--reveal-balances", "--batch", &batch.to_string(), "--out"])
+            .arg(file("totals.json")),
+        Purpose::VerifyTotals(_) => {
+            command.arg("verify").arg(file("totals.json")).arg("--trust").arg(trust)
+        }
+        Purpose::Backup => command.arg("backup").arg(file("backup")),
+        Purpose::VerifyBackup => {
+            command.args(["backup", "--verify"]).arg(file("backup")).arg("--trust").arg(trust)
+        }
+        Purpose::Reconcile { id, .. } => command
+            .args(["reconcile", "--id", &id.to_string(), "--scratch"])
+            .args([&options.record, &dump_path(run)]),
+    };
+    command
+}
+
+pub async fn statuses(run: Arc<Run>) {
+    loop {
+        self::run(&run, Purpose::Status).await;
+        pause(1000).await;
+    }
+}
+
+pub async fn receipts(run: Arc<Run>) {
+    loop {
+        self::run(&run, Purpose::Prove(Entry(fastrand::u32(..run.entry_count)))).await;
+        pause(250).await;
+    }
+}
+
+/// Begins early in the run, so that faults fall on the pin and the backup while they are written.
+pub async fn pin_and_back_up(run: Arc<Run>) {
+    pause(run.options.seconds * 1000 / 5).await;
+    let batch = run.newest();
+    let pin = async {
+        while run.is_patient() {
+            if self::run(&run, Purpose::Pin(batch)).await.is_some() {
+                return run.pinned_batch.store(batch, Ordering::Relaxed);
+            }
+            pause(1000).await;
+        }
+    };
+    tokio::join!(pin, self::run(&run, Purpose::Backup));
+}

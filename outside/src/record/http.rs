@@ -1,0 +1,136 @@
+//! Calls to one server, over connections that are kept for the next call.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, Uri, body::Bytes, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{
+        ClientConfig, ConfigBuilder, RootCertStore,
+        client::WantsClientCert,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    },
+};
+
+pub const JSON: &str = "application/json";
+pub const BINARY: &str = "application/octet-stream";
+
+type Connection = http1::SendRequest<Full<Bytes>>;
+
+pub struct Server {
+    pub name: String,
+    address: String,
+    security: Security,
+    idle: Mutex<Vec<Connection>>,
+}
+
+enum Security {
+    Plain,
+    Public(ServerName<'static>, Arc<ClientConfig>),
+    /// The folder is read for each new connection, since certificates can change.
+    Member(ServerName<'static>, PathBuf),
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub body: Bytes,
+}
+
+impl Server {
+    pub fn member(name: &str, address: &str, keys: &Path) -> Result<Self> {
+        Ok(Self::new(name, address, Security::Member(name.to_owned().try_into()?, keys.into())))
+    }
+
+    pub fn public(name: &str, url: &str, keys: &Path) -> Result<Self> {
+        let url: Uri = url.parse()?;
+        let address = url.authority().context("a URL has no host")?;
+        let security = if url.scheme_str() == Some("https") {
+            let config = trusting_the_authority(keys)?.with_no_client_auth();
+            Security::Public(address.host().to_owned().try_into()?, config.into())
+        } else {
+            Security::Plain
+        };
+        Ok(Self::new(name, address.as_str(), security))
+    }
+
+    fn new(name: &str, address: &str, security: Security) -> Self {
+        Self { name: name.into(), address: address.into(), security, idle: Mutex::default() }
+    }
+
+    pub async fn get(&self, path: &str, limit_ms: u64) -> Result<Bytes> {
+        let reply = self.call(Request::get(path), Bytes::new(), limit_ms).await?;
+        ensure!(reply.status == 200, "status {}", reply.status);
+        Ok(reply.body)
+    }
+
+    pub async fn call(
+        &self,
+        request: hyper::http::request::Builder,
+        body: Bytes,
+        limit_ms: u64,
+    ) -> Result<Reply> {
+        let request = request.header("host", &self.address).body(Full::new(body))?;
+        timeout(Duration::from_millis(limit_ms), async {
+            let mut connection = self.connection().await?;
+            let response = connection.send_request(request).await?;
+            let status = response.status().as_u16();
+            let body = response.collect().await?.to_bytes();
+            self.idle.lock().expect("no holder panics").push(connection);
+            Ok(Reply { status, body })
+        })
+        .await?
+    }
+
+    async fn connection(&self) -> Result<Connection> {
+        let take_idle = || self.idle.lock().expect("no holder panics").pop();
+        while let Some(mut connection) = take_idle() {
+            if connection.ready().await.is_ok() {
+                return Ok(connection);
+            }
+        }
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        let (name, config) = match &self.security {
+            Security::Plain => return speak_http(stream).await,
+            Security::Public(name, config) => (name, config.clone()),
+            Security::Member(name, keys) => {
+                let config = trusting_the_authority(keys)?.with_client_auth_cert(
+                    vec![CertificateDer::from_pem_file(keys.join("cert.pem"))?],
+                    PrivateKeyDer::from_pem_file(keys.join("key.pem"))?,
+                )?;
+                (name, config.into())
+            }
+        };
+        speak_http(TlsConnector::from(config).connect(name.clone(), stream).await?).await
+    }
+}
+
+fn trusting_the_authority(keys: &Path) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(keys.join("ca.pem"))? {
+        roots.add(certificate?)?;
+    }
+    let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    Ok(builder.with_safe_default_protocol_versions()?.with_root_certificates(roots))
+}
+
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> Result<Connection> {
+    let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(driver);
+    Ok(connection)
+}

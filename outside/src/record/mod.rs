@@ -1,0 +1,206 @@
+//! Plays the exchange and its users. It judges nothing: it only writes down what happens.
+
+mod closing;
+mod commands;
+mod exchange;
+mod http;
+mod ledger;
+mod users;
+mod watch;
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use hex::FromHex;
+use serde::Deserialize;
+use tokio::{runtime::Runtime, task::JoinSet};
+
+use self::{exchange::Exchange, http::Server};
+use crate::{
+    books::{self, Entry},
+    event::{self, Ask, Event, Setup, Span, Time},
+    spec::Hash,
+};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The cluster folder. Its ledger must be at genesis
+    #[arg(short)]
+    pub cluster: PathBuf,
+    /// A new folder for the record
+    pub record: PathBuf,
+    /// The command under test
+    #[arg(long, default_value = "rootbook")]
+    pub rootbook: PathBuf,
+    /// What `books` was given
+    #[arg(long)]
+    pub entries: u32,
+    /// How long the load lasts. End every fault before then
+    #[arg(long)]
+    pub seconds: u64,
+    /// How long the cluster then has to recover
+    #[arg(long, default_value_t = 120)]
+    pub recovery_seconds: u64,
+    #[arg(long, default_value_t = 50_000)]
+    pub changes: u32,
+    #[arg(long, default_value_t = 500)]
+    pub period_ms: u64,
+    /// Requests for proofs a second
+    #[arg(long, default_value_t = 20_000)]
+    pub proofs: u64,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    fs::create_dir(&options.record).context("cannot make the record's folder")?;
+    let (story, story_to_write) = mpsc::channel();
+    let (asks, asks_to_write) = mpsc::channel();
+    let folder = options.record.clone();
+    thread::scope(|scope| {
+        let story_writer = scope.spawn(|| event::write(&folder.join(event::STORY), story_to_write));
+        let asks_writer = scope.spawn(|| event::write(&folder.join(event::ASKS), asks_to_write));
+        let balances = books::genesis(options.entries);
+        let run = Arc::new(Run::new(options, balances.len() as u32, story, asks)?);
+        Runtime::new()?.block_on(play(run, balances))?;
+        story_writer.join().expect("writing does not panic")?;
+        asks_writer.join().expect("writing does not panic")
+    })
+}
+
+async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
+    let mut watchers = JoinSet::new();
+    for hub in 0..run.hubs.len() {
+        watchers.spawn(watch::heads(run.clone(), hub));
+    }
+    watchers.spawn(watch::samples(run.clone()));
+    watchers.spawn(watch::cosignatures(run.clone()));
+    watchers.spawn(commands::statuses(run.clone()));
+    watchers.spawn(commands::receipts(run.clone()));
+    let users = tokio::spawn(users::load(run.clone()));
+    let keeper = tokio::spawn(commands::pin_and_back_up(run.clone()));
+
+    let mut exchange = Exchange::new(run.clone(), balances);
+    exchange.trade().await?;
+    users.await?;
+    run.tell(Event::Closing { at: run.now() });
+    exchange.close().await;
+    keeper.await?;
+    closing::inspect(&run, exchange).await
+}
+
+/// What every part of the recorder shares.
+struct Run {
+    options: Options,
+    secret: Hash,
+    entry_count: u32,
+    /// The ledger nodes, then the relays.
+    hubs: Vec<Server>,
+    ledger_count: usize,
+    provers: Vec<Server>,
+    began: Instant,
+    newest_batch: AtomicU64,
+    pinned_batch: AtomicU64,
+    /// Some entries of the latest submit, which users ask about more than others.
+    touched: Mutex<Vec<Entry>>,
+    story: mpsc::Sender<Event>,
+    asks: mpsc::Sender<Ask>,
+}
+
+#[derive(Deserialize)]
+struct Roster {
+    members: Vec<Member>,
+}
+
+#[derive(Deserialize)]
+struct Member {
+    name: String,
+    role: String,
+    address: Option<String>,
+    public_url: Option<String>,
+}
+
+impl Run {
+    fn new(
+        options: Options,
+        entry_count: u32,
+        story: mpsc::Sender<Event>,
+        asks: mpsc::Sender<Ask>,
+    ) -> Result<Self> {
+        let keys = options.cluster.join("exchange");
+        let roster: Roster = toml::from_str(&fs::read_to_string(keys.join("roster.toml"))?)?;
+        let in_role = |role| roster.members.iter().filter(move |member| member.role == role);
+        let hubs = in_role("ledger").chain(in_role("relay")).map(|hub| {
+            Server::member(&hub.name, hub.address.as_deref().context("no address")?, &keys)
+        });
+        let provers = in_role("prover").map(|prover| {
+            Server::public(&prover.name, prover.public_url.as_deref().context("no URL")?, &keys)
+        });
+        let run = Self {
+            secret: Hash::from_hex(fs::read_to_string(keys.join("secret"))?.trim())?,
+            entry_count,
+            hubs: hubs.collect::<Result<_>>()?,
+            ledger_count: in_role("ledger").count(),
+            provers: provers.collect::<Result<_>>()?,
+            began: Instant::now(),
+            newest_batch: AtomicU64::new(0),
+            pinned_batch: AtomicU64::new(0),
+            touched: Mutex::new(vec![Entry(0)]),
+            story,
+            asks,
+            options,
+        };
+        let names = |servers: &[Server]| servers.iter().map(|server| server.name.clone()).collect();
+        run.tell(Event::Setup(Setup {
+            entries: run.options.entries,
+            secret: run.secret,
+            trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
+            hubs: names(&run.hubs),
+            provers: names(&run.provers),
+        }));
+        Ok(run)
+    }
+
+    fn tell(&self, event: Event) {
+        // Only a writer that has failed hangs up, and its error ends the run.
+        let _ = self.story.send(event);
+    }
+
+    fn now(&self) -> Time {
+        self.began.elapsed().as_micros() as Time
+    }
+
+    fn since(&self, began: Time) -> Span {
+        Span { began, ended: self.now() }
+    }
+
+    fn newest(&self) -> u64 {
+        self.newest_batch.load(Ordering::Relaxed)
+    }
+
+    fn pinned(&self) -> u64 {
+        self.pinned_batch.load(Ordering::Relaxed)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.began.elapsed().as_secs() < self.options.seconds
+    }
+
+    fn is_patient(&self) -> bool {
+        self.began.elapsed().as_secs() < self.options.seconds + self.options.recovery_seconds
+    }
+}
+
+async fn pause(ms: u64) {
+    tokio::time::sleep(Duration::from_millis(ms)).await;
+}

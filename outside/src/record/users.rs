@@ -1,0 +1,123 @@
+//! The users: requests for proofs at a fixed rate, spread as a load balancer would spread them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use fastrand::Rng;
+use hyper::Request;
+use tokio::sync::Semaphore;
+
+use super::{Run, http::BINARY};
+use crate::{
+    books::Entry,
+    event::Ask,
+    spec::{Proved, WINDOW},
+};
+
+const CONNECTIONS_TO_A_SERVER: u32 = 512;
+/// How long a server that failed is left alone.
+const REST_US: u64 = 100_000;
+const LIMIT_MS: u64 = 3000;
+
+pub struct Question {
+    pub entries: Vec<Entry>,
+    pub batch: Option<u64>,
+    pub catch_up: bool,
+}
+
+struct Backend {
+    connections: Arc<Semaphore>,
+    resting_until: AtomicU64,
+}
+
+/// A request for which no server has room is not sent, and so is missing from the counts.
+pub async fn load(run: Arc<Run>) {
+    let backend = |_| Backend {
+        connections: Semaphore::new(CONNECTIONS_TO_A_SERVER as usize).into(),
+        resting_until: AtomicU64::new(0),
+    };
+    let backends: Arc<[Backend]> = run.provers.iter().map(backend).collect();
+    let mut random = Rng::with_seed(run.options.seed);
+    let mut ticks = tokio::time::interval(Duration::from_millis(2));
+    let mut offered = 0;
+    while run.is_loading() {
+        ticks.tick().await;
+        let now = run.now();
+        let due = now * run.options.proofs / 1_000_000;
+        for turn in offered..due {
+            let free = (0..backends.len())
+                .map(|step| (turn as usize + step) % backends.len())
+                .filter(|&prover| backends[prover].resting_until.load(Ordering::Relaxed) <= now)
+                .find_map(|prover| {
+                    Some((prover, backends[prover].connections.clone().try_acquire_owned().ok()?))
+                });
+            let Some((prover, connection)) = free else { break };
+            let (run, backends, question) =
+                (run.clone(), backends.clone(), draw(&run, &mut random));
+            tokio::spawn(async move {
+                // A server can be well and yet lack a pinned batch.
+                let is_about_the_newest = question.batch.is_none();
+                let (status, _) = ask(&run, prover, question).await;
+                if status.is_none() || (status == Some(503) && is_about_the_newest) {
+                    backends[prover].resting_until.store(run.now() + REST_US, Ordering::Relaxed);
+                }
+                drop(connection);
+            });
+        }
+        offered = due;
+    }
+    for backend in backends.iter() {
+        drop(backend.connections.acquire_many(CONNECTIONS_TO_A_SERVER).await);
+    }
+}
+
+fn draw(run: &Run, random: &mut Rng) -> Question {
+    let count = if random.u8(..50) == 0 { random.usize(2..20) } else { 1 };
+    let touched = run.touched.lock().expect("no holder panics");
+    let entry = |_| {
+        if random.bool() {
+            touched[random.usize(..touched.len())]
+        } else {
+            Entry(random.u32(..run.entry_count))
+        }
+    };
+    let entries = (0..count).map(entry).collect();
+    let (batch, catch_up) = match random.u32(..1000) {
+        0 => (Some(0), false),
+        1 => (Some(run.pinned()), false),
+        2..20 => (Some(run.newest().saturating_sub(random.u64(WINDOW - 3..WINDOW + 2))), false),
+        20..250 => (Some(run.newest().saturating_sub(random.u64(..WINDOW))), false),
+        250..270 => (None, true),
+        _ => (None, false),
+    };
+    Question { entries, batch, catch_up }
+}
+
+/// Gives the status, and whether the answer was a fresh proof.
+pub async fn ask(run: &Run, prover: usize, question: Question) -> (Option<u16>, bool) {
+    let Question { entries, batch, catch_up } = question;
+    let mut body = b"RBQ\x01".to_vec();
+    body.push(batch.is_some().into());
+    body.extend(batch.into_iter().flat_map(u64::to_be_bytes));
+    body.extend((entries.len() as u32).to_be_bytes());
+    body.extend(entries.iter().flat_map(|entry| entry.tag(&run.secret)));
+    let path = if catch_up { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
+    let request = Request::post(path).header("content-type", BINARY);
+
+    let began = run.now();
+    let reply = run.provers[prover].call(request, body.into(), LIMIT_MS).await.ok();
+    let span = run.since(began);
+
+    let status = reply.as_ref().map(|reply| reply.status);
+    let body = reply.map_or_else(Vec::new, |reply| reply.body.to_vec());
+    let is_fresh = Proved::read(&body).is_ok_and(|proved| !proved.stale);
+    // Only a writer that has failed hangs up, and its error ends the run.
+    let _ =
+        run.asks.send(Ask { prover: prover as u8, entries, batch, catch_up, span, status, body });
+    (status, is_fresh)
+}

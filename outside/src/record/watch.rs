@@ -1,0 +1,76 @@
+//! An onlooker who reads the feed and the cosignatures, as an auditor could.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use anyhow::Result;
+
+use super::{Run, http::Server, pause};
+use crate::{
+    event::{Event, Sample},
+    spec::Header,
+};
+
+const LIMIT_MS: u64 = 2000;
+
+/// Keeps each header that one hub calls its newest, so that a second one for a batch would show.
+pub async fn heads(run: Arc<Run>, hub: usize) {
+    let hub = &run.hubs[hub];
+    let mut last = Vec::new();
+    loop {
+        let head = hub.get("/v1/head", LIMIT_MS).await.and_then(|bytes| Header::read(&bytes));
+        if let Ok(head) = head
+            && head.signed != last
+        {
+            last = head.signed;
+            run.tell(Event::Head { hub: hub.name.clone(), at: run.now(), header: last.clone() });
+            run.newest_batch.fetch_max(head.batch, Ordering::Relaxed);
+        }
+        pause(50).await;
+    }
+}
+
+/// Takes one slice of every batch, from any hub that has it.
+pub async fn samples(run: Arc<Run>) {
+    let mut batch = 1;
+    loop {
+        let hub = &run.hubs[fastrand::usize(..run.hubs.len())];
+        if batch <= run.newest()
+            && let Ok(sample) = sample(hub, batch).await
+        {
+            run.tell(Event::Sample(sample));
+            batch += 1;
+        } else {
+            pause(20).await;
+        }
+    }
+}
+
+async fn sample(hub: &Server, batch: u64) -> Result<Sample> {
+    let get = async |path: String| hub.get(&path, LIMIT_MS).await.map(Vec::from);
+    let published = get(format!("/v1/batches/{batch}")).await?;
+    let header = Header::read(&published)?;
+    let slice = fastrand::u16(..1 << header.slice_bits) as u8;
+    Ok(Sample {
+        batch,
+        slice,
+        published,
+        assets: get(format!("/v1/assets/{}", header.asset_count)).await?,
+        open: get(format!("/v1/batches/{batch}/open/{slice}")).await?,
+        blind: get(format!("/v1/batches/{batch}/blind/{slice}")).await?,
+    })
+}
+
+pub async fn cosignatures(run: Arc<Run>) {
+    loop {
+        let prover = &run.provers[fastrand::usize(..run.provers.len())];
+        attested(&run, prover, run.newest().saturating_sub(fastrand::u64(..8))).await;
+        pause(250).await;
+    }
+}
+
+pub async fn attested(run: &Run, prover: &Server, batch: u64) -> Option<serde_json::Value> {
+    let body = prover.get(&format!("/v1/roots/{batch}"), LIMIT_MS).await.ok()?;
+    let json = String::from_utf8_lossy(&body).into();
+    run.tell(Event::Attested { prover: prover.name.clone(), batch, json });
+    serde_json::from_slice(&body).ok()
+}

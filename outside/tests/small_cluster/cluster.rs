@@ -1,0 +1,81 @@
+//! A cluster of real processes on this machine.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    fs::File,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use outside::books;
+
+const ROLES: [(&str, u32); 4] = [("ledger", 3), ("prover", 2), ("relay", 1), ("auditor", 3)];
+
+/// `ROOTBOOK`, or else the command that the main workspace's tests build.
+pub fn rootbook() -> PathBuf {
+    let built = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/debug/rootbook");
+    env::var_os("ROOTBOOK").unwrap_or(built.into()).into()
+}
+
+pub struct Cluster {
+    pub folder: PathBuf,
+    nodes: BTreeMap<String, Child>,
+}
+
+impl Cluster {
+    pub fn found(parent: &Path, entries: u32) -> Result<Self> {
+        let genesis = parent.join("books.csv");
+        books::dump(&books::genesis(entries), File::create(&genesis)?)?;
+        let mut cluster = Self { folder: parent.join("cluster"), nodes: BTreeMap::new() };
+        let mut init = Command::new(rootbook());
+        init.arg("init").arg(&cluster.folder).arg("--genesis").arg(genesis);
+        init.args(ROLES.map(|(role, count)| format!("--{role}s={count}")));
+        init.args(env::var("BASE_PORT").map(|port| format!("--base-port={port}")));
+        ensure!(init.status().context("build `rootbook` first")?.success(), "init failed");
+        cluster.operate("signing-key add")?;
+        for (role, count) in ROLES {
+            (1..=count)
+                .try_for_each(|number| cluster.kill_and_start(&format!("{role}-{number}")))?;
+        }
+        cluster.operate("prove 0 A0")?;
+        Ok(cluster)
+    }
+
+    /// Repeats a command until the nodes are ready for it.
+    pub fn operate(&self, words: &str) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let mut command = Command::new(rootbook());
+            let output = command.args(words.split(' ')).arg("-c").arg(&self.folder).output()?;
+            if output.status.success() {
+                return Ok(());
+            }
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            ensure!(Instant::now() < deadline, "{words}: {complaint}");
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    pub fn kill_and_start(&mut self, name: &str) -> Result<()> {
+        if let Some(mut node) = self.nodes.remove(name) {
+            node.kill()?;
+            node.wait()?;
+        }
+        let mut node = Command::new(rootbook());
+        node.arg("node").arg(self.folder.join(name)).stderr(Stdio::null());
+        self.nodes.insert(name.into(), node.spawn()?);
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.nodes.values_mut() {
+            let _ = node.kill().and_then(|()| node.wait());
+        }
+    }
+}

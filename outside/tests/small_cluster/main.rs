@@ -1,0 +1,69 @@
+//! Records a small real cluster through kills and changes of key. The record must pass as it is,
+//! and fail once it has been tampered with.
+
+mod cluster;
+mod tampering;
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use outside::{check, event, record};
+use rayon::prelude::*;
+
+use crate::cluster::Cluster;
+
+const ENTRIES: u32 = 5000;
+const SECONDS: u64 = 12;
+
+#[test]
+fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut cluster = Cluster::found(folder.path(), ENTRIES)?;
+    let record = folder.path().join("record");
+    let options = record::Options {
+        cluster: cluster.folder.clone(),
+        record: record.clone(),
+        rootbook: cluster::rootbook(),
+        entries: ENTRIES,
+        seconds: SECONDS,
+        recovery_seconds: SECONDS0,
+        changes: 200,
+        period_ms: 50,
+        proofs: 500,
+        seed: 1,
+    };
+    let load_ends = Instant::now() + Duration::from_secs(SECONDS);
+    let recorder = thread::spawn(|| record::run(options));
+    let pause = || thread::sleep(Duration::from_secs(1));
+    pause();
+    for step in ["signing-key use", "certificates add", "certificates use", "certificates retire"] {
+        cluster.operate(step)?;
+    }
+    for name in ["ledger-1", "prover-1", "ledger-2", "relay-1", "auditor-1", "ledger-3"] {
+        if Instant::now() > load_ends {
+            break;
+        }
+        cluster.kill_and_start(name)?;
+        pause();
+    }
+    recorder.join().expect("the recorder does not panic")?;
+    drop(cluster);
+
+    let story = event::read_story(&record)?;
+    let asks = event::read_asks(&record)?.collect::<Result<Vec<_>>>()?;
+    let report = check::run(&story, asks.iter().cloned().map(Ok))?;
+    println!("{report:#?}");
+    assert!(report.violations.is_empty());
+    assert_eq!(report.figures["handovers"], 1);
+
+    tampering::all().into_par_iter().try_for_each(|(rule, tamper)| {
+        let mut record = tampering::Record { story: story.clone(), asks: asks.clone() };
+        assert!(tamper(&mut record).is_some(), "the record gives no chance to break {rule:?}");
+        let report = check::run(&record.story, record.asks.into_iter().map(Ok))?;
+        assert!(report.violations.contains_key(&rule), "{rule:?} was missed: {report:#?}");
+        Ok(())
+    })
+}

@@ -1,0 +1,179 @@
+//! For every rule, the record that a cluster which broke it would have left.
+
+use outside::{
+    check::Rule::{self, *},
+    event::{Answer, Ask, Command, Event, Purpose, Submit},
+};
+use serde_json::{Value, json};
+
+const HEADER_BYTES: usize = 361;
+/// Places in a header.
+const PRE_ROOT: usize = 92;
+const SIGNATURE: usize = 297;
+/// Places in a proof server's answer.
+const ROOT: usize = 12;
+const STALE: usize = 44;
+const FIRST_BALANCE_END: usize = 64;
+
+pub struct Record {
+    pub story: Vec<Event>,
+    pub asks: Vec<Ask>,
+}
+
+type Tamper = fn(&mut Record) -> Option<()>;
+
+pub fn all() -> Vec<(Rule, Tamper)> {
+    vec![
+        (SavedBatchLost, |record| record.saved().map(|submit| submit.id += 5_000_000)),
+        (RejectedBatchApplied, |record| record.saved().map(|it| it.answer = rejected("fenced"))),
+        (RejectedBatchApplied, |record| {
+            let Submit { id, mut span, .. } = *record.saved()?;
+            span.began += 1;
+            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            Some(())
+        }),
+        (OutOfTurn, |record| record.saved().map(|submit| submit.after += 1)),
+        (SavedIdCalledRejected, |record| {
+            let Submit { id, mut span, .. } = *record.saved()?;
+            span.began = span.ended + 1;
+            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            Some(())
+        }),
+        (SavedWithOtherRows, |record| {
+            let mut again = record.saved()?.clone();
+            again.rows.rows.pop();
+            record.story.push(Event::Submit(again));
+            Some(())
+        }),
+        (FalseReason, |record| record.rejected("overdraft").map(|it| it.rows.rows.clear())),
+        (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
+        (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
+        (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
+        (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
+        (BrokenLink, |record| record.forge_genesis(PRE_ROOT)),
+        (HeaderMissing, |record| {
+            let mut header = record.history()?[..HEADER_BYTES].to_vec();
+            header[40] = 1;
+            record.story.push(Event::Head { hub: "relay-1".into(), at: 0, header });
+            Some(())
+        }),
+        (WrongDelta, |record| {
+            record.story.iter_mut().find_map(|event| match event {
+                Event::Sample(sample) => sample.blind.last_mut().map(|byte| *byte ^= 1),
+                _ => None,
+            })
+        }),
+        (BadCosignature, |record| {
+            record.story.iter_mut().rev().find_map(|event| {
+                let Event::Attested { json, .. } = event else { return None };
+                let first = json.find("52424301")?;
+                json.replace_range(first + 290..first + 298, "00000000");
+                Some(())
+            })
+        }),
+        (NodeHalted, |record| record.print(is_status, "/nodes/0/state", json!("halted"))),
+        (NodeHoldsAnotherRoot, |record| record.print(is_status, "/nodes/0/batch", json!(1))),
+        (WrongProof, |record| record.fresh().map(|ask| ask.body[FIRST_BALANCE_END] ^= 1)),
+        (WrongProof, |record| record.fresh().map(|ask| ask.body[ROOT] ^= 1)),
+        (WrongProof, |record| record.fresh()?.body.last_mut().map(|byte| *byte ^= 1)),
+        (WrongProof, |record| record.fresh().map(|ask| ask.batch = Some(1_000_000))),
+        (OldAnswerCalledFresh, |record| {
+            let late = record.asks.last()?.span;
+            record.fresh().map(|ask| ask.span = late)
+        }),
+        (RootInWindowCalledTooOld, |record| {
+            record.fresh().map(|ask| (ask.batch, ask.status) = (Some(1), Some(410)))
+        }),
+        (PinnedBatchCalledTooOld, |record| {
+            record.asks.last_mut().map(|ask| (ask.batch, ask.status) = (Some(0), Some(410)))
+        }),
+        (GoodRequestRefused, |record| record.fresh().map(|ask| ask.status = Some(500))),
+        (NoRecovery, |record| record.asks.last_mut().map(|ask| ask.body[STALE] = 1)),
+        (NoRecovery, |record| {
+            record.story.retain(|event| !matches!(event, Event::History { .. }));
+            Some(())
+        }),
+        (WrongReceipt, |record| record.print(is_receipt, "/balance", json!("1"))),
+        (WrongReceipt, |record| record.print(is_receipt, "/cosignatures", json!([]))),
+        (SpoolBroken, |record| {
+            let drain = record.command(|it| matches!(it, Purpose::Drain { .. }))?;
+            drain.purpose = Purpose::Drain { last_id: 5_000_000 };
+            Some(())
+        }),
+        (WrongPin, |record| record.print(|it| matches!(it, Purpose::Pin(_)), "/root", json!(""))),
+        (WrongTotals, |record| {
+            record.print(|it| matches!(it, Purpose::Totals(_)), "/totals/0/total", json!("1"))
+        }),
+        (WrongBackup, |record| record.print(|it| it == Purpose::Backup, "/entries", json!(1))),
+        (WrongReconciliation, |record| {
+            record.print(|it| matches!(it, Purpose::Reconcile { .. }), "/wrong_balance", json!(0))
+        }),
+    ]
+}
+
+fn rejected(code: &str) -> Answer {
+    Answer::Rejected { code: code.into(), row: None }
+}
+
+fn is_status(purpose: Purpose) -> bool {
+    purpose == Purpose::Status
+}
+
+fn is_receipt(purpose: Purpose) -> bool {
+    matches!(purpose, Purpose::Prove(_))
+}
+
+impl Record {
+    fn submit(&mut self, fits: impl Fn(&Answer) -> bool) -> Option<&mut Submit> {
+        self.story.iter_mut().find_map(|event| match event {
+            Event::Submit(submit) if fits(&submit.answer) => Some(submit),
+            _ => None,
+        })
+    }
+
+    fn saved(&mut self) -> Option<&mut Submit> {
+        self.submit(|answer| matches!(answer, Answer::Saved { .. }))
+    }
+
+    fn rejected(&mut self, reason: &str) -> Option<&mut Submit> {
+        self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
+    }
+
+    /// The first fresh answer at the newest root.
+    fn fresh(&mut self) -> Option<&mut Ask> {
+        let is_fresh = |ask: &Ask| ask.status == Some(200) && ask.body[STALE] == 0;
+        self.asks.iter_mut().find(|ask| ask.batch.is_none() && is_fresh(ask))
+    }
+
+    fn history(&mut self) -> Option<&mut Vec<u8>> {
+        self.story.iter_mut().rev().find_map(|event| match event {
+            Event::History { headers, .. } => Some(headers),
+            _ => None,
+        })
+    }
+
+    /// Puts a genesis header with one bit flipped before every true one.
+    fn forge_genesis(&mut self, place: usize) -> Option<()> {
+        let mut header = self.history()?[..HEADER_BYTES].to_vec();
+        header[place] ^= 1;
+        self.story.insert(1, Event::Head { hub: "relay-1".into(), at: 0, header });
+        Some(())
+    }
+
+    /// The last such command that gave an answer.
+    fn command(&mut self, fits: fn(Purpose) -> bool) -> Option<&mut Command> {
+        self.story.iter_mut().rev().find_map(|event| match event {
+            Event::Command(it) if fits(it.purpose) && it.output.contains("\"root\"") => Some(it),
+            _ => None,
+        })
+    }
+
+    /// Has a command print another value in one field.
+    fn print(&mut self, fits: fn(Purpose) -> bool, field: &str, value: Value) -> Option<()> {
+        let command = self.command(fits)?;
+        let mut json: Value = serde_json::from_str(&command.output).ok()?;
+        *json.pointer_mut(field)? = value;
+        command.output = json.to_string();
+        Some(())
+    }
+}
