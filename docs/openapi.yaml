@@ -524,6 +524,7 @@ components:
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
+        relayed: {type: boolean, description: Whether it knows that a relay has followed this ledger.}
         sent_bytes: {$ref: "#/components/schemas/Count", description: "To other members, since it started."}
         timings:
           type: array

@@ -23,6 +23,9 @@ pub struct Status {
     /// Whether somebody has vouched, since it started, that its history is not an old one.
     #[serde(default = "is_taken_as_witnessed")]
     pub witnessed: bool,
+    /// Whether it knows that a relay has followed this ledger.
+    #[serde(default)]
+    pub relayed: bool,
     /// To other members, since the node started.
     #[serde(default)]
     pub sent_bytes: u64,
@@ -67,6 +70,7 @@ pub fn status(node: &Node) -> Status {
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed: node.witnesses.have_vouched(),
+        relayed: node.witnesses.is_relayed(),
         sent_bytes: node.transport.vitals().sent_bytes(),
         timings: node.timings.batches(),
     }

@@ -36,6 +36,8 @@ pub struct Witnesses {
     /// Fires once the relays have been asked for their newest header, and none contradicts ours.
     canvassed: CancellationToken,
     has_agreement: AtomicBool,
+    /// Whether [`RELAYED_FILE`] is there.
+    is_relayed: AtomicBool,
     /// The relays that answer do not know this node's key, as after a restore elsewhere.
     is_shut_out: AtomicBool,
 }
@@ -44,6 +46,10 @@ impl Witnesses {
     /// `agrees` if somebody who outlasted this node's stop holds nothing that it lacks.
     pub fn note_agreement(&self, agrees: bool) {
         self.has_agreement.fetch_or(agrees, SeqCst);
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.is_relayed.load(SeqCst)
     }
 
     pub fn have_vouched(&self) -> bool {
@@ -71,12 +77,15 @@ pub async fn canvass(node: &Node) -> Infallible {
     let (witnesses, patience) = (&node.witnesses, Duration::from_millis(node.settings.canvass_ms));
     let disk = node.host.disk.clone();
     let mark = node.host.workers.run(Lane::Disk, move || disk.read(RELAYED_FILE)).await;
-    let mut is_marked = !matches!(mark, Ok(None));
+    witnesses.is_relayed.store(!matches!(mark, Ok(None)), SeqCst);
     // Relays that start together with the ledger are listening by the time it has a leader.
     drop(node.log.status().wait_for(|status| status.leader.is_some()).await);
-    // Nobody is known to have followed this ledger, so there is nobody to wait for.
-    witnesses.note_agreement(!is_marked || node.newest_seal() == Some(0));
-    while !(witnesses.have_vouched() && is_marked) {
+    // An old or empty disk may have forgotten what its peers remember.
+    let was_followed =
+        witnesses.is_relayed() || any_peer(node, patience, |peer| peer.relayed).await;
+    // If nobody is known to have followed this ledger, there is nobody to wait for.
+    witnesses.note_agreement(!was_followed || node.newest_seal() == Some(0));
+    while !(witnesses.have_vouched() && witnesses.is_relayed()) {
         let relays = node.transport.peers(Role::Relay);
         let answers = join_all(relays.iter().map(|relay| newest_seen(relay, patience))).await;
         let is_refusal = |error: &CallError| error.status() == Some(StatusCode::FORBIDDEN);
@@ -95,12 +104,13 @@ pub async fn canvass(node: &Node) -> Infallible {
         witnesses.is_shut_out.store(is_shut_out, SeqCst);
         witnesses.canvassed.cancel();
 
-        if newest.is_some() && !is_marked {
+        if newest.is_some() && !witnesses.is_relayed() {
             let disk = node.host.disk.clone();
             let mark = node.host.workers.run(Lane::Disk, move || disk.replace(RELAYED_FILE, &[]));
-            is_marked = mark.await.is_ok();
+            witnesses.is_relayed.store(mark.await.is_ok(), SeqCst);
         }
-        if !witnesses.have_vouched() && has_witnessed_peer(node, patience).await {
+        let vouches = |peer: Status| peer.witnessed && peer.node.state != State::Halted;
+        if !witnesses.have_vouched() && any_peer(node, patience, vouches).await {
             witnesses.note_agreement(true);
             witnesses.is_shut_out.store(false, SeqCst);
         }
@@ -109,11 +119,10 @@ pub async fn canvass(node: &Node) -> Infallible {
     std::future::pending().await
 }
 
-async fn has_witnessed_peer(node: &Node, patience: Duration) -> bool {
+async fn any_peer(node: &Node, patience: Duration, holds: fn(Status) -> bool) -> bool {
     let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience).json::<Status>();
     let answers: FuturesUnordered<_> = node.transport.peers(Role::Ledger).iter().map(ask).collect();
-    let vouches = |peer: Status| peer.witnessed && peer.node.state != State::Halted;
-    answers.any(|answer| ready(answer.is_ok_and(vouches))).await
+    answers.any(|answer| ready(answer.is_ok_and(holds))).await
 }
 
 /// Waits for [`canvass`], which a node that takes over as leader has long finished.

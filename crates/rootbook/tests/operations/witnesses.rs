@@ -23,9 +23,8 @@ fn forget_seen(site: &Site) {
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
 }
 
-/// It once signed a second header for batch 2 here.
-#[test]
-fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
+/// Everything is stopped, batch 2 was published, and the ledger's disks are back at batch 1.
+fn rolled_back() -> Site {
     let site = followed();
     for name in LEDGERS {
         site.stop(name, Signal::TERM);
@@ -37,12 +36,48 @@ fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
     for name in LEDGERS {
         fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
         site.rename(name, &format!("c/{name}/data"));
-        site.start(name);
     }
     forget_seen(&site);
-    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    site
+}
+
+fn start_at_batch_1(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| site.start(name));
+    names.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+}
+
+#[track_caller]
+fn assert_signs_nothing(site: &Site) {
     let line = "submit -c c - --id 9 --timeout 3 --json";
     site.shell.pipe("account,asset,change\neve,BTC,9\n", line).json(2);
+}
+
+/// A backup read the old disks' newest header and showed it back, which once passed for a witness.
+#[test]
+fn a_command_that_reads_the_feed_is_no_witness() {
+    let site = rolled_back();
+    start_at_batch_1(&site, &LEDGERS);
+    site.shell.run("backup -c c backup").succeeds();
+    assert_signs_nothing(&site);
+}
+
+/// It knew of no relay that had followed, and once vouched for the others on that ground.
+#[test]
+fn a_node_with_an_empty_disk_or_one_from_before_any_relay_is_no_witness() {
+    for forgotten in ["data", "data/relayed"] {
+        let site = rolled_back();
+        site.rename(&format!("c/ledger-3/{forgotten}"), "forgotten");
+        start_at_batch_1(&site, &LEDGERS);
+        assert_signs_nothing(&site);
+    }
+}
+
+/// It once signed a second header for batch 2 here.
+#[test]
+fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
+    let site = rolled_back();
+    start_at_batch_1(&site, &LEDGERS);
+    assert_signs_nothing(&site);
 
     site.start("relay-1");
     eventually("the ledger halts", || site.status().iter().any(|node| node["state"] == "halted"));
