@@ -112,7 +112,9 @@ def _check_endorsements(
         message, key, signature = encoded[:100], encoded[68:100], encoded[100:]
         require(message == subject + key, "an endorsement is of another header or other totals")
         require(signature_holds(key, message, signature), "an endorsement is forged")
-        if (auditor := trust.auditor_at(key, stated.batch)) and auditor.is_open:
+        # Nothing dates an endorsement, so a revoked key could vouch for any sums of old batches.
+        auditor = trust.auditor_at(key, stated.batch)
+        if auditor and auditor.is_open and auditor.last_batch is None:
             endorsers.append(auditor)
     for requirement in (*trust.requirements, _AN_OPEN_AUDITOR):
         if requirement.open_only:

@@ -144,6 +144,16 @@ fn cases() -> Vec<Case> {
     let repeated = Err(TooFewEndorsers { needed: 2, found: 1 });
     cases.push(("two endorsers demanded", strict.clone(), endorsed_by([1, 2]), Ok(owed)));
     cases.push(("one endorser twice", strict, endorsed_by([1, 1]), repeated));
+
+    // The header and its cosignatures are public, so the thief of one key once needed nothing more.
+    let mut revoked = trust.clone();
+    revoked.auditors[0].last_batch = Some(9);
+    let by_thief = changed(&endorsed, &|it| {
+        understate(it);
+        it.endorsements = vec![Endorsement::new(&header, &it.totals, &key(1))];
+    });
+    let unendorsed = Err(TooFewEndorsers { needed: 1, found: 0 });
+    cases.push(("endorsed under a revoked key", revoked, by_thief, unendorsed));
     cases
 }
 
