@@ -46,7 +46,8 @@ saved. Both would have been silent.
 So the submitter keeps no position. Whatever is in the folder is sent, and moves to `saved/` only when the ledger
 says `saved`, which for a repeat means that it compared the rows. The move needs no sync, since losing it only
 repeats a submit. It also keeps the folder small, so polling every 5 ms costs next to nothing, and works on network
-file systems where notifications do not. Only files at or below the genesis id are put away on trust.
+file systems where notifications do not. Only files at or below the genesis id are put away on trust, and
+[only until the first batch is saved](assumptions.md).
 
 A pipeline holds eight batches. On any trouble all of it is dropped and begun again from the oldest file, which is
 simpler than repairing it and costs at most eight repeats.

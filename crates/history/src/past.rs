@@ -2,13 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use rootbook_client::status::status;
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_host::{Host, MemoryDisk, Workers};
 use rootbook_protocol::{Header, SignedHeader};
-use rootbook_wire::{Peer, Transport};
+use rootbook_wire::{NodeStatus, Peer, State, Transport};
+use tokio::time::sleep;
 
 use crate::{Catalog, Front, Rebuild};
+
+/// Time enough for a batch that has closed to be published, even across a change of leader.
+const PUBLISHING: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum PastError {
@@ -79,8 +85,21 @@ impl Past {
         Self { workers: host.workers.clone(), transport, trust, feed }
     }
 
+    /// The newest batch that any node holds, since any one source may be cut off.
     pub async fn newest(&self) -> Result<Header, PastError> {
-        Ok(*self.feed.head().await.map_err(|error| PastError::of(0, error))?.header())
+        Ok(self.survey().await?.0)
+    }
+
+    /// Also whether any node is in touch with the ledger.
+    async fn survey(&self) -> Result<(Header, bool), PastError> {
+        let cluster = status(&self.transport).await;
+        let is_in_touch = |node: &NodeStatus| node.state == State::Ready && !node.role.is_auditor();
+        let header = match cluster.batch {
+            Some(batch) => self.header(batch).await?.header,
+            // A halted node has no position, but may still serve its archive.
+            None => *self.feed.head().await.map_err(|error| PastError::of(0, error))?.header(),
+        };
+        Ok((header, cluster.nodes.iter().any(is_in_touch)))
     }
 
     /// Every header is kept for ever.
@@ -98,7 +117,20 @@ impl Past {
     /// The batch that was in force at an instant: the last that closed before it.
     pub async fn before(&self, time_ms: u64) -> Result<Header, PastError> {
         let is_before = |header: &Header| header.time_ms < time_ms;
-        let found = self.last_where(0, self.newest().await?, is_before).await?;
+        let mut newest = self.newest().await?;
+        // No later header shows this one to be the last, so another may still be on its way.
+        if is_before(&newest) {
+            sleep(PUBLISHING).await;
+            let is_in_touch;
+            (newest, is_in_touch) = self.survey().await?;
+            if is_before(&newest) && !is_in_touch {
+                return Err(PastError::Unavailable(format!(
+                    "no node is in touch with the ledger, so batch {} may not be the last before that time",
+                    newest.batch
+                )));
+            }
+        }
+        let found = self.last_where(0, newest, is_before).await?;
         found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))
     }
 

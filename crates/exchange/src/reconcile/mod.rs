@@ -14,28 +14,22 @@ mod tape;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
-use rootbook_client::status::status;
 use rootbook_history::{Past, Rebuild};
 use rootbook_host::Threads;
 use rootbook_protocol::{Account, Amount, Asset, Crown, Header, Path, Root, Secret, Subtree};
 use rootbook_store::SubtreeHasher;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
 
 use self::compare::Comparison;
 use self::naming::Findings;
 pub use self::source::DumpFile;
 use self::tape::{Lined, Recorder, Tape};
 use crate::Exchange;
-
-const FEED_PATIENCE: Duration = Duration::from_secs(5);
-const FEED_POLL: Duration = Duration::from_millis(20);
 
 /// The batch that a dump is of.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +80,6 @@ impl Exchange {
     pub async fn reconcile(&self, dump: DumpFile, at: At, loading: Loading) -> Result<Reconciled> {
         let trust = watch::channel(Arc::new(self.cluster.trust()?)).1;
         let past = Past::new(Arc::new(Threads::new(0)?), self.transport.clone(), trust);
-        self.wait_for_feed(&past).await;
         let batch = match at {
             At::Id(id) => past.with_id(id).await?.batch,
             At::Batch(batch) => batch,
@@ -94,17 +87,6 @@ impl Exchange {
         };
         let (rebuild, secret) = (past.rebuild(batch).await?, self.cluster.secret()?);
         spawn_blocking(move || Reconciled::new(dump, secret, rebuild, loading)).await?
-    }
-
-    /// Relays are a little behind the ledger, and the dump may be of a batch that was just saved.
-    async fn wait_for_feed(&self, past: &Past) {
-        let published = status(&self.transport).await.batch.unwrap_or(0);
-        let caught_up = async {
-            while past.newest().await.is_ok_and(|newest| newest.batch < published) {
-                sleep(FEED_POLL).await;
-            }
-        };
-        let _older_batches_still_work = timeout(FEED_PATIENCE, caught_up).await;
     }
 }
 

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
-use rootbook_books::{BatchFile, DecimalMark, Input, read_batch};
+use futures::future::BoxFuture;
+use rootbook_books::{BatchFile, Input, read_batch};
+use rootbook_client::status::status;
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_protocol::{Encoded, Root, SignedHeader};
-use rootbook_wire::Role;
+use rootbook_protocol::Root;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
+use super::trim::trim;
 use super::{Name, Spool, Stop};
 use crate::Exchange;
 
@@ -30,6 +31,7 @@ const WRITER_GRACE: Duration = Duration::from_secs(3);
 const STOPPED_RETRY: Duration = Duration::from_secs(10);
 /// How long an outage lasts before it is reported, and between reports.
 const PATIENCE: Duration = Duration::from_secs(10);
+const TRIM_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Until {
@@ -60,20 +62,41 @@ pub struct Drain {
     pub until: Until,
     /// Delete each saved batch, where it would otherwise stay in `saved/`.
     pub delete: bool,
-    pub decimal_mark: Option<DecimalMark>,
 }
 
 impl Drain {
     /// Returns the stop that ended it, if one did. It may be dropped or killed at any instant.
-    pub async fn run(self, mut tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
+    pub async fn run(self, tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
         let _only_submitter = self.spool.lock()?;
+        let trimming = async {
+            loop {
+                self.trim().await;
+                sleep(TRIM_PERIOD).await;
+            }
+        };
+        let stop = tokio::select! {
+            stop = self.submit_all(tell) => stop?,
+            never = trimming => never,
+        };
+        self.trim().await;
+        Ok(stop)
+    }
+
+    async fn trim(&self) {
+        let saved = self.spool.saved();
+        if let Ok(Err(error)) = spawn_blocking(move || trim(&saved)).await {
+            tracing::warn!(%error, "cannot trim the spool's saved batches");
+        }
+    }
+
+    async fn submit_all(&self, mut tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
         let exchange = Exchange::with_patience(&self.cluster, PATIENCE)?;
         let mut run = Run {
             max_rows: exchange.cluster.max_rows()?,
-            drain: &self,
+            drain: self,
             exchange,
             tell: &mut tell,
-            genesis_id: None,
+            genesis: Genesis::Unknown,
             ignored: BTreeSet::new(),
             may_be_flagged: true,
         };
@@ -105,6 +128,21 @@ enum Break {
     Stopped(Stop, Stamp),
 }
 
+/// Old ids are passed over only while going live. Later they are a fault, such as a writer whose
+/// ids have begun again, and no batch of that may vanish.
+#[derive(Clone, Copy)]
+enum Genesis {
+    Unknown,
+    IsNewest { id: u64 },
+    Passed,
+}
+
+impl Genesis {
+    fn includes(self, name: &Name) -> bool {
+        matches!(self, Self::IsNewest { id } if name.id <= id)
+    }
+}
+
 struct Sent {
     name: Name,
     stamp: Stamp,
@@ -117,8 +155,7 @@ struct Run<'a> {
     exchange: Exchange,
     tell: &'a mut (dyn FnMut(Event) + Send),
     max_rows: u32,
-    /// Asked for only once the ledger calls a file too old.
-    genesis_id: Option<u64>,
+    genesis: Genesis,
     ignored: BTreeSet<String>,
     may_be_flagged: bool,
 }
@@ -137,8 +174,12 @@ impl Run<'_> {
                 && sent.back().is_none_or(|last| last.name.id == name.after)
             {
                 let stamp = self.drain.spool.stamp(&name);
-                if self.genesis_id.is_some_and(|genesis_id| name.id <= genesis_id) {
+                if self.is_in_genesis(&name).await {
                     self.put_away(&name)?;
+                    // Once a later batch is saved, a power cut must not bring these back.
+                    if waiting.iter().nth(1).is_none_or(|next| !self.genesis.includes(next)) {
+                        self.drain.spool.sync()?;
+                    }
                     (self.tell)(Event::InGenesis { file: &name });
                 } else {
                     match self.send(&name, stamp, waiting.iter().nth(1)).await? {
@@ -180,7 +221,7 @@ impl Run<'_> {
         if let Some(other) = next.filter(|next| next.id == name.id) {
             return Ok(Err(Stop::SameId { file: name.clone(), other: other.clone() }));
         }
-        let (spool, mark) = (self.drain.spool.clone(), self.drain.decimal_mark);
+        let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
         let (file, max_rows) = (name.clone(), self.max_rows);
         let read = spawn_blocking(move || {
             let input = Input::from_stream(Cursor::new(spool.read(&file)?));
@@ -196,6 +237,9 @@ impl Run<'_> {
     /// `None` if the pipeline goes on.
     async fn settle(&mut self, sent: Sent, outcome: Outcome) -> Result<Option<Break>> {
         let file = sent.name;
+        if let Outcome::Saved { .. } = outcome {
+            self.genesis = Genesis::Passed;
+        }
         let stop = match outcome {
             // It stays, so that the ledger compares what it holds now with what was saved.
             Outcome::Saved { .. } if self.drain.spool.stamp(&file) != sent.stamp => None,
@@ -206,21 +250,11 @@ impl Run<'_> {
                 return Ok(None);
             }
             Outcome::Unknown { cause } => {
-                (self.tell)(Event::Outage { cause: &cause });
-                // A restore may have replaced the exchange's key, which no open transport takes up.
-                if let Ok(reopened) = Exchange::with_patience(&self.drain.cluster, PATIENCE) {
-                    self.exchange = reopened;
-                }
+                self.note_outage(&cause);
                 None
             }
             // These are about an attempt, perhaps one of an earlier run, and not about the batch.
             Outcome::Rejected(Reason::Fenced | Reason::AfterRejected { .. }) => None,
-            Outcome::Rejected(
-                Reason::IdTooLow { .. } | Reason::SavedWithOtherRows { batch: 0 },
-            ) if self.genesis_id.is_none() => {
-                self.learn_genesis_id().await;
-                None
-            }
             Outcome::Rejected(Reason::NotAfter { after, last_id }) => Some(match after > last_id {
                 true => Stop::Missing { file, last_id },
                 false => Stop::Overtaken { file, last_id },
@@ -232,19 +266,31 @@ impl Run<'_> {
         Ok(Some(stop.map_or(Break::StartAgain, |stop| Break::Stopped(stop, sent.stamp))))
     }
 
-    async fn learn_genesis_id(&mut self) {
-        let ask = |node: rootbook_wire::Peer| async move {
-            let header = node.get("/v1/headers?from=0&count=1").bytes(SignedHeader::BYTES).await?;
-            anyhow::Ok(SignedHeader::decode(&header)?.header.id)
-        };
-        let nodes = self.exchange.transport.peers(Role::Ledger);
-        match select_ok(nodes.into_iter().map(ask).map(FutureExt::boxed)).await {
-            Ok((id, _)) => self.genesis_id = Some(id),
-            Err(error) => {
-                (self.tell)(Event::Outage { cause: &error.to_string() });
-                sleep(STOPPED_RETRY).await;
+    fn note_outage(&mut self, cause: &str) {
+        (self.tell)(Event::Outage { cause });
+        // A restore may have replaced the exchange's key, which no open transport takes up.
+        if let Ok(reopened) = Exchange::with_patience(&self.drain.cluster, PATIENCE) {
+            self.exchange = reopened;
+        }
+    }
+
+    /// The first call waits for a leader.
+    async fn is_in_genesis(&mut self, name: &Name) -> bool {
+        let mut since = Instant::now();
+        while let Genesis::Unknown = self.genesis {
+            let nodes = status(&self.exchange.transport).await.nodes;
+            let leaders = nodes.iter().filter(|node| node.leader);
+            match leaders.filter_map(|leader| leader.batch.zip(leader.id)).max() {
+                Some((0, id)) => self.genesis = Genesis::IsNewest { id },
+                Some(_) => self.genesis = Genesis::Passed,
+                None if since.elapsed() < PATIENCE => sleep(STOPPED_POLL).await,
+                None => {
+                    self.note_outage("no ledger node leads");
+                    since = Instant::now();
+                }
             }
         }
+        self.genesis.includes(name)
     }
 
     /// A file may be unfinished because it is being written, or missing because it arrived during

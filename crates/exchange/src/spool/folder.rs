@@ -1,9 +1,9 @@
 //! The files of a spool: adding, listing, reading and putting away.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +15,9 @@ use super::{Name, Stop};
 const SAVED: &str = "saved";
 const STOPPED: &str = "STOPPED";
 const LOCK: &str = ".lock";
+/// Batches name accounts. The submitter may be another user, so the group is left to the umask.
+const FILE_MODE: u32 = 0o660;
+const FOLDER_MODE: u32 = 0o770;
 /// A million of the longest rows take a fifth of this.
 pub const MOST_BATCH_MIB: u64 = 1024;
 /// Room for a digest and a path.
@@ -40,7 +43,7 @@ impl Spool {
     /// Makes the folder if it is missing.
     pub fn create(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        fs::create_dir_all(path).with_context(|| format!("cannot make {}", path.display()))?;
+        make_folder(path).with_context(|| format!("cannot make {}", path.display()))?;
         Self::open(path)
     }
 
@@ -75,23 +78,31 @@ impl Spool {
             self.write(&file, contents)?;
             // A crash here leaves a batch that is not whole, and so is never sent.
             self.write(&checksum_file, checksum.as_bytes())?;
-            File::open(&self.0)?.sync_all()
+            self.sync()
         };
         write().with_context(|| format!("cannot write {}", self.0.join(&file).display()))
     }
 
     fn write(&self, file: &str, contents: &[u8]) -> io::Result<()> {
-        // Unlike a temporary file's, its mode follows the umask: the submitter may be another user.
-        let mut draft = tempfile::Builder::new().make_in(&self.0, |path| File::create_new(path))?;
+        let mode = Permissions::from_mode(FILE_MODE);
+        let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(&self.0)?;
         draft.write_all(contents)?;
         draft.as_file().sync_all()?;
         Ok(draft.persist(self.0.join(file)).map(drop)?)
     }
 
+    pub(super) fn sync(&self) -> io::Result<()> {
+        File::open(&self.0)?.sync_all()
+    }
+
+    pub(super) fn saved(&self) -> PathBuf {
+        self.0.join(SAVED)
+    }
+
     /// Keeps other submitters out until the file is closed.
     pub(super) fn lock(&self) -> Result<File> {
         let path = self.0.join(LOCK);
-        let file = fs::create_dir_all(self.0.join(SAVED)).and_then(|()| File::create(&path));
+        let file = make_folder(&self.saved()).and_then(|()| File::create(&path));
         let file = file.with_context(|| format!("cannot write in {}", self.0.display()))?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => {
@@ -158,7 +169,7 @@ impl Spool {
 
     /// Also looks in `saved/`, because a crash can come between the moves of a batch's two files.
     fn read_file(&self, name: &Name, file: &str, most_bytes: u64) -> Result<Option<Vec<u8>>, Stop> {
-        for path in [self.0.join(file), self.0.join(SAVED).join(file)] {
+        for path in [self.0.join(file), self.saved().join(file)] {
             let mut contents = Vec::new();
             match File::open(path).and_then(|file| file.take(most_bytes).read_to_end(&mut contents))
             {
@@ -175,8 +186,8 @@ impl Spool {
 
     /// Moves a batch to `saved/`. Nothing is synced: if the move is lost, it is only sent again.
     pub(super) fn put_away(&self, name: &Name) -> Result<()> {
-        let saved = self.0.join(SAVED);
-        let moved = fs::create_dir_all(&saved).and_then(|()| {
+        let saved = self.saved();
+        let moved = make_folder(&saved).and_then(|()| {
             let put_away = |file| if_present(fs::rename(self.0.join(file), saved.join(file)));
             name.files().iter().try_for_each(put_away)
         });
@@ -185,7 +196,7 @@ impl Spool {
 
     /// Deletes a batch that has been put away.
     pub(super) fn delete(&self, name: &Name) -> Result<()> {
-        remove(&self.0.join(SAVED), name)
+        remove(&self.saved(), name)
     }
 
     /// Writes or removes `STOPPED`. A full disk must not end the submitter, which can empty it.
@@ -200,11 +211,23 @@ impl Spool {
     }
 }
 
+/// Durably, with any parent that is missing: a synced file is lost with a folder that is not.
+fn make_folder(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let path = std::path::absolute(path)?;
+    let parent = path.parent().expect("the root is a folder");
+    make_folder(parent)?;
+    DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(&path)?;
+    File::open(parent)?.sync_all()
+}
+
 fn remove(folder: &Path, name: &Name) -> Result<()> {
     let remove = |file| if_present(fs::remove_file(folder.join(file)));
     name.files().iter().try_for_each(remove).with_context(|| format!("cannot delete {name}"))
 }
 
-fn if_present(result: io::Result<()>) -> io::Result<()> {
+pub(super) fn if_present(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! 42.csv   42.csv.sha256                        id 42, which follows 41
 //! 57.after-42.jsonl   57.after-42.jsonl.sha256  id 57, which follows 42
+//! 58.comma.csv   58.comma.csv.sha256            its amounts have decimal commas
 //! saved/                                        those that the ledger has
 //! STOPPED                                       there while the submitter needs help, and says why
 //! ```
@@ -15,6 +16,7 @@ mod drain;
 mod folder;
 mod name;
 mod stop;
+mod trim;
 
 pub use drain::{Drain, Event, Until};
 pub use folder::{MOST_BATCH_MIB, Spool};

@@ -59,12 +59,13 @@ pub fn recover(
 
 fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> Orders {
     let (read, is_twice) = match note::read(disk, ORDERS) {
-        Found::Missing => return Orders::new(),
+        // The first start saves an empty list, so that later a missing one is known to be lost.
+        Found::Missing if on_disk.is_empty() => (Some(Vec::new()), false),
         Found::Sound { contents, is_twice } => (serde_json::from_slice(&contents).ok(), is_twice),
-        Found::Damaged => (None, false),
+        Found::Missing | Found::Damaged => (None, false),
     };
     let orders: Vec<Order> = read.unwrap_or_else(|| {
-        tracing::error!("the orders to pin are damaged, so every pin is kept until it is unpinned");
+        tracing::error!("the orders to pin are lost, so every pin is kept until it is unpinned");
         // Any real order that another server remembers outranks these.
         on_disk
             .into_iter()

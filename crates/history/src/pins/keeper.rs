@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ pub struct Keeper {
     wanted: Mutex<BTreeMap<u64, u64>>,
     /// Those of them that the archive cannot make, which only another server can bring back.
     lost: Mutex<BTreeSet<u64>>,
+    /// No pin ends before the others have been asked: it may have been extended meanwhile.
+    has_asked_for_orders: AtomicBool,
 }
 
 impl Keeper {
@@ -67,6 +70,7 @@ impl Keeper {
             failing,
             wanted,
             lost,
+            has_asked_for_orders: AtomicBool::new(false),
         }
     }
 
@@ -90,9 +94,11 @@ impl Keeper {
                 // Either clock may jump ahead, and it takes both to end a pin.
                 let now_ms = newest.time_ms.min(self.clock.unix_ms());
                 let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
+                let may_expire = self.has_asked_for_orders.load(Acquire);
                 self.want(&schedule, now_ms).await;
                 match advanced {
-                    Ok(()) => self.expire(now_ms).await,
+                    Ok(()) if may_expire => self.expire(now_ms).await,
+                    Ok(()) => {}
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
                 }
             }
@@ -124,9 +130,7 @@ impl Keeper {
                     continue;
                 }
             };
-            if promised_ms > 0 {
-                pin.promise(promised_ms);
-            }
+            pin.promise(promised_ms);
         }
     }
 
@@ -193,6 +197,7 @@ impl Keeper {
             if let Err(error) = self.pins.take_orders(orders).await {
                 tracing::warn!(%error, "cannot save the orders to pin");
             }
+            self.has_asked_for_orders.store(true, Release);
             let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();
             self.lost.lock().retain(|batch| wanted.contains(batch));
             for batch in wanted.into_iter().filter(|&batch| self.pins.get(batch).is_none()) {

@@ -139,7 +139,7 @@ impl Pin {
 
     pub(super) fn promise(&self, until_ms: u64) {
         let mut state = self.state();
-        if state.promised_ms != until_ms {
+        if state.promised_ms < until_ms {
             (state.promised_ms, state.is_saved) = (until_ms, false);
         }
     }

@@ -63,6 +63,7 @@ impl Add {
         let format = if batch.is_json_lines { Format::JsonLines } else { Format::Csv };
         let after = self.after.unwrap_or(self.id.saturating_sub(1));
         let name = Name::new(self.id, after, format).context("--id must be above --after")?;
+        let name = name.with_decimal_mark(self.notation.mark());
         let spool = spool::Spool::create(&self.spool)?;
         if self.replace { spool.replace(&name, &contents) } else { spool.add(&name, &contents) }?;
 
@@ -82,8 +83,6 @@ pub struct Submitter {
     /// Delete each batch once it is saved [default: move it to saved/ in the spool]
     #[arg(long)]
     delete: bool,
-    #[command(flatten)]
-    notation: NotationFlag,
 }
 
 impl Submitter {
@@ -94,7 +93,6 @@ impl Submitter {
             spool: spool::Spool::open(&self.spool)?,
             until,
             delete: self.delete,
-            decimal_mark: self.notation.mark(),
         };
         let (mut saved, mut newest) = (0, None);
         let say = |line: String| _ = (!output.json).then(|| output.print((), line));

@@ -1,13 +1,14 @@
 //! A regulator asks about batches that have left the latest roots.
 
 use std::fs;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::shell::{Running, Shell, eventually};
+use crate::shell::{Running, Shell, eventually, own_ports};
 
 /// A window of three roots, so that a batch is old after three more and not a hundred.
 const FORGETFUL: &str = "
@@ -289,4 +290,127 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
             .pipe(&statement.to_string(), "verify - --trust c/trust.json")
             .fails_with("does not hold");
     }
+}
+
+fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
+    pins(shell).iter().find(|pin| pin["batch"] == batch)?["until_ms"].as_u64()
+}
+
+/// Once it returns, the server has been through its pins at least twice.
+fn pin_next(shell: &Shell, id: u64) {
+    submit(shell, id..=id);
+    shell.run(&format!("pin -c c --batch {id}")).succeeds();
+}
+
+/// Only damaged orders were once taken for lost. With none, the pin was deleted at the next start.
+#[test]
+fn a_pin_outlives_the_loss_of_the_orders_and_a_shorter_schedule() {
+    let shell = cluster(1, "--auditors 0");
+    let _ledger = start(&shell, "ledger-1");
+    let server = start(&shell, "prover-1");
+    pin_next(&shell, 1);
+    server.stop(Signal::TERM);
+    for copy in ["orders", "orders.copy"] {
+        fs::remove_file(shell.path(&format!("c/prover-1/data/pins/{copy}"))).unwrap();
+    }
+    let server = start(&shell, "prover-1");
+    pin_next(&shell, 2);
+    assert!(until_ms(&shell, 1).is_some(), "the ordered pin has gone");
+
+    shell.run("unpin -c c --batch 0").succeeds();
+    let promised = until_ms(&shell, 0);
+    server.stop(Signal::TERM);
+    configure(&shell, "prover-1", "settings.pins.keep_ms = 86_400_000");
+    let _server = start(&shell, "prover-1");
+    pin_next(&shell, 3);
+    assert_eq!(until_ms(&shell, 0), promised);
+}
+
+/// It once deleted its range, of which it had the only copy, and then heard of the order.
+#[test]
+fn a_server_that_was_down_hears_that_a_pin_was_extended_before_it_ends_it() {
+    let shell = cluster(2, "--auditors 0 --prover-ranges 2");
+    let _ledger = start(&shell, "ledger-1");
+    let [first, second] = ["prover-1", "prover-2"].map(|node| start(&shell, node));
+    submit(&shell, 1..=1);
+    let ends_ms = shell.run("pin -c c --batch 1 --keep 3s --json").json(0)["until_ms"].clone();
+    second.stop(Signal::TERM);
+    let _covers_one_range = shell.start("pin -c c --batch 1");
+    eventually("the order is taken", || until_ms(&shell, 1) > ends_ms.as_u64());
+    sleep(Duration::from_secs(3));
+    submit(&shell, 2..=2);
+
+    // The server that knows is slow to answer.
+    let slice = shell.path("c/prover-2/data/pins/1.002.slice");
+    let held = fs::File::open(slice).unwrap();
+    first.signal(Signal::STOP);
+    let _second = shell.start("node c/prover-2");
+    sleep(Duration::from_secs(1));
+    first.signal(Signal::CONT);
+    pin_next(&shell, 3);
+    assert_eq!(held.metadata().unwrap().nlink(), 1, "the slice was deleted");
+}
+
+/// The first relay's newest batch was once taken for the ledger's, however far behind it was.
+#[test]
+fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
+    let shell = Shell::with_cluster("--ledgers 1 --relays 1 --provers 1 --auditors 0");
+    let (ledger, relay) = (start(&shell, "ledger-1"), start(&shell, "relay-1"));
+    submit(&shell, 1..=1);
+    shell.wait_for_node("relay-1", "ready", Some(1));
+    relay.stop(Signal::TERM);
+    submit(&shell, 2..=2);
+    let mut roster: toml::Table = shell.read("c/relay-1/roster.toml").parse().unwrap();
+    for member in roster["members"].as_array_mut().unwrap() {
+        if member["name"].as_str() == Some("ledger-1") {
+            member["address"] = format!("127.0.0.1:{}", own_ports()).into();
+        }
+    }
+    shell.write("c/relay-1/roster.toml", roster.to_string());
+    let _relay = shell.start("node c/relay-1");
+    shell.wait_for_node("relay-1", "stale", Some(1));
+
+    let at_now = format!("--at {}", humantime::format_rfc3339(SystemTime::now()));
+    for flags in [&at_now, "--id 2", ""] {
+        assert_eq!(shell.run(&format!("totals -c c {flags} --json")).json(0)["batch"], 2);
+    }
+    drop(ledger);
+    shell.run(&format!("totals -c c {at_now}")).fails_with("in touch with the ledger");
+}
+
+/// Each was once replaced by a plain file, as `/dev/null` would have been.
+#[test]
+fn a_pipe_or_a_link_is_written_through() {
+    let shell = cluster(1, "--auditors 0");
+    let _up = shell.up();
+    let pipe = shell.path("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
+    let reader = std::thread::spawn(move || fs::read_to_string(pipe).unwrap());
+    shell.run("rebuild -c c --out pipe").succeeds();
+    assert!(fs::metadata(shell.path("pipe")).unwrap().file_type().is_fifo());
+    assert_eq!(reader.join().unwrap().lines().count(), 4);
+
+    symlink("list.csv", shell.path("link")).unwrap();
+    for command in ["rebuild -c c", "key -c c --accounts books.csv"] {
+        shell.write("list.csv", "");
+        shell.run(&format!("{command} --out link")).succeeds();
+        assert!(shell.path("link").is_symlink() && !shell.read("list.csv").is_empty());
+    }
+}
+
+/// With fewer files allowed than connections, users once took them all. The server could then
+/// neither save a batch nor read a pin, and it took that for damage.
+#[test]
+fn users_cannot_take_the_files_that_a_server_needs() {
+    const FILES: usize = 512;
+    let port = own_ports();
+    let shell = cluster(1, &format!("--auditors 0 --base-port {port}"));
+    let _ledger = start(&shell, "ledger-1");
+    let _server = shell.start_with_file_limit(FILES, "node c/prover-1");
+    shell.wait_for_node("prover-1", "ready", None);
+    pin_next(&shell, 1);
+
+    let connect = |_| std::net::TcpStream::connect(("127.0.0.1", port + 2)).unwrap();
+    let _idle: Vec<_> = (0..FILES).map(connect).collect();
+    pin_next(&shell, 2);
 }

@@ -92,7 +92,19 @@ impl Shell {
     }
 
     pub fn start(&self, line: &str) -> Running {
-        let mut child = self.command(line).stdin(Stdio::null()).spawn().unwrap();
+        Self::spawn(self.command(line))
+    }
+
+    pub fn start_with_file_limit(&self, files: usize, line: &str) -> Running {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("ulimit -n {files} && exec \"$0\" {line}")]);
+        command.arg(env!("CARGO_BIN_EXE_rootbook")).current_dir(self.0.path());
+        command.stdout(Stdio::piped());
+        Self::spawn(command)
+    }
+
+    fn spawn(mut command: Command) -> Running {
+        let mut child = command.stdin(Stdio::null()).spawn().unwrap();
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(child.stdout.take().unwrap());
         std::thread::spawn(move || stdout.lines().try_for_each(|line| sender.send(line.unwrap())));
@@ -177,9 +189,13 @@ impl Running {
         self.child.try_wait().unwrap().is_none()
     }
 
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     /// Returns the exit code.
     pub fn stop(mut self, signal: Signal) -> Option<i32> {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.signal(signal);
         eventually("the process ends", || !self.is_running());
         self.child.wait().unwrap().code()
     }

@@ -1,6 +1,7 @@
 //! Going live: batches wait in a spool, and each is applied once and in order, whatever is killed.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -165,4 +166,63 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
     assert!(ran.stderr.contains("ignored: batch-10.csv"), "{ran:?}");
     assert_eq!(shell.list("s/saved"), ["1.csv", "1.csv.sha256", "2.jsonl", "2.jsonl.sha256"]);
     assert_eq!(shell.run("prove -c c kim ETH --batch 4").json(0)["balance"], "4");
+}
+
+/// The submitter once read `1.250` by its own flag, and so saved a thousandth of what was checked.
+#[test]
+fn a_batch_is_submitted_with_the_decimal_mark_that_it_was_added_with() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    let rows = "account\tasset\tchange\nkim\tETH\t1.250\n";
+    shell.pipe(rows, "spool add s - --id 1 --decimal-mark comma").succeeds();
+    shell.pipe(rows, "spool add s - --id 2").succeeds();
+    shell.run("spool drain -c c s").succeeds();
+    assert_eq!(shell.run("prove -c c kim ETH --batch 2").json(0)["balance"], "1251.25");
+}
+
+/// A writer whose ids began again once had every batch put away unsent, with no alarm.
+#[test]
+fn an_id_from_before_genesis_is_passed_only_until_the_first_batch_is_saved() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --genesis-id 100"));
+    let _up = shell.up();
+    add(&shell, 100, 99, "kim,ETH,1");
+    add(&shell, 101, 100, "kim,ETH,1");
+    let submitter = shell.start("spool follow -c c s");
+    assert!(submitter.next_line().starts_with("passed: id 100"));
+    assert!(submitter.next_line().starts_with("saved: id 101"));
+
+    add(&shell, 1, 0, "kim,ETH,1");
+    eventually("it stops or goes on", || {
+        shell.path("s/STOPPED").exists() || shell.path("s/saved/1.csv").exists()
+    });
+    assert!(shell.read("s/STOPPED").contains("1.csv: ids must increase"));
+    drop(submitter);
+    assert_eq!(shell.run("spool drain -c c s --json").json(1)["saved"], 0);
+}
+
+#[test]
+fn other_users_cannot_read_a_spool() {
+    let shell = Shell::new();
+    add(&shell, 1, 0, "kim,ETH,1");
+    for path in ["s", "s/1.csv"] {
+        let mode = fs::metadata(shell.path(path)).unwrap().mode();
+        assert_eq!(mode & 0o007, 0, "{path} has mode {mode:o}");
+    }
+}
+
+/// At the design's rate, `saved/` once grew by some 200 GB a day until no batch could be spooled.
+#[test]
+fn the_oldest_saved_batches_go_before_they_fill_the_disk() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    (1..=3).for_each(|id| drop(add(&shell, id, id - 1, "kim,ETH,1")));
+    shell.run("spool drain -c c s").succeeds();
+    shell.write("s/saved/notes.txt", "not a batch");
+    // It has a hole, so it takes no room.
+    let disk = rustix::fs::statvfs(shell.path("s")).unwrap();
+    let huge = fs::File::options().write(true).open(shell.path("s/saved/2.csv")).unwrap();
+    huge.set_len(disk.f_blocks * disk.f_frsize).unwrap();
+
+    shell.run("spool drain -c c s").succeeds();
+    assert_eq!(shell.list("s/saved"), ["3.csv", "3.csv.sha256", "notes.txt"]);
 }

@@ -4,7 +4,7 @@ mod pins;
 mod rebuild;
 mod totals;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -16,7 +16,6 @@ use rootbook_history::{Past, Rebuild as Rebuilding};
 use rootbook_host::Threads;
 use rootbook_protocol::{Header, SigningKey, Trust};
 use rootbook_wire::Transport;
-use tempfile::NamedTempFile;
 use tokio::sync::watch;
 
 pub use self::pins::{Pin, Pins, Unpin};
@@ -111,18 +110,6 @@ fn progress(slices: usize) -> ProgressBar {
     let style = ProgressStyle::with_template("rebuilding slice {pos} of {len} {wide_bar} {eta}");
     let bar = ProgressBar::new(slices as u64).with_style(style.expect("the template is valid"));
     bar.with_finish(indicatif::ProgressFinish::AndClear)
-}
-
-/// A private file that takes `path`'s place only once it is whole. Made first, so that a bad path
-/// is reported before the long work.
-fn draft_of(path: &Path) -> Result<NamedTempFile> {
-    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    NamedTempFile::new_in(folder).with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn install(draft: NamedTempFile, path: &Path) -> Result<()> {
-    let installed = draft.as_file().sync_all().and_then(|()| Ok(draft.persist(path)?));
-    installed.map(drop).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn describe(header: &Header) -> String {

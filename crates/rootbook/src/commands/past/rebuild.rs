@@ -12,7 +12,8 @@ use rootbook_history::{Entry, Rebuild as Rebuilding, Sink};
 use rootbook_protocol::AssetList;
 use serde_json::json;
 
-use super::{AskerFlags, BatchFlags, describe, draft_of, every_slice, install, progress};
+use super::{AskerFlags, BatchFlags, describe, every_slice, progress};
+use crate::listing::OutFile;
 use crate::output::{Output, counted, note};
 
 #[derive(Args)]
@@ -37,9 +38,9 @@ impl Rebuild {
             None => each_slice(&rebuild, |_| (), |()| Ok(())).await?,
             Some(_) if is_piped => write_rows(&rebuild, &mut io::stdout()).await?,
             Some(path) => {
-                let mut draft = draft_of(path)?;
-                write_rows(&rebuild, &mut draft).await?;
-                install(draft, path)?;
+                let out = OutFile::start(path)?;
+                write_rows(&rebuild, &mut out.writer()?).await?;
+                out.finish()?;
             }
         }
         let entries = rebuild.published().crown().entries();

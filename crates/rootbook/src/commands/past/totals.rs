@@ -12,8 +12,9 @@ use rootbook_protocol::{Secret, TotalsError, TotalsStatement, Trust};
 use serde_json::{Value, json};
 
 use super::rebuild::each_slice;
-use super::{AskerFlags, BatchFlags, Standing, describe, draft_of, install};
+use super::{AskerFlags, BatchFlags, Standing, describe};
 use crate::commands::{name_of, read_whole};
+use crate::listing::OutFile;
 use crate::output::{Output, counted, harmless};
 
 /// A slice's total of one entry is that balance, and of two it tells each holder the other's.
@@ -53,7 +54,7 @@ impl Totals {
             return output.print(fields(&header, &totals), in_words(text, &header, &totals));
         };
 
-        let mut draft = draft_of(path)?;
+        let out = OutFile::start(path)?;
         // First, since hubs keep a batch's cosignatures for less time than a large rebuild takes.
         let (links, attested) = asker.past.vouched(header.batch).await?;
         let tallies = tally(&rebuild).await?;
@@ -78,11 +79,10 @@ impl Totals {
             }
             Err(error) => return Err(error).context("the statement would not hold"),
         };
-        let mut writer = BufWriter::new(&mut draft);
+        let mut writer = BufWriter::new(out.writer()?);
         serde_json::to_writer_pretty(&mut writer, &statement)?;
         writeln!(writer).and_then(|()| writer.flush()).context("cannot write the statement")?;
-        drop(writer);
-        install(draft, path)?;
+        out.finish()?;
         let text = format!("Wrote {}. {outcome}", path.display());
         output
             .print(fields(&header, &statement.totals), in_words(&text, &header, &statement.totals))

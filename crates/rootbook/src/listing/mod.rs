@@ -1,14 +1,16 @@
 //! Long results, a row at a time: CSV that is safe to open in a spreadsheet, or JSON Lines.
 
+mod out_file;
+
 use std::borrow::Cow;
-use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use serde::ser::{Serialize, SerializeMap, Serializer};
-use tempfile::TempPath;
+
+pub use self::out_file::OutFile;
 
 #[derive(Args)]
 pub struct ListingFlags {
@@ -105,40 +107,20 @@ fn survives_spreadsheet(text: &str) -> bool {
 pub struct Listing {
     pub format: Format,
     writer: BufWriter<Box<dyn Write + Send>>,
-    draft: Option<Draft>,
-}
-
-struct Draft {
-    file: File,
-    path: TempPath,
-    target: PathBuf,
+    out: Option<OutFile>,
 }
 
 impl ListingFlags {
     /// Writes the header, to `--out` or else to standard output.
     pub fn start(&self, columns: &[&str]) -> Result<Listing> {
         let format = self.format.or(self.out.as_deref().map(Format::named_by));
-        let (writer, draft): (Box<dyn Write + Send>, _) = match &self.out {
-            // A pipe or a device must be written to, and never replaced.
-            Some(target) if target.exists() && !target.is_file() => {
-                let opened = File::options().write(true).open(target);
-                (
-                    Box::new(opened.with_context(|| format!("cannot write {}", target.display()))?),
-                    None,
-                )
-            }
-            Some(target) => {
-                let folder = target.parent().unwrap_or(Path::new("."));
-                let draft = tempfile::NamedTempFile::new_in(folder);
-                let (file, path) = draft
-                    .with_context(|| format!("cannot write {}", target.display()))?
-                    .into_parts();
-                (Box::new(file.try_clone()?), Some(Draft { file, path, target: target.clone() }))
-            }
-            None => (Box::new(io::stdout()), None),
+        let out = self.out.as_deref().map(OutFile::start).transpose()?;
+        let writer: Box<dyn Write + Send> = match &out {
+            Some(out) => Box::new(out.writer()?),
+            None => Box::new(io::stdout()),
         };
         let format = format.unwrap_or(Format::Csv);
-        let mut listing = Listing { format, writer: BufWriter::new(writer), draft };
+        let mut listing = Listing { format, writer: BufWriter::new(writer), out };
         if format == Format::Csv {
             listing.write(format!("{}\n", columns.join(",")).as_bytes())?;
         }
@@ -160,9 +142,7 @@ impl Listing {
 
     pub fn finish(mut self) -> Result<()> {
         self.writer.flush().context("cannot write the list")?;
-        let Some(Draft { file, path, target }) = self.draft else { return Ok(()) };
-        let kept = file.sync_all().and_then(|()| Ok(path.persist(&target)?));
-        kept.with_context(|| format!("cannot write {}", target.display()))
+        self.out.map_or(Ok(()), OutFile::finish)
     }
 }
 

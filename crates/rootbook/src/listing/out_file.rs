@@ -1,0 +1,48 @@
+//! The file that `--out` names.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tempfile::{NamedTempFile, TempPath};
+
+/// Only its owner can read it, and it takes the path's place only once it is whole.
+pub struct OutFile {
+    file: File,
+    /// None for a pipe or a device, which must be written to and never replaced.
+    draft: Option<TempPath>,
+    target: PathBuf,
+}
+
+impl OutFile {
+    /// Call it first, so that a bad path is reported before the long work.
+    pub fn start(path: &Path) -> Result<Self> {
+        // A rename would replace a link, and leave the file that it names as it was.
+        let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let opened = match target.parent().filter(|_| target.is_file() || !target.exists()) {
+            Some(folder) => NamedTempFile::new_in(folder).map(|draft| {
+                let (file, draft) = draft.into_parts();
+                (file, Some(draft))
+            }),
+            None => File::options().write(true).open(&target).map(|file| (file, None)),
+        };
+        let (file, draft) = opened.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { file, draft, target })
+    }
+
+    pub fn writer(&self) -> Result<impl Write + Send + use<>> {
+        Ok(self.file.try_clone()?)
+    }
+
+    /// Durably. Any buffer over a [`Self::writer`] must have been flushed.
+    pub fn finish(self) -> Result<()> {
+        let Some(draft) = self.draft else { return Ok(()) };
+        let install = || -> io::Result<()> {
+            self.file.sync_all()?;
+            draft.persist(&self.target)?;
+            File::open(self.target.parent().expect("the draft was in it"))?.sync_all()
+        };
+        install().with_context(|| format!("cannot write {}", self.target.display()))
+    }
+}
