@@ -40,7 +40,9 @@ impl Part {
             (Role::Ledger, ..) => {
                 ensure!(
                     !genesis::is_pending(folder),
-                    "this node has no data yet; make it with `rootbook genesis`"
+                    "this node has no data yet. In a new cluster, make it with `rootbook genesis`. \
+                     To replace a machine in a running one, remove genesis.json, and the node will \
+                     copy from its peers"
                 );
                 let mut settings: rootbook_ledger::Settings = settings(folder, config)?;
                 settings.consensus.absent_voters = absent_voters;
