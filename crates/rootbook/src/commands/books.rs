@@ -35,7 +35,7 @@ pub struct Init {
 impl Init {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
-        let needs_genesis = self.plan.no_data;
+        let (needs_genesis, has_hosts) = (self.plan.no_data, !self.plan.hosts.is_empty());
         let (path, plan) = (self.path.clone(), Plan { secret, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
         let init =
@@ -47,6 +47,11 @@ impl Init {
         let (urls, path): (Vec<_>, _) = (urls.collect(), self.path.display());
         let next = if needs_genesis {
             format!("Next, on each ledger node's machine: rootbook genesis {path}/ledger-N FILE")
+        } else if has_hosts {
+            format!(
+                "Next, copy each node's folder to the `host` in its node.toml, and there: \
+                 rootbook node {path}/NAME"
+            )
         } else {
             format!("Start it with: rootbook up {path}")
         };

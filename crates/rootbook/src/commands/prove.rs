@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
 use rootbook_cluster::{Cluster, read_trust};
 use rootbook_host::Tcp;
@@ -17,10 +17,12 @@ use crate::input::read_text;
 use crate::output::{Output, note};
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("trusting").args(["trust", "cluster"]).multiple(true))]
+#[command(group = ArgGroup::new("keyed").args(["proof_key", "cluster"]).multiple(true))]
 pub struct Prove {
     /// The cluster folder, which stands in for --url, --trust and --proof-key
     #[arg(short, long, value_name = "DIR", env = "ROOTBOOK_CLUSTER")]
-    #[arg(required_unless_present_all = ["url", "trust", "proof_key"])]
+    #[arg(required_unless_present = "url")]
     cluster: Option<PathBuf>,
     #[arg(allow_negative_numbers = true)]
     account: Account,
@@ -37,12 +39,12 @@ pub struct Prove {
     #[arg(long, value_name = "NAME", conflicts_with = "url")]
     from: Option<String>,
     /// A proof server. Give several to fall back on
-    #[arg(long)]
+    #[arg(long, requires_all = ["trusting", "keyed"])]
     url: Vec<String>,
     /// The trust file
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
-    /// What `rootbook key` printed, or a file that holds it
+    /// What `rootbook key` printed, a link from the exchange, or a file that holds either
     #[arg(long, value_name = "KEY", env = "ROOTBOOK_PROOF_KEY", hide_env_values = true)]
     proof_key: Option<String>,
     /// The authority behind an https --url [default: those that the system trusts]
@@ -116,8 +118,8 @@ fn read_credential(given: &str) -> Result<Credential> {
     let text = if given == "-" || path.exists() { read_text(path)? } else { given.to_owned() };
     let in_json = serde_json::from_str::<Value>(&text).ok();
     let token = in_json.as_ref().and_then(|fields| fields["proof_key"].as_str()).unwrap_or(&text);
-    token
-        .trim()
-        .parse()
-        .context("--proof-key is neither what `rootbook key` printed nor a file with it")
+    let in_link = token.split(['#', '&']).find_map(|part| part.strip_prefix("key="));
+    in_link.unwrap_or(token).trim().parse().context(
+        "--proof-key is neither what `rootbook key` printed, nor a link, nor a file with one",
+    )
 }

@@ -33,6 +33,9 @@ async fn the_example_pays_once_and_its_link_holds_a_key_that_proves_it() {
     let prove =
         format!("prove 1002 BTC --batch 1 --url {url} --trust c/trust.json --proof-key {key}");
     assert_eq!(shell.run(&prove).json(0)["balance"], "2.25");
+    assert_eq!(shell.run(&prove.replace(key, &link)).json(0)["balance"], "2.25");
+    let keyless = shell.run(prove.split(" --proof-key").next().unwrap());
+    assert!(keyless.code == Some(64) && keyless.stderr.contains("--proof-key"), "{keyless:?}");
 }
 
 #[test]

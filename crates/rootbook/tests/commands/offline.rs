@@ -183,6 +183,13 @@ fn init_without_data_names_genesis_as_the_next_step() {
 }
 
 #[test]
+fn init_for_other_machines_names_copying_as_the_next_step() {
+    let init = format!("init c --genesis books.csv --hosts 127.0.0.2,127.0.0.3 {SMALL}");
+    let said = Shell::new().run(&init).succeeds();
+    assert!(said.contains("rootbook node c/NAME") && !said.contains("rootbook up"), "{said}");
+}
+
+#[test]
 fn a_port_that_is_taken_is_named_once() {
     let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let port = taken.local_addr().unwrap().port();
