@@ -29,7 +29,7 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
         rootbook: cluster::rootbook(),
         entries: ENTRIES,
         seconds: SECONDS,
-        recovery_seconds: SECONDS0,
+        recovery_seconds: 120,
         changes: 200,
         period_ms: 50,
         proofs: 500,
