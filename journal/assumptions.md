@@ -53,6 +53,10 @@ The rest were settled by reading.
   given a floor, and only the working copy gets one.
 - **Second keys outliving a restore.** A member whose key is replaced loses its second one.
 - **A resumed TLS session outliving a revocation.** Neither port issues tickets.
+- **A lease behind openraft's read barrier.** Lease and relaxed reads are off by default, and the barrier asks for a round
+  of heartbeats.
+- **A caller holding hyper for ever.** Its header time-out is given a timer, and a stalled write, which it does not
+  time, is timed below it.
 - **A blind auditor reading a pin.** It gets the catalog, whose sizes follow from the public counts, and no more.
 - **The public port causing unbounded reads.** Pinned proofs take one disk thread, behind their own gate.
 - **A leap hiding a bad batch from an auditor.** It leaps only over batches that it has accepted.
@@ -62,4 +66,6 @@ The rest were settled by reading.
 - An emptied relay or proof server still shows the old disks their own header.
 - `restore` reads a surviving disk's archive, not its log, which may be a moment ahead.
 - `backup --verify` and `restore` open a backup for writing, so one on read-only media must be copied first.
+- In a file with tabs or bars whose every amount reads both ways, such as `1.250`, the mark is taken to be the point. That
+  rule is released, and refusing would stop files that are right.
 - `pin --keep` replaces a longer order with a shorter one. It prints the new end, and there is no other way to shorten one.

@@ -64,7 +64,7 @@ the exchange has lost its last header. The exchange can always end that by showi
 The first version waited whenever the roster listed a relay, and two of the ledger's fault tests failed. In one, every
 node lost power under the very first batches, so the exchange had no header to show, and the relay had never run. The
 ledger waited for ever for a witness that could know nothing. A node now waits only once a relay has answered it with
-a header, which it records on its disk.
+a header, which it records on its disk, or [a peer says the same](assumptions.md#forks).
 
 ## What is left
 
