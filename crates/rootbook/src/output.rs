@@ -3,9 +3,9 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use jiff::Timestamp;
 use serde::Serialize;
 
 #[derive(Clone, Copy)]
@@ -53,11 +53,10 @@ pub fn counted(count: u64, one: &str, many: &str) -> String {
 }
 
 pub fn time(unix_ms: u64) -> String {
-    const END_OF_YEAR_9999: u64 = 253_402_300_800_000;
-    if unix_ms >= END_OF_YEAR_9999 {
-        return format!("{unix_ms} ms after 1970");
+    match Timestamp::from_second((unix_ms / 1000) as i64) {
+        Ok(time) => time.to_string(),
+        Err(_) => format!("{unix_ms} ms after 1970"),
     }
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
 
 /// Text from another machine, with anything that could steer a terminal escaped.

@@ -252,7 +252,7 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     shell.run("rebuild -c c --id 15").fails_with("no batch has the id 15");
     shell.run("rebuild -c c --at 2001-01-01T00:00:00Z").fails_with("no batch closed before");
     shell.run("rebuild -c c --at 2999-01-01T00:00:00Z").fails_with("is still to come");
-    let now = humantime::format_rfc3339(SystemTime::now());
+    let now = jiff::Timestamp::now();
     assert_eq!(shell.run(&format!("rebuild -c c --at {now} --json")).json(0)["batch"], 12);
     shell.run("rebuild --auditor c/auditor-2").fails_with("not an open auditor");
 
@@ -370,7 +370,7 @@ fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
     let _relay = shell.start("node c/relay-1");
     shell.wait_for_node("relay-1", "stale", Some(1));
 
-    let at_now = format!("--at {}", humantime::format_rfc3339(SystemTime::now()));
+    let at_now = format!("--at {}", jiff::Timestamp::now());
     for flags in [&at_now, "--id 2", ""] {
         assert_eq!(shell.run(&format!("totals -c c {flags} --json")).json(0)["batch"], 2);
     }

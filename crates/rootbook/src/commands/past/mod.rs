@@ -1,16 +1,17 @@
 //! Questions about past batches, and the arguments that they share. `docs/regulators.md` is the guide.
 
+mod calendar;
 mod pins;
 mod rebuild;
 mod totals;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
+use jiff::Timestamp;
 use rootbook_cluster::{Cluster, OpenAuditor};
 use rootbook_history::{Past, Rebuild as Rebuilding};
 use rootbook_host::Threads;
@@ -82,9 +83,9 @@ struct BatchFlags {
     /// The batch with this id of the exchange's
     #[arg(long, value_name = "ID")]
     id: Option<u64>,
-    /// The last batch that closed before this time in UTC, such as 2027-01-01T00:00:00Z
-    #[arg(long, value_name = "TIME")]
-    at: Option<humantime::Timestamp>,
+    /// The last batch that closed before this time, such as 2027-01-01T00:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = calendar::parse_time)]
+    at: Option<Timestamp>,
 }
 
 impl BatchFlags {
@@ -93,8 +94,8 @@ impl BatchFlags {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,
             (.., Some(at)) => {
-                ensure!(**at <= SystemTime::now(), "--at: {at} is still to come");
-                past.before(at.duration_since(UNIX_EPOCH)?.as_millis() as u64).await?
+                ensure!(*at <= Timestamp::now(), "--at: {at} is still to come");
+                past.before(at.as_millisecond().max(0) as u64).await?
             }
             _ => past.newest().await?,
         })

@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 use indicatif::DecimalBytes;
+use jiff::{Span, Timestamp};
 use rootbook_history::{Catalog, Listed, Order};
 use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::{Root, Slicing};
@@ -16,7 +17,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Asker, AskerFlags, BatchFlags, describe};
+use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
 use crate::commands::ClusterFlag;
 use crate::output::{Output, counted, harmless, note, time};
 
@@ -182,8 +183,8 @@ pub struct Pin {
     #[command(flatten)]
     batch: BatchFlags,
     /// For how long from now, such as 90days or 7years [default: until it is unpinned]
-    #[arg(long, value_name = "DURATION")]
-    keep: Option<humantime::Duration>,
+    #[arg(long, value_name = "PERIOD", value_parser = calendar::parse_period)]
+    keep: Option<Span>,
 }
 
 impl Pin {
@@ -192,9 +193,8 @@ impl Pin {
         let header = self.batch.find(&asker.past).await?;
         // So that no order stands for a batch that is gone.
         asker.past.rebuild(header.batch).await?;
-        let from_now =
-            |keep: humantime::Duration| keep.as_millis() + u128::from(SystemClock.unix_ms());
-        let until_ms = self.keep.map_or(u128::MAX, from_now).min(Order::FOR_EVER.into()) as u64;
+        let end = self.keep.and_then(|period| calendar::end_of(period, Timestamp::now()));
+        let until_ms = end.map_or(Order::FOR_EVER, |end| end.as_millisecond() as u64);
         Survey::take(&asker).await?.order(header.batch, until_ms).await?;
 
         let mut last_hope = Instant::now();

@@ -1,0 +1,47 @@
+//! Times and periods as people type them.
+
+use anyhow::{Context, Result, ensure};
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp};
+
+/// A date alone is refused: it could mean either end of that day.
+pub fn parse_time(text: &str) -> Result<Timestamp> {
+    text.parse().ok().context(
+        "give a date, a time and a zone, such as 2027-01-01T00:00:00Z or 2027-01-01T00:00+01:00",
+    )
+}
+
+pub fn parse_period(text: &str) -> Result<Span> {
+    let period: Span = text.parse().ok().context("give a period such as 90days or 7years")?;
+    ensure!(!period.is_negative(), "a period cannot be negative");
+    Ok(period)
+}
+
+/// By the calendar in UTC, since a retention of seven average years can end a day early. `None`
+/// past the year 9999.
+pub fn end_of(period: Span, start: Timestamp) -> Option<Timestamp> {
+    start.to_zoned_datetime(TimeZone::UTC).checked_add(period).ok().map(|end| end.timestamp())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_ends_by_the_calendar() {
+        let start = parse_time("2027-01-05T16:00:00Z").unwrap();
+        let end = |period| end_of(parse_period(period).unwrap(), start).map(|end| end.to_string());
+        assert_eq!(end("7years").unwrap(), "2034-01-05T16:00:00Z");
+        assert_eq!(end("1month").unwrap(), "2027-02-05T16:00:00Z");
+        assert_eq!(end("90days").unwrap(), "2027-04-05T16:00:00Z");
+        assert_eq!(end("9000years"), None);
+        assert!(parse_period("7").is_err() && parse_period("7 years ago").is_err());
+    }
+
+    #[test]
+    fn a_time_needs_its_zone() {
+        let midnight = parse_time("2027-01-01T00:00:00Z").unwrap();
+        assert_eq!(parse_time("2027-01-01 09:00+09:00").unwrap(), midnight);
+        assert!(parse_time("2027-01-01").is_err() && parse_time("2027-01-01T00:00:00").is_err());
+    }
+}
