@@ -160,3 +160,14 @@ fn a_long_log_is_rotated_while_its_node_runs() {
     assert!(shell.read("c/relay-1/node.log.1").contains("starting"));
     assert!(shell.read("c/relay-1/node.log").trim_end().ends_with("stopped"));
 }
+
+#[test]
+fn a_batch_as_a_spreadsheet_saves_it_is_the_same_batch() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    let clean = shell.submit(1, "1001,USDT,-1200.25\nkim,ETH,0.00000001").json(0);
+    let saved = "\u{feff}Trades\r\n\r\nAsset;Note;ACCOUNT;Change\r\n\
+                 eth;new;kim;1E-8\r\n;;;\r\nUSDT;;1001;(1.200,25)\r\n";
+    // A saved id is `saved` again only with the very same rows.
+    assert_eq!(shell.pipe(saved, "submit -c c - --id 1 --json").json(0), clean);
+}

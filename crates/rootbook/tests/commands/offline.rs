@@ -215,3 +215,14 @@ fn the_help_page_fits_a_terminal_and_lists_only_documented_commands() {
         assert!(shell.run(&format!("help {name}")).succeeds().contains("Usage: rootbook"));
     }
 }
+
+#[test]
+fn with_json_a_node_logs_objects() {
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port();
+    let shell = Shell::with_cluster(&format!("{SMALL} --base-port {port}"));
+    let log = shell.run("node c/ledger-1 --json").stderr;
+    let first: serde_json::Value = serde_json::from_str(log.lines().next().unwrap()).unwrap();
+    assert_eq!((&first["level"], &first["fields"]["name"]), (&json!("INFO"), &json!("ledger-1")));
+    assert!(first["timestamp"].is_string() && first["target"].is_string(), "{first}");
+}
