@@ -6,14 +6,14 @@ use anyhow::Result;
 use rayon::prelude::*;
 use rootbook_books::{Commitment, Dump, Loading};
 use rootbook_host::{Clock, SystemClock};
-use rootbook_protocol::{Auditor, Form, LedgerId, PublicKey, Root, Secret, SigningKey};
-use rootbook_protocol::{Slicing, Trust};
-use rootbook_wire::{Authority, Member, NodeKey, Role, Roster};
+use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
+use rootbook_wire::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Charter};
+use crate::identity::{dialling_member, random, trusted_auditor};
 use crate::plan::Plan;
 use crate::seat::Seat;
 use crate::vitals;
@@ -148,27 +148,4 @@ impl<'a> Founding<'a> {
         folders[1..].par_iter().try_for_each(copy)?;
         Ok(commitment)
     }
-}
-
-pub(crate) fn dialling_member(name: &str, role: Role, key: [u8; 32]) -> Member {
-    Member { name: name.to_owned(), role, key, address: None, public_url: None, part: None }
-}
-
-pub(crate) fn form_of(role: Role) -> Option<Form> {
-    match role {
-        Role::OpenAuditor => Some(Form::Open),
-        Role::BlindAuditor => Some(Form::Blind),
-        _ => None,
-    }
-}
-
-pub(crate) fn trusted_auditor(member: &Member) -> Option<Auditor> {
-    let (name, key) = (member.auditor_name().to_owned(), PublicKey(member.key));
-    Some(Auditor { name, key, form: form_of(member.role)?, groups: Vec::new(), last_batch: None })
-}
-
-pub(crate) fn random() -> [u8; 32] {
-    let mut bytes = [0; 32];
-    getrandom::fill(&mut bytes).expect("the operating system has a random source");
-    bytes
 }

@@ -16,6 +16,7 @@ mod config;
 mod fields;
 mod files;
 mod folder;
+mod identity;
 
 // Founding a cluster.
 mod genesis;

@@ -14,15 +14,8 @@ use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
-use crate::init::dialling_member;
+use crate::identity::{dialling_member, role_of};
 use crate::{Cluster, reload};
-
-fn role_of(form: Form) -> Role {
-    match form {
-        Form::Open => Role::OpenAuditor,
-        Form::Blind => Role::BlindAuditor,
-    }
-}
 
 /// Makes an outside auditor's own key and node folder. Only the public key ever leaves it.
 pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {

@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::fields;
 use crate::folder::{self, Folder};
 use crate::genesis;
-use crate::init::form_of;
+use crate::identity::form_of;
 use crate::process::room_for_users;
 
 /// A role with all that it takes from its folder, checked before anything starts.

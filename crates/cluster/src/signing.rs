@@ -6,7 +6,7 @@ use rootbook_wire::Role;
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::init::random;
+use crate::identity::random;
 
 const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
 

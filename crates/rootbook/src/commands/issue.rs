@@ -11,7 +11,8 @@ use rootbook_exchange::Issuer;
 use rootbook_protocol::{Account, Asset};
 use serde_json::json;
 
-use super::{ClusterFlag, name_of};
+use super::ClusterFlag;
+use crate::input::name_of;
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
 

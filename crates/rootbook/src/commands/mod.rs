@@ -30,7 +30,7 @@ use rootbook_books::{DecimalMark, Input};
 use rootbook_cluster::Cluster;
 
 pub use self::table::Command;
-use crate::input::{name_of, read_whole};
+use crate::input::name_of;
 
 #[derive(Args)]
 struct ClusterFlag {

@@ -10,8 +10,8 @@ use rootbook_exchange::Exchange;
 use rootbook_exchange::reconcile::{At, Difference, DumpFile};
 use serde_json::{Value, json};
 
-use super::{ClusterFlag, NotationFlag, name_of};
-use crate::input::in_file;
+use super::{ClusterFlag, NotationFlag};
+use crate::input::{in_file, name_of};
 use crate::listing::{Cell, Listing, ListingFlags, Row};
 use crate::output::{Output, counted, note};
 

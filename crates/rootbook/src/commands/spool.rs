@@ -11,7 +11,8 @@ use rootbook_cluster::stop_signal;
 use rootbook_exchange::spool::{self, Drain, Event, Format, Name, Until};
 use serde_json::json;
 
-use super::{ClusterFlag, NotationFlag, name_of, read_whole};
+use super::{ClusterFlag, NotationFlag};
+use crate::input::{name_of, read_whole};
 use crate::output::{Output, counted, harmless, note, note_exchange_warnings};
 
 #[derive(Subcommand)]

@@ -12,7 +12,8 @@ use rootbook_exchange::Exchange;
 use rootbook_protocol::Root;
 use serde_json::json;
 
-use super::{ClusterFlag, NotationFlag, name_of};
+use super::{ClusterFlag, NotationFlag};
+use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings};
 
 #[derive(Args)]

@@ -9,7 +9,7 @@ use rootbook_books::{Dump, Found, Input, Loading, Sorted};
 use rootbook_protocol::{Amount, Asset, AssetList, BlindRecord, Leaf, OpenRecord, Path};
 use rootbook_protocol::{Record, Secret, Slicing, Subtree, decode_slice};
 
-use crate::commands::read_whole;
+use crate::input::read_whole;
 
 const MOST_PIECE_MIB: u64 = 16 << 10;
 

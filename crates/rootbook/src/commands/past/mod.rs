@@ -24,9 +24,6 @@ pub use self::rebuild::Rebuild;
 pub use self::totals::{Totals, verify_statement};
 use crate::output::time;
 
-/// Room for a statement with two days of headers.
-pub const STATEMENT_MIB: u64 = 256;
-
 #[derive(Args)]
 struct AskerFlags {
     /// The cluster folder

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::rebuild::each_slice;
 use super::{AskerFlags, BatchFlags, Standing, describe};
-use crate::commands::{name_of, read_whole};
+use crate::input::{name_of, read_text};
 use crate::listing::OutFile;
 use crate::output::{Output, counted, harmless};
 
@@ -157,9 +157,7 @@ fn open(rebuild: &Rebuild, tallies: Vec<Tally>, secret: &Secret) -> Opening {
 }
 
 fn read_statement(path: &Path) -> Result<TotalsStatement> {
-    let statement: TotalsStatement =
-        serde_json::from_slice(&read_whole(path, super::STATEMENT_MIB)?)
-            .with_context(|| format!("{} is not a statement of totals", name_of(path)))?;
+    let statement = parse_statement(&read_text(path)?, &name_of(path))?;
     ensure!(
         statement.opening.is_none(),
         "{} is the exchange's, and needs no endorsing",
@@ -168,10 +166,13 @@ fn read_statement(path: &Path) -> Result<TotalsStatement> {
     Ok(statement)
 }
 
+fn parse_statement(text: &str, name: &str) -> Result<TotalsStatement> {
+    serde_json::from_str(text).with_context(|| format!("{name} is not a statement of totals"))
+}
+
 /// What `verify` does with a statement, which it has read from the file `name`.
 pub fn verify_statement(text: &str, name: &str, trust: &Trust, output: Output) -> Result<ExitCode> {
-    let statement: TotalsStatement = serde_json::from_str(text)
-        .with_context(|| format!("{name} is not a statement of totals"))?;
+    let statement = parse_statement(text, name)?;
     let Liabilities { header, totals, cosigners, endorsers } =
         statement.verify(trust).with_context(|| format!("{name} does not hold"))?;
     let ground = match &endorsers[..] {
