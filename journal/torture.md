@@ -43,7 +43,7 @@ The faults themselves broke no promise. 69 seeds of 45 or 100 s had 1,489 faults
 
 ## At the full rates
 
-No separate machines were to be had, so this ran on one: a 32-core AMD EPYC with 125 GiB and one disk, which held every
+The first such run was on one machine: a 32-core AMD EPYC with 125 GiB and one disk, which held every
 node's data. The load average was 23 to 228, with a median of 128. Other tests shared the machine at first, and the short seeds below
 later. The commit was `b4d80dc`, the parameters were chosen beforehand, and it ran once.
 
@@ -75,6 +75,45 @@ that was the design is in [restore](restore.md#leaping-over-old-deltas).
 
 Seeds 101 to 116 and 121 to 128, of 40 s at the default size, had 359 faults, 18,403 batches, 404,768 proofs and no
 violation. The longest gaps were 8.0 s and 7.4 s, and the slowest recovery took 4.9 s.
+
+## On separate machines
+
+Commit `b7e5edf`, once, with `torture -c DIR --no-faults --seconds 1740 --recovery-seconds 300` and 20 million entries.
+The 19 virtual machines (AMD EPYC, 4 GiB a core) had 4 cores each, and the relays 2. Traffic crossed tunnels. A power cut
+was real: the machine's unsynced writes were dropped beneath the file system. Most faults were drawn at random, from three
+seeds fixed beforehand. Old, empty and damaged ledger disks were confined to two nodes of the five.
+
+| Fault | Times |
+|---|---|
+| Power cut: one machine; every ledger node; everything | 37; 2; 2 |
+| Machine destroyed and replaced by an empty one: a ledger node; four auditors | 1; 1 |
+| Leader killed, paused or stopped | 28 |
+| Another node killed; a proof server paused | 22; 3 |
+| Partition: one way; both ways | 18; 4 |
+| 10% loss with delay, reordering and duplicates | 6 |
+| Disk: slow; full; four bytes overwritten under a running node; wiped; rolled back | 10; 16; 21; 6; 5 |
+| Clock set ahead or back by 30 s to a day | 32 |
+
+| What | Measured |
+|---|---|
+| Violations | 0 |
+| Batches | 3,028, with 150,350,000 rows |
+| Submits | 3,023 saved, 138 unknown, 121 overdrafts, 100 fenced, 78 rejected for other reasons |
+| Proofs | 27,466,771 verified, of which 2,826,510 said `stale` |
+| Requests with no proof | 5,693,765 got 503, 801,103 got 410, 271,980 silence and 1,476 got 404. The recorder does not try another server. |
+| Panics or halts in the logs | none. The logs of the replaced auditors' machine went with it. |
+| Recovery at the end | 37 s |
+| Checking the record | 5 minutes on 4 cores |
+
+It found one fault, in a message. The replacement ledger machine got its folder as `init --no-data` had written it, so it
+refused to start and told the operator to run `genesis`. Nobody was watching, and two minutes later the power was cut
+everywhere. The other four then waited for it, as the roll call must, and no root came for 241 s. Removing `genesis.json`
+by hand let it join empty, and the message now says so. That intervention is part of this run. It also showed the rule at
+its limit: by then a second ledger disk had been wiped, and three good disks of five brought both back.
+
+A wrong guess: that proof servers catching up for half of the one-machine run meant a flaw in the design. With machines of
+their own they answered 80% of requests through more and denser faults, and outside the two total power cuts some server
+always answered within half a second.
 
 ## Planted bugs
 
