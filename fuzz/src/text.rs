@@ -131,7 +131,7 @@ pub const CONFIGURATION: Target = Target {
     name: "configuration",
     seeds: || {
         let node = |role: &str| {
-            let public = if role == "prover" { "[public]\nlisten = \"a:1\"\n" } else { "" };
+            let public = if role == "prover" { "[public]\nlisten = \"127.0.0.1:1\"\n" } else { "" };
             let text = format!("name = \"a\"\nrole = \"{role}\"\nhost = \"a\"\n{public}");
             let settings = settings_of(&text).expect("the seed is a sound configuration");
             format!("{text}[machine]\nshare = 0.5\n{settings}")
