@@ -1,6 +1,8 @@
 //! What earlier releases stored still opens. `../fixtures/README.md` tells each fixture's story.
 
 use std::fs;
+use std::ops::Range;
+use std::path::Path;
 use std::process::Command;
 
 use rootbook_protocol::{AssetList, Encoded, Form, FrameKind, Published, Trust, sha256};
@@ -8,14 +10,18 @@ use serde_json::json;
 
 use crate::shell::{Shell, eventually, own_ports};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1");
-const FIXTURE_PORTS: std::ops::Range<u16> = 26000..26006;
+/// A folder under `fixtures`, and the ports that its cluster had.
+struct Fixture(&'static str, Range<u16>);
+
+const FIRST: Fixture = Fixture("0.1", 26000..26006);
+const SECOND: Fixture = Fixture("0.2", 23800..23804);
 const ROOT_AT_130: &str = "e0932f16160bbcbc3b2631bf345315f34bc012baf9e857ff54f0bf5b4d922472";
 
 /// The fixture's files, with its cluster moved to free ports.
-fn unpacked() -> Shell {
+fn unpacked(Fixture(name, ports): Fixture) -> Shell {
     let shell = Shell::new();
-    for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
+    for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), shell.path("").join(file.file_name())).unwrap();
     }
     let mut tar = Command::new("tar");
@@ -27,7 +33,7 @@ fn unpacked() -> Shell {
         for file in ["node.toml", "roster.toml"].map(|name| format!("c/{folder}/{name}")) {
             if shell.path(&file).exists() {
                 let moved =
-                    FIXTURE_PORTS.zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
+                    ports.clone().zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
                         text.replace(&format!(":{old}"), &format!(":{new}"))
                     });
                 shell.write(&file, moved);
@@ -39,7 +45,7 @@ fn unpacked() -> Shell {
 
 #[test]
 fn old_receipts_verify_under_old_trust_files() {
-    let shell = unpacked();
+    let shell = unpacked(FIRST);
     for trust in ["trust.json", "trust-before-handover.json"] {
         let verify =
             |name| shell.run(&format!("verify receipt-{name}.json --trust {trust} --json"));
@@ -54,7 +60,7 @@ fn old_receipts_verify_under_old_trust_files() {
 
 #[test]
 fn the_old_books_give_the_old_root() {
-    let root = unpacked().run("root books.csv --secret-file secret --json").json(0);
+    let root = unpacked(FIRST).run("root books.csv --secret-file secret --json").json(0);
     assert_eq!(root["root"], ROOT_AT_130);
 }
 
@@ -62,7 +68,7 @@ fn the_old_books_give_the_old_root() {
 /// a broken format. With the ledger down there are no pieces to fetch.
 #[test]
 fn old_followers_resume_from_their_own_disks() {
-    let shell = unpacked();
+    let shell = unpacked(FIRST);
     assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
     let followers = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
     let _running = followers.map(|name| shell.start(&format!("node c/{name}")));
@@ -77,7 +83,7 @@ fn old_followers_resume_from_their_own_disks() {
 
 #[test]
 fn an_old_cluster_remembers_its_history_and_goes_on() {
-    let shell = unpacked();
+    let shell = unpacked(FIRST);
     let _up = shell.up();
     let saved = shell.run("outcome -c c --id 1300 --json").json(0);
     assert_eq!((&saved["batch"], &saved["root"]), (&json!(130), &json!(ROOT_AT_130)));
@@ -97,7 +103,7 @@ fn an_old_cluster_remembers_its_history_and_goes_on() {
 
 #[test]
 fn an_old_feed_decodes_to_a_signed_chain() {
-    let shell = unpacked();
+    let shell = unpacked(FIRST);
     let trust: Trust = serde_json::from_str(&shell.read("trust.json")).unwrap();
     for (form, file) in [(Form::Open, "feed-open.bin"), (Form::Blind, "feed-blind.bin")] {
         let bytes = fs::read(shell.path(file)).unwrap();
@@ -130,4 +136,60 @@ fn an_old_feed_decodes_to_a_signed_chain() {
         assert_eq!((chain.len(), slices), (130, 130 * 4));
         assert_eq!(chain[129].header().post_root.to_string(), ROOT_AT_130);
     }
+}
+
+#[test]
+fn old_statements_of_totals_verify_and_withdrawn_certificates_stay_so() {
+    let shell = unpacked(SECOND);
+    let verify = |name: &str| shell.run(&format!("verify {name}.json --trust trust.json --json"));
+    for (form, btc) in [("opened", "15"), ("endorsed", "15"), ("with-headers", "17")] {
+        let owed = json!([{ "asset": "BTC", "total": btc }, { "asset": "USDT", "total": "80" }]);
+        assert_eq!(verify(&format!("totals-{form}")).json(0)["totals"], owed);
+    }
+    assert_eq!(verify("receipt-pinned").json(0)["balance"], "5");
+    verify("receipt-withdrawn").fails_with("withdrawn");
+    shell.run("verify receipt-withdrawn.json --trust trust-before-theft.json").succeeds();
+}
+
+/// With the ledger down there is no base to rebuild the pin from, and the boards have dropped its
+/// cosignatures.
+#[test]
+fn an_old_pin_is_proved_from_its_own_files() {
+    let shell = unpacked(SECOND);
+    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+    let _running = ["relay-1", "prover-1"].map(|name| shell.start(&format!("node c/{name}")));
+    eventually("the pinned batch is proved", || {
+        let ran = shell.run("prove -c c 1001 BTC --batch 5");
+        ran.code == Some(0) && ran.json(0)["balance"] == "5"
+    });
+    // Only an order that was read can be withdrawn.
+    shell.run("unpin -c c --batch 5").succeeds();
+}
+
+#[test]
+fn an_old_backup_verifies_and_restores() {
+    let shell = unpacked(SECOND);
+    let held = shell.run("backup --verify backup --trust trust.json --json").json(0);
+    assert_eq!((&held["batch"], &held["entries"]), (&json!(108), &json!(81)));
+
+    fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
+    let followers = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
+    let _running = followers.map(|name| shell.start(&format!("node c/{name}")));
+    followers[2..].iter().for_each(|name| shell.wait_for_node(name, "ready", Some(110)));
+    assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 110);
+    let _ledger = shell.start("node c/ledger-1");
+    assert_eq!(shell.submit(111, "1001,BTC,1").json(0)["batch"], 111);
+}
+
+#[test]
+fn an_old_spool_drains_and_an_old_change_of_certificates_finishes() {
+    let shell = unpacked(SECOND);
+    let _up = shell.up();
+    for step in ["use", "retire"] {
+        let changed = shell.run(&format!("certificates {step} -c c --json")).json(0);
+        assert_eq!(changed["members"].as_array().unwrap().len(), 4);
+    }
+    let drained = shell.run("spool drain -c c spool --json").json(0);
+    assert_eq!((&drained["saved"], &drained["id"]), (&json!(3), &json!(121)));
+    assert_eq!(shell.run("prove -c c 1001 BTC --batch 113").json(0)["balance"], "122.125");
 }
