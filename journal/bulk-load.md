@@ -45,7 +45,7 @@ shared, so each row gives its load average (32 cores).
 | `root`, runs of 2^17, on 2 cores | 30M | 100 | 11.5 s | 2.6M | 230 MB |
 | `init --ledgers 1`, synced, twice | 30M | 100 | 6.3 and 6.7 s | 4.5 to 4.7M | 510 and 560 MB |
 
-300 million rows have not been run. In the profile of `root`, SHA-256 is 35% of the time, parsing about
+Later, `init --ledgers 1` took 35.2 s for 300 million rows of 20 bytes, or 8.5M a second, at a load of 55. In the profile of `root`, SHA-256 is 35% of the time, parsing about
 15%, and the second pass's reading, sorting and gathering under 10%.
 
 The size of a run, from `cargo run --release --example root -- FILE RUN_ROWS` at 30M rows (piles of

@@ -127,6 +127,9 @@ sake of batches that it will not see. So the node shrinks what it can and logs t
 The first test against real use failed at once, with 36 MiB of a budget of 36. The estimate had half a cycle's changes
 waiting, but a fold fixes its target when it starts and frees nothing until it ends. With 8 slices that is up to half as much again.
 
+Under a real cap, a node of 300M entries in 8 GiB had 4.4 GB of its own and an auditor in 4 GiB had 3.1 GB. Nearly half of the CPU
+time was then the kernel's locks, with eight threads feeding one virtual disk queue.
+
 ## A bad sector under a map
 
 A mapped page that the disk cannot read ends the process with `SIGBUS`. Reading every bucket with `pread` would avoid

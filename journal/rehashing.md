@@ -84,6 +84,10 @@ the profile against the kernels', whose work is fixed.
 - **Two stalls were stores read back at another width:** masking a prefix a word at a time, and indexing children
   that had just been unpacked. Each was a sixth or more of its function.
 
+Runs at different times first suggested a gain of 30%. Taken in turn with the release, it is 22% on Zen 5 (18.8 to 14.6 ms at
+100M entries), and **nothing on Zen 3** (19.4 and 20.3 ms at 30M, within each other's range). Why is not known. One guess is that
+the new bursts of prefetches are too long for that core, but shorter ones were only tried on Zen 5, where they did not help.
+
 Two ideas that looked better than any of these did nothing. Shares of the profile, at 70M entries:
 
 | Engine | Kernel | Descent | Siblings: fetching and gathering | Taking slots | Tree |
