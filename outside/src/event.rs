@@ -27,6 +27,8 @@ pub struct Span {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Setup {
+    /// When the run began, in milliseconds since 1970. The recorder's clock must be right.
+    pub began_ms: u64,
     pub entries: u32,
     pub secret: [u8; 32],
     pub trust: String,

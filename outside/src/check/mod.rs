@@ -17,6 +17,8 @@ use self::{batches::Replayed, chain::Chain};
 use crate::event::{Ask, Command, Event, Purpose, Setup, Time};
 
 const EXAMPLES: usize = 5;
+/// The user's page warns of a batch that is further than this from the device's clock.
+const MOST_SKEW_MS: u64 = 600_000;
 
 /// `README.md` gives the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -32,6 +34,7 @@ pub enum Rule {
     UntrustedHeader,
     BrokenLink,
     HeaderMissing,
+    WrongTime,
     WrongDelta,
     BadCosignature,
     NodeHoldsAnotherRoot,
@@ -87,6 +90,7 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     report.note_longest_gap("longest gap between roots, ms", &chain.seen_at[..seen_under_load]);
     let facts = Facts { setup, chain, replayed, pins: pins(story), closing };
 
+    check_times(&facts, &mut report);
     proofs::check(asks, &facts, &mut report)?;
     for event in story {
         if let Event::Command(command) = event {
@@ -96,6 +100,22 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     let cosigned = check_cosignatures(story, &facts.chain, &mut report);
     recovery::check(story, &cosigned, &facts, &mut report);
     Ok(report)
+}
+
+/// Regulators name a batch by its time, so that must be about when it was published.
+fn check_times(facts: &Facts, report: &mut Report) {
+    let Facts { setup, chain, .. } = facts;
+    let mut worst = 0;
+    for (header, &seen_at) in chain.headers.iter().zip(&chain.seen_at).skip(1) {
+        let seen_ms = setup.began_ms + seen_at / 1000;
+        let skew = header.time_ms.abs_diff(seen_ms);
+        if skew > MOST_SKEW_MS {
+            let (batch, time_ms) = (header.batch, header.time_ms);
+            report.breach(Rule::WrongTime, format!("batch {batch}: {time_ms}, seen at {seen_ms}"));
+        }
+        worst = worst.max(skew);
+    }
+    report.count("furthest header time from ours, ms", worst);
 }
 
 fn pins(story: &[Event]) -> Vec<(u64, Time)> {

@@ -17,7 +17,7 @@ use std::{
         mpsc,
     },
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -162,6 +162,7 @@ impl Run {
         };
         let names = |servers: &[Server]| servers.iter().map(|server| server.name.clone()).collect();
         run.tell(Event::Setup(Setup {
+            began_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
             entries: run.options.entries,
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,

@@ -57,6 +57,12 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.story.push(Event::Head { hub: "relay-1".into(), at: 0, header });
             Some(())
         }),
+        (WrongTime, |record| match record.story.first_mut()? {
+            Event::Setup(setup) => {
+                setup.began_ms.checked_sub(86_400_000).map(|ms| setup.began_ms = ms)
+            }
+            _ => None,
+        }),
         (WrongDelta, |record| {
             record.story.iter_mut().find_map(|event| match event {
                 Event::Sample(sample) => sample.blind.last_mut().map(|byte| *byte ^= 1),
