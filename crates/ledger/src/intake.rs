@@ -49,7 +49,7 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     let received = Instant::now();
     let request = Request::decode(&encoded).map_err(Refusal::bad_request)?;
     admit(&request, &reign, &view)?;
-    let motion = Motion::Submit { time_ms: node.host.clock.unix_ms(), request: encoded };
+    let motion = Motion::Submit { time_ms: node.dating.agreed_ms(), request: encoded };
     let started = async {
         check_archive(node, &view)?;
         start(node, reign, motion).await

@@ -1,6 +1,7 @@
 //! What a node's tasks share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
@@ -10,6 +11,7 @@ use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use crate::dating::Dating;
 use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
 use crate::history::History;
@@ -48,6 +50,7 @@ pub struct Node {
     /// One permit for each motion that is arriving or waiting for room.
     pub doorway: Semaphore,
     pub timings: Timings,
+    pub dating: Dating,
     pub fence_ages: FenceAges,
     pub witnesses: Witnesses,
     trust: LiveTrust,
@@ -69,6 +72,8 @@ impl Node {
         let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
         let (reports, throne, view, halted) = Default::default();
         let timings = Timings::new(&host.metrics);
+        let dating =
+            Dating::new(host.clock.clone(), Duration::from_millis(settings.clock_doubt_ms));
         Arc::new(Self {
             host,
             transport,
@@ -80,6 +85,7 @@ impl Node {
             throne,
             doorway,
             timings,
+            dating,
             fence_ages: FenceAges::default(),
             witnesses: Witnesses::default(),
             trust,

@@ -11,6 +11,7 @@ use rootbook_protocol::SignedHeader;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 use tokio::sync::Semaphore;
 
+use crate::dating::CLOCK_PATH;
 use crate::node::Node;
 use crate::status::{STATUS_PATH, status};
 use crate::tally::{VERDICTS_PATH, own_reports};
@@ -90,6 +91,10 @@ impl Routes {
             (Method::POST, VERDICTS_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
+            }
+            (Method::GET, CLOCK_PATH) => {
+                caller.require(&[Role::Ledger])?;
+                Ok(reply::json(&node.dating.own_ms()))
             }
             (Method::GET, SEAL_PATH) => {
                 self.hear_later(seen, is_witness);

@@ -46,6 +46,8 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub keys: Keys,
     pub settings: Settings,
+    /// In place of the cluster's.
+    pub clock: Option<Arc<dyn Clock>>,
     running: Option<Running>,
 }
 
@@ -106,6 +108,7 @@ impl Cluster {
             disk: genesis(&names),
             keys: Keys { secret: SECRET, signing: vec![key(1)] },
             settings: small_settings(),
+            clock: None,
             running: None,
         };
         let wires = Wires::default();
@@ -154,7 +157,8 @@ impl Cluster {
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
         let workers = Arc::new(SlowHashing(self.hashing_time));
-        let host = Host { network, workers, clock: self.clock.clone(), ..Host::inline(disk) };
+        let clock = machine.clock.clone().unwrap_or_else(|| self.clock.clone());
+        let host = Host { network, workers, clock, ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
         let replica = Replica::new(host.clone(), settings.replica.clone());

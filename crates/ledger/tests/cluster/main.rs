@@ -6,6 +6,7 @@ mod network;
 mod slow_hashing;
 mod stuck_disk;
 
+mod clocks;
 mod disks;
 mod failover;
 mod fences;

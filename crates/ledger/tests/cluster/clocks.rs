@@ -1,0 +1,99 @@
+//! Ledger clocks that were a day ahead for eight seconds once dated every header of the next day
+//! wrongly, since a header's time may not fall. `pin --at` then chose the wrong batch.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rootbook_host::Clock;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::Cluster;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Runs with simulated time, from day 10.
+struct Wall {
+    started: Instant,
+    error_ms: AtomicI64,
+}
+
+impl Wall {
+    fn true_ms(&self) -> i64 {
+        10 * DAY_MS + self.started.elapsed().as_millis() as i64
+    }
+}
+
+impl Clock for Wall {
+    fn unix_ms(&self) -> u64 {
+        (self.true_ms() + self.error_ms.load(Relaxed)) as u64
+    }
+}
+
+async fn start_with_errors(errors_ms: [i64; 3]) -> (Cluster, [Arc<Wall>; 3]) {
+    let (mut cluster, started) = (Cluster::found(3), Instant::now());
+    let walls = errors_ms.map(|error| Arc::new(Wall { started, error_ms: error.into() }));
+    for (machine, wall) in cluster.machines.iter_mut().zip(&walls) {
+        machine.clock = Some(wall.clone());
+        machine.settings.clock_doubt_ms = 30_000;
+    }
+    cluster.start_all().await;
+    (cluster, walls)
+}
+
+/// Saves a batch, and gives how far its header's time is from the truth, in whole seconds.
+async fn error_s(cluster: &mut Cluster, wall: &Wall) -> i64 {
+    cluster.trade(1).await;
+    let (true_ms, leader) = (wall.true_ms(), cluster.leader().await);
+    (cluster.headers(leader).await.last().unwrap().header.time_ms as i64 - true_ms) / 1000
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_brief_step_ahead_of_every_clock_dates_no_header() {
+    let (mut cluster, walls) = start_with_errors([0; 3]).await;
+    for error_ms in [0, DAY_MS, DAY_MS, 0, 0] {
+        walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_are_right_again_as_soon_as_a_step_back_ends() {
+    let (mut cluster, walls) = start_with_errors([0; 3]).await;
+    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+    for (error_ms, expected_s) in [(-DAY_MS, -4), (0, 0)] {
+        walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(error_s(&mut cluster, &walls[0]).await, expected_s);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_lasts_is_believed() {
+    let (mut cluster, walls) = start_with_errors([-DAY_MS; 3]).await;
+    walls.iter().for_each(|wall| wall.error_ms.store(0, Relaxed));
+    sleep(Duration::from_secs(35)).await;
+    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_clock_stays_wrong_is_outvoted() {
+    for error_ms in [DAY_MS, -DAY_MS] {
+        let (mut cluster, walls) = start_with_errors([0; 3]).await;
+        let leader = cluster.leader().await;
+        walls[leader].error_ms.store(error_ms, Relaxed);
+        sleep(Duration::from_secs(35)).await;
+        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+        assert_eq!(cluster.leader().await, leader);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whoever_leads_first_is_outvoted_if_it_starts_with_a_wrong_clock() {
+    for wrong in 0..3 {
+        let errors_ms = std::array::from_fn(|node| if node == wrong { DAY_MS } else { 0 });
+        let (mut cluster, walls) = start_with_errors(errors_ms).await;
+        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+    }
+}

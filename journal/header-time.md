@@ -1,0 +1,34 @@
+# The time in a header
+
+## The problem
+
+The leader stamped each batch with its wall clock, and the spec forbids a header's time to fall. The guarantees said
+that nothing was assumed about clocks, and 214 faults with 32 clock jumps had shown no violation. No rule looked at the
+time itself.
+
+The [outside check](outside-check.md) set every ledger clock a day ahead for 8 seconds. Nine minutes later, headers
+were still dated tomorrow. `pin --at` chose a batch some 800 too early and exited 0, the daily pin was the wrong batch,
+and `status` called the newest root 0 s old after four idle minutes. A jump of years would have been permanent.
+
+The time had been harmless until pins, retention and alerts came to depend on it.
+
+## Options
+
+None was timed. The chosen one costs each ledger node one small call a second to each peer.
+
+| Option | Against |
+|---|---|
+| Let the time fall again. | Released auditors halt on it, and finding a batch by time needs order. |
+| Cap it by the exchange's clock, sent with each submit. | Released clients send none, and one laptop with a slow clock would misdate its batch. |
+| Refuse batches while clocks disagree. | A broken time server would stop the exchange. |
+| Doubt a step against the monotonic clock, alone. | A node that starts during the jump believes it. |
+| The median of the ledger nodes' clocks, alone. | They often share a time server, and the test moved all five. |
+| **Both of the last two.** | Clocks that are all ahead for over 10 minutes, or at a start, still get through. |
+
+## What shaped it
+
+The two directions are not alike. A time that is too early is clamped to the previous header's, and is right again with the
+next good reading. One that is too late stays. So every tie goes to the earlier reading.
+
+The first sketch kept to the monotonic clock whenever the wall clock was in doubt. That is worse than no guard for a node
+that starts during a jump ahead: it would distrust the correction, and stamp tomorrow for ten minutes.
