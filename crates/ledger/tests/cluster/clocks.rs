@@ -90,10 +90,16 @@ async fn a_leader_whose_clock_stays_wrong_is_outvoted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn whoever_leads_first_is_outvoted_if_it_starts_with_a_wrong_clock() {
-    for wrong in 0..3 {
+async fn a_first_leader_that_starts_with_a_wrong_clock_is_outvoted() {
+    // Elections are random, so it takes a few starts before the wrong node wins one.
+    for wrong in (0..3).cycle().take(90) {
         let errors_ms = std::array::from_fn(|node| if node == wrong { DAY_MS } else { 0 });
         let (mut cluster, walls) = start_with_errors(errors_ms).await;
         assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+        if cluster.leader().await == wrong {
+            return;
+        }
+        cluster.kill_all();
     }
+    panic!("the node with the wrong clock never led");
 }
