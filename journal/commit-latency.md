@@ -33,7 +33,7 @@ cannot know which cores their neighbours chose, so plain `rootbook bench cluster
 
 The allocator returns free memory after a second, and later batches fault it in again: 65,000 faults on a
 ledger node over 40 batches, against 35,000. Keeping it would also keep the peak of a restore for ever, which a
-node under a memory cap cannot afford. So that is left to the operator, as `MIMALLOC_PURGE_DELAY=-1`.
+node under a memory cap cannot afford. So ledger nodes and proof servers keep it for five minutes.
 
 ## Each stage beside its floor
 
@@ -88,3 +88,18 @@ Most of that gain is the store's. Five seconds reach neither pruning nor steady 
 In a backlog, a sealed root used to wait until the next batch had been hashed, because the compute job owns the
 replica. But signing and feeding need only the slice table. So the node now reads its log and publishes while the
 job runs, and tells the replica afterwards. A test with hashing that takes simulated time holds it to that.
+
+## The tail, batch by batch
+
+With 20 million entries and 8 cores a node, the first 55 s had a median of 35.9 ms and a p99 of 66. Each batch's stages
+showed two causes.
+
+- **Uploads that took 9, 18 or 27 ms,** nearly all in the first twenty batches. I suspected TCP. But zeroing pages was 28% of a
+  ledger node's profile, and the steps fit one fresh huge page each, which this virtual machine's host must supply
+  too. With freed memory kept, it was 1% once the window had filled. The first minute still has them.
+- **One stage 4 to 6 ms longer,** in about one batch of ten. That is a tick of the scheduler, which I put down to folding and scrubbing. Their
+  steps now start just after a batch. The same run then gave 33.2 and 61, and the next 30 s gave 33.0 and 45. Other changes
+  landed between the two, so the gain is not isolated.
+
+Tagging during the upload was not built. It could save 3 ms of 33, and every follower would need the bytes that are sent ahead
+to be visible above the log. The tree's 23 ms is what is left.

@@ -79,3 +79,11 @@ auditors got a lower priority, and the tree update got cheaper. They were not me
 
 What remains is the tree update, at 41 of the 57 ms, and a tail on one disk in the minute after the followers
 have written their snapshots.
+
+## More than one generator
+
+Batches follow from the seed, so a generator that only asks for proofs makes them too, eight ahead of the newest signed header
+that it has seen. Generators need no channel between them.
+
+Opening 256 TLS connections put 100 ms in the p99 of short runs, and a pool that let idle ones lapse would do so again after
+each stall. Kept-alive connections are now opened first and used in turn, and `--new-connections` measures handshakes.

@@ -20,8 +20,7 @@ Each figure is the p99 of one second, at 20,000 proofs a second on a server with
 
 Short turns change who goes first and not who gets how much, so a flood of proofs cannot starve replay, as it
 could if hashing ran in the idle class. The gain is small beside the spread, and pinning gives some of it back, since hashing
-then really has every core. Roots matter more, so both stay. **The target of 5 ms is not met here.** Not yet
-tried: a server with 8 cores, and leaving one core of each node free of hashing.
+then really has every core. Roots matter more, so both stay. The target of 5 ms was met [later](#meeting-5-ms).
 
 The first second of a run was the worst in all three runs of `baseline` (42, 13 and 14 ms). In the control it is
 like any other (6.2, 5.9 and 5.7). I did not find which change did that.
@@ -54,3 +53,33 @@ link, which `FAR="100 500" bench/cluster/pinned.sh` runs, has not been timed on 
 
 The seal's sync still queues behind other processes' writes to the same disk. With only six nodes on the disk its
 median was 1 to 3 ms. Give a ledger node a disk of its own.
+
+## Meeting 5 ms
+
+On a server of 8 cores, with TLS and 20 million entries; one run of 10 s each.
+
+| Variant | p50 | p99 |
+|---|---|---|
+| 1,000 rounds a second, batches of 100 rows, 4 hashing threads | 1.7 | 3.8 |
+| The same with 50,000 rows | 1.8 | 5.2 |
+| That with 8 hashing threads | 1.5 | 5.9 |
+| Rounds back to back, 8 hashing threads | 1.0 | 5.2 |
+| **Rounds back to back, 6 hashing threads** | 1.0 | 4.0 |
+| The same with 4 | 1.0 | 3.9 |
+
+The first row showed that most of the budget was gone before any hashing. Rounds were paced by a timer that ticks in
+milliseconds. Now only the cluster's limit paces them, and a wait under a tick is owed, not slept. Six threads, not four,
+because a million changes a second need them. I feared for the roots: their median was 33.0 ms with fast rounds, 34.6 with
+slow ones and 32.3 with no proofs, while a ledger node used 0.74, 0.59 and 0.49 cores.
+
+**200,000 a second is missed,** at 145,000. I expected a runtime for each core to be the cure. But a saturated server with one
+thread spent 57 µs a proof and one with three 63 (on a busy Zen 5), so it was not built. The kernel has 30%, the
+allocator 7% and nothing else over 6%. A new TLS connection costs about 390 µs in all; session tickets were turned
+off, with no gain measured.
+
+## The whole path to a far cosignature
+
+It has one round trip: the delta down an open stream, and the cosignature up an open connection. That connection came from a
+pool shared with reports and probes, where a miss costs two more, so it now has its own. `bench/cluster/far.sh` delays real
+packets, so slow start shows. With CUBIC, the median was 304 ms and the worst of 40 was 924. Without slow start after idle, 236
+and 244. On a busy machine with a million entries, the medians were 315, 273, and 267 with BBR. The 924 is not explained.
