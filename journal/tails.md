@@ -83,3 +83,27 @@ It has one round trip: the delta down an open stream, and the cosignature up an 
 pool shared with reports and probes, where a miss costs two more, so it now has its own. `bench/cluster/far.sh` delays real
 packets, so slow start shows. With CUBIC, the median was 304 ms and the worst of 40 was 924. Without slow start after idle, 236
 and 244. On a busy machine with a million entries, the medians were 315, 273, and 267 with BBR. The 924 is not explained.
+
+## A stall after every fold
+
+On separate machines with 300 million entries, most seconds had a proof p99 of 8 to 10 ms, and every fifth one 40 to 60. A slice
+is folded every 4.7 s, so I expected a lock, or page faults on the new map. It was neither.
+
+- Another process, sleeping 2 ms at a time on each core, was never 12 ms late. So the cores did not stall.
+- A bare TCP connection from that process took 41 to 75 ms, once for each fold, about 2 s after the segment was written. So the
+  machine's network stalled, for everybody.
+- The guests report free pages to their hypervisor, 2,000 ms after they are freed. Closing a replaced segment frees 234 MB of page
+  cache at once. That the hypervisor stalls while it takes them back is my inference: I did not turn the reporting off.
+
+I tried evicting the old file 2 MiB at a time, at the pace of the next draft, so that the pages would be used again and never
+reported. These are the connections over 15 ms in 25 s, with four folds of 250 MB, on three machines that each ran both:
+
+| Machine | Closing at once | Gradually |
+|---|---|---|
+| 1 | 42, 58, 44, 28, 29, 33 | 33, 25, 18, 86, 32, 43 |
+| 2 | 55, 62, 59, 47, 59 | 29, 21, 55, 31, 28, 33 |
+| 3 | 81, 67, 66, 80, 24, 32, 39, 34 | 49, 25, 24, 15 |
+
+The stalls are shorter, but nearly as many, and the worst of all was with the change. It also holds another slice of disk. So it is
+in `experiments/`. Writing the next segment over the last one's file would free nothing at all, and is the thing to try next. It needs
+proof that nobody still reads that file, a copy made by the operator included. Smaller slices, from a higher `--slice-bits`, should help too.
