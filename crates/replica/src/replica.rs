@@ -30,6 +30,9 @@ pub struct Replica<R = OpenRecord> {
     editions: BTreeMap<u64, Arc<Edition>>,
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
+    /// After each, pieces are asked of another source first. It outlasts a restore, which may end
+    /// without the piece that it failed to get.
+    pub(crate) failed_fetches: usize,
 }
 
 #[derive(Clone)]
@@ -48,8 +51,18 @@ impl<R: Kept> Replica<R> {
     pub fn new(host: Host, settings: Settings) -> Self {
         let reader = Reader::new(settings.retained_versions(), &host.metrics);
         let upkeep = Upkeep::new(&host, reader.clone(), &settings);
-        let (slices, editions, unpublished) = Default::default();
-        Self { host, settings, reader, upkeep, layout: None, slices, editions, unpublished }
+        let (slices, editions, unpublished, failed_fetches) = Default::default();
+        Self {
+            host,
+            settings,
+            reader,
+            upkeep,
+            layout: None,
+            slices,
+            editions,
+            unpublished,
+            failed_fetches,
+        }
     }
 
     pub fn reader(&self) -> Reader<R> {

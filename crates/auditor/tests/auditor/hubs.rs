@@ -176,3 +176,23 @@ async fn cosignatures_are_posted_again_after_any_refusal_but_400_and_413() {
         assert_eq!(rig.cosigned().contains(&0), !is_final, "{status}");
     }
 }
+
+/// Found by the simulator: each restore asked the same hub first, got a piece that was too old, and
+/// landed where it had been.
+#[tokio::test(start_paused = true)]
+async fn a_hub_whose_pieces_are_before_a_lost_batch_is_passed_over() {
+    for behind in 0..2 {
+        let mut rig = Rig::new(Form::Open, 2).await;
+        rig.start();
+        rig.cosigns(rig.world.grow(3)).await;
+        rig.world.hubs.iter().for_each(|hub| hub.lock().is_down = true);
+        settle().await;
+        rig.world.grow(17);
+        for (number, hub) in rig.world.hubs.iter().enumerate() {
+            let mut hub = hub.lock();
+            hub.pieces = vec![if number == behind { 2 } else { 16 }; 4];
+            (hub.kept_from, hub.is_down) = (12, false);
+        }
+        rig.cosigns(20).await;
+    }
+}

@@ -49,7 +49,6 @@ impl Replica {
             history: &history,
             goal: &goal,
             tell: &drop,
-            failed_fetches: 0,
             without_segment: Default::default(),
             is_outdated: false,
         };

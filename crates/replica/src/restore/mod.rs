@@ -101,8 +101,6 @@ struct Restore<'a, R> {
     goal: &'a Goal,
     /// Told what is going on, for people.
     tell: &'a (dyn Fn(String) + Sync),
-    /// After each, pieces are asked of another source first.
-    failed_fetches: usize,
     /// Slices whose own segment has been tried and is of no use.
     without_segment: BTreeSet<usize>,
     is_outdated: bool,
@@ -142,19 +140,8 @@ impl<R: Kept> Replica<R> {
         self.discard_after(0);
         let damaged = self.reader.damaged_slices();
         self.slices.retain(|slice, _| !damaged.contains(slice));
-        let (failed_fetches, without_segment) = Default::default();
-        let is_outdated = goal.is_outdated;
-        Restore {
-            replica: self,
-            history,
-            goal,
-            tell,
-            failed_fetches,
-            without_segment,
-            is_outdated,
-        }
-        .run()
-        .await?;
+        let (without_segment, is_outdated) = (BTreeSet::new(), goal.is_outdated);
+        Restore { replica: self, history, goal, tell, without_segment, is_outdated }.run().await?;
         Ok(damaged)
     }
 
@@ -271,12 +258,13 @@ impl<R: Kept> Restore<'_, R> {
         mut wanted: BTreeMap<usize, u64>,
     ) -> Result<(), Setback> {
         wanted.extend(self.missing(range).into_iter().map(|slice| (slice, 0)));
-        let (attempt, at_once) = (self.failed_fetches, self.replica.settings.pieces_at_once.max(1));
+        let (attempt, at_once) =
+            (self.replica.failed_fetches, self.replica.settings.pieces_at_once.max(1));
         let fetches =
             wanted.into_iter().map(|(slice, from)| bases.fetch::<R>(slice, from, attempt));
         let outcome =
             gather(Vec::from_iter(fetches), at_once, |slice| self.take(slice, range)).await;
-        outcome.inspect_err(|_| self.failed_fetches += 1)
+        outcome.inspect_err(|_| self.replica.failed_fetches += 1)
     }
 
     fn take(&mut self, slice: Slice<R>, range: SliceRange) {
