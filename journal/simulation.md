@@ -26,13 +26,17 @@ own validation, at 6%. So 100,000 seeds are some 15 core-hours.
 | 1398, 1669 | Two lagging nodes each idled on the other's stream. The advice to move restarted the round of sources, so the answers "gone" never added up. | A round survives advice. |
 | 1, once `outcome` raced with submits | **Wrong answer.** `outcome` said rejected, and a submit that was still looking for the leader was then saved. | See `commit-protocol.md`. |
 | 10544 | A submit was given an earlier one's reason for rejection. They had the same id, ticket and rows, and differed only in the id to follow. | That id is part of what tells them apart. |
+| 4610 | One flipped bit in the only copy of a delta left an auditor joining for ever. The first source's piece was too old, the restore landed where it had been, and the next one began with the same source. | The choice of source outlasts a restore. |
 
 Seed numbers hold for the commit before each fix, since any change to the code changes a run.
 
 ## How far it has run
 
-At `e81c9cc`, about 14,900 seeds had the one failure in the table's last row. At `71f942f`, with every fix in, seeds 0 to
-25,999 all pass: 590,263 faults, 930,720 batches and 3,518,816 proofs. A run of 100,000 has not been made.
+At `e81c9cc`, about 14,900 seeds had one failure, seed 10544. At `71f942f`, seeds 0 to
+25,999 all pass: 590,263 faults, 930,720 batches and 3,518,816 proofs.
+
+At `415a175`, seeds 0 to 100,499 had 2,272,191 faults and one failure, seed 4610, which passes at that commit with its fix. The
+run took 15 to 18 minutes on 60 cores.
 
 ## Wrong guesses
 
