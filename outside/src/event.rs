@@ -84,6 +84,8 @@ pub struct Submit {
     pub follows_rejected: bool,
     pub rows: Rows,
     pub ticket: u64,
+    /// Its ticket came from a leader of a later term than any known when it began.
+    pub met_new_leader: bool,
     pub attempts: u32,
     pub span: Span,
     pub answer: Answer,

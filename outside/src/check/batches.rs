@@ -183,7 +183,18 @@ fn check_reason(code: &str, submit: &Submit, dealings: &Dealings, chain: &Chain)
             // A rejection that nobody heard also sets a fence: of an attempt that was given up.
             let was_given_up = submit.attempts > 1
                 || dealings.submits.iter().any(|other| matches!(other.answer, Answer::Unknown));
-            ensure!(was_asked || was_given_up, "fenced by nothing, with ticket {}", submit.ticket);
+            // A new leader may take an earlier fence for a recent one, and the ticket is then 0.
+            let submits = dealings.submits.iter().map(|other| (other.span, &other.answer));
+            let was_fenced_before =
+                submits.chain(dealings.outcomes.iter().copied()).any(|(span, answer)| {
+                    span.ended <= submit.span.began && matches!(answer, Answer::Rejected { .. })
+                });
+            let was_misdated = was_fenced_before && submit.met_new_leader && submit.ticket == 0;
+            ensure!(
+                was_asked || was_given_up || was_misdated,
+                "fenced by nothing, with ticket {}",
+                submit.ticket
+            );
         }
         // The client's own word for a 507, which nothing outside can confirm.
         "disk_full" => {}

@@ -167,6 +167,7 @@ impl Exchange {
                 follows_rejected: false,
                 rows: batch.rows,
                 ticket: 0,
+                met_new_leader: false,
                 attempts: 0,
                 span: self.run.since(self.run.now()),
                 answer: Answer::Unknown,

@@ -54,6 +54,7 @@ struct Ticket {
 #[derive(Default)]
 pub struct Effort {
     pub ticket: u64,
+    met_new_leader: bool,
     attempts: u32,
 }
 
@@ -75,6 +76,7 @@ impl Ledger {
             follows_rejected: batch.behind.is_some(),
             rows: batch.rows.clone(),
             ticket: effort.ticket,
+            met_new_leader: effort.met_new_leader,
             attempts: effort.attempts,
             span,
             answer: answer.clone(),
@@ -120,6 +122,7 @@ impl Ledger {
 
     async fn attempt(&self, batch: &Batch, effort: &mut Effort) -> Answer {
         let began = Instant::now();
+        let known_term = self.newest_term.load(Ordering::Relaxed);
         let may_be_ended = |ticket: &Ticket| {
             ticket.fenced_ms_ago.is_some_and(|ms| u128::from(ms) < began.elapsed().as_millis())
         };
@@ -127,6 +130,7 @@ impl Ledger {
         if may_be_ended(&ticket) {
             (leader, ticket) = self.find_leader(batch.id, 0).await;
         }
+        effort.met_new_leader = ticket.term > known_term;
         effort.ticket = if may_be_ended(&ticket) { 0 } else { ticket.ticket };
         loop {
             effort.attempts += 1;

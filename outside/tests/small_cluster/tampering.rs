@@ -47,6 +47,8 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (FalseReason, |record| record.rejected("overdraft").map(|it| it.rows.rows.clear())),
         (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
+        (FalseReason, |record| record.fence_again(0, false)),
+        (FalseReason, |record| record.fence_again(1, true)),
         (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
         (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
         (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
@@ -143,6 +145,21 @@ impl Record {
 
     fn rejected(&mut self, reason: &str) -> Option<&mut Submit> {
         self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
+    }
+
+    /// Follows a rejection with a submit of that id which is fenced at once.
+    fn fence_again(&mut self, ticket: u64, met_new_leader: bool) -> Option<()> {
+        let mut again = self.rejected("not_after")?.clone();
+        again.span.began = again.span.ended + 1;
+        let answer = rejected("fenced");
+        self.story.push(Event::Submit(Submit {
+            ticket,
+            met_new_leader,
+            attempts: 1,
+            answer,
+            ..again
+        }));
+        Some(())
     }
 
     /// The first fresh answer at the newest root.
