@@ -1,0 +1,50 @@
+# Comparing with peers
+
+## The problem
+
+Three targets are ratios to the fastest peer at 30M entries. The first sitting could not settle two of them, because NOMT, the
+likeliest to be fastest, never finished. Today's figures are in [engine performance](../docs/engine-performance.md#peers).
+
+## The first sitting
+
+Zen 3, commit `8236390`, one run each. Its Firewood and `jmt` rows are still the ones in the manual.
+
+| System | Untimed + timed | To root, p50 | Durable, p50 | p99 | CPU | Written | Proofs/s |
+|---|---|---|---|---|---|---|---|
+| Rootbook | 700 + 600 | 25 ms | 25 ms | 33 ms | 196 ms | 5 MB | 179,000 |
+| QMDB | 700 + 200 | 102 ms | 130 ms | 162 ms | 222 ms | 12 MB | 8,900 |
+| NOMT | 10 + 25 | did not finish in the 260 s allowed | | | | | |
+
+That gave 51 times Firewood 0.3.1 to root, 5.1 times QMDB to durable, and 4.2 times Firewood in proofs. The first and last
+flattered us: the strongest rival was missing, and the version of Firewood was old.
+
+## Loading NOMT
+
+The fault was the harness's. It loaded NOMT a million keys at a time in random order, so every step rewrote most of the tree's
+pages. Commit `8715230` sorts the entries by path first, as was already done for the other trees, so a step touches one range.
+
+| Order | Machine | Loading 30M entries |
+|---|---|---|
+| Random | Zen 3 | not finished in 260 s |
+| By path | Zen 5, loaded | 166 s |
+| By path | Zen 5, beside a test suite | 85 s |
+| By path | Zen 3, idle | 72, 79 and 71 s |
+
+Loading is in no ratio. Rootbook's 3 s is a bulk path that writes segments directly, while the peers load through ordinary commits.
+
+## What the full runs showed
+
+- With NOMT present, 51 times to root fell to between 7.1 and 11.1, which misses the target of 15. In proofs, 4.2 fell to between
+  2.4 and 3.3, which still meets it.
+- A survey on Zen 5, before the engine existed, had NOMT at 161 ms to root, 1,260 ms to durable, 424 MB a batch and 70,000 proofs a
+  second. The harness agrees with all four, which is some evidence that it drives NOMT no worse than the survey did.
+- The targets came from that survey and a throwaway engine that took 13 ms, with no log and with keys already hashed and sorted.
+  Even that was only 12 times NOMT. Meeting both missed targets on the Zen 5 run would have taken 11.3 ms, and we took 15.4.
+- The ratios depend on the processor. Rootbook was faster on the busy Zen 5 than on the idle Zen 3, and NOMT was not.
+  Only Zen 5 has AVX-512, but these runs do not separate that from the machines' other differences.
+- One run is not enough. On the idle machine, QMDB's median to durable ranged from 114 to 138 ms, NOMT's from 986 to 1,298 ms, and
+  our proofs from 177,000 to 219,000 a second. So ratios are taken within a run, and every run is given.
+
+## Not tried
+
+Firewood 0.8, QMDB's staged interface, and NOMT with more I/O workers. Each might narrow a ratio.
