@@ -1,0 +1,60 @@
+# The check from outside
+
+## The problem
+
+`rootbook torture` submits through the product's own client, and its rules predate the spool, pins, totals, backups and
+changes of key. So nothing showed that the manual alone is enough to use a failing cluster safely.
+[`outside/`](../outside/README.md) was written from the requirements and the manual, without reading the product's source.
+
+## Choices
+
+**The recorder judges nothing.** Every proof is kept whole, at 10 GB a run. In return the checker is a pure function of
+the record, so a test can falsify a record for each rule and see that rule object.
+
+**The plainest tree: a box for each node.** The first version freed and allocated every inner node that it touched. On 16
+busy cores a 20-second record took 83 s of CPU. Changing nodes in place, on four threads, took 14 s. A full run is checked
+in 2 min 40 s on four cores.
+
+**After a rejection, an id gets new rows.** If they were the same, a rejected submit that applied late would give the right root.
+
+**Only two of the five ledger nodes ever get a bad disk,** which keeps those a minority with no bookkeeping.
+
+## The runs
+
+Both had the same workload, seed and timetable of faults: 20 million entries and 505 s, on 19 virtual machines. The exchange
+makes good the ticks that an outage costs it, so both saved the same number of batches.
+
+| | First, `8c229d1` | Final, `cbe37a5` |
+|---|---|---|
+| Leader killed, paused, stopped | 13, 8, 2 | 11, 8, 2 |
+| Other nodes killed, paused, stopped | 25, 7, 9 | the same |
+| Power cuts: one machine, all relays, all ledger nodes, everything | 8, 1, 1, 1 | the same |
+| Partitions: one-way, two-way; a lossy link | 8, 6; 1 | the same |
+| Disks: slow, full, wiped, rolled back, damaged | 6, 11, 9, 7, 12 | the same |
+| Clock jumps | 19 | 19 |
+| Batches, changes | 1,557, 50,576,571 | the same |
+| Proofs, and those that said `stale` | 9,013,111, 459,713 | 9,207,741, 418,383 |
+| Requests refused with 503, and unanswered | 176,727, 33,409 | 136,593, 30,230 |
+| Receipts, cosignatures | 1,190, 38,389 | 1,259, 40,810 |
+| Longest gap in roots, in proofs | 24.7 s, 32.9 s | 22.2 s, 29.5 s |
+| Headers' times | a day ahead | within 16.6 s of when each was first seen |
+| Violations | 0, but no rule looked at times | 0 |
+
+The leader is whoever says so at that second, hence the different counts. No node's log had a panic. Certificates were
+changed only in the small test, on one machine.
+
+## What it found
+
+**An eight-second clock jump dated every later header a day ahead.** The first run passed every rule. Then `status`
+called a root that was over a minute old "0.0 s old". All five ledger clocks had stepped a day ahead and back, and a header's
+time may not fall. `pin --at` gave a batch that had closed nearly five minutes before the time asked for, with exit code 0, and the
+day's pin was of a batch from the afternoon. The list of promises had missed this one, because the spec calls the time
+"the ledger's word". [The fix](header-time.md) came with a new rule, `WrongTime`, and the final run passed it under the same jumps.
+
+**A new leader misdates fences.** In a small trial a submit was `fenced` by a rejection that had come before it began.
+`fenced_ms_ago` was too low after each of six kills: 40 where the truth was 548, and 344 for 3,394. That errs on the safe
+side, and a new submit works, so [the manual](../docs/ledger-api.md#outcomes) was corrected and the ledger was not.
+Both runs were judged by the rule that forbids it, and passed. `FalseReason` now allows just that case: ticket 0, an
+earlier rejection of the id, and a later term.
+
+**A bug of the recorder's own.** It started a second submitter before the killed one had gone. The spool rightly refused.
