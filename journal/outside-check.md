@@ -55,6 +55,7 @@ day's pin was of a batch from the afternoon. The list of promises had missed thi
 `fenced_ms_ago` was too low after each of six kills: 40 where the truth was 548, and 344 for 3,394. That errs on the safe
 side, and a new submit works, so [the manual](../docs/ledger-api.md#outcomes) was corrected and the ledger was not.
 Both runs were judged by the rule that forbids it, and passed. `FalseReason` now allows just that case: ticket 0, an
-earlier rejection of the id, and a later term.
+earlier rejection of the id, and a term later than any that the client knew when it began. That also admits an
+election which ended before the submit began, since a client cannot see when one ends.
 
 **A bug of the recorder's own.** It started a second submitter before the killed one had gone. The spool rightly refused.

@@ -2,7 +2,7 @@
 
 use outside::{
     check::Rule::{self, *},
-    event::{Answer, Ask, Command, Event, Purpose, Submit},
+    event::{Answer, Ask, Command, Event, Purpose, Span, Submit},
 };
 use serde_json::{Value, json};
 
@@ -47,8 +47,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (FalseReason, |record| record.rejected("overdraft").map(|it| it.rows.rows.clear())),
         (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
-        (FalseReason, |record| record.fence_again(0, false)),
-        (FalseReason, |record| record.fence_again(1, true)),
+        (FalseReason, |record| record.fence_again(0, false).map(drop)),
+        (FalseReason, |record| record.fence_again(1, true).map(drop)),
+        (FalseReason, |record| record.fence_again(0, true).map(|it| it.id += 5_000_000)),
         (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
         (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
         (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
@@ -148,18 +149,15 @@ impl Record {
     }
 
     /// Follows a rejection with a submit of that id which is fenced at once.
-    fn fence_again(&mut self, ticket: u64, met_new_leader: bool) -> Option<()> {
-        let mut again = self.rejected("not_after")?.clone();
-        again.span.began = again.span.ended + 1;
+    fn fence_again(&mut self, ticket: u64, met_new_leader: bool) -> Option<&mut Submit> {
+        let first = self.rejected("not_after")?.clone();
+        let span = Span { began: first.span.ended + 1, ended: first.span.ended + 2 };
         let answer = rejected("fenced");
-        self.story.push(Event::Submit(Submit {
-            ticket,
-            met_new_leader,
-            attempts: 1,
-            answer,
-            ..again
-        }));
-        Some(())
+        let again = Submit { ticket, met_new_leader, attempts: 1, span, answer, ..first };
+        match self.story.push_mut(Event::Submit(again)) {
+            Event::Submit(again) => Some(again),
+            _ => None,
+        }
     }
 
     /// The first fresh answer at the newest root.
