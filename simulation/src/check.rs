@@ -101,8 +101,11 @@ impl<'a> History<'a> {
         // `outcome` is asked about an id, so its reason may be that of an earlier submit.
         if let Some(Outcome::Rejected(reason)) = submit.fenced {
             let was_told = |it: &Submit| match it.outcome {
+                // The log never says `DiskFull`, so it may hold a reason whose answer was lost.
+                Outcome::Rejected(Reason::DiskFull) | Outcome::Unknown { .. } => {
+                    self.is_fair(reason, it)
+                }
                 Outcome::Rejected(told) => told == reason,
-                Outcome::Unknown { .. } => self.is_fair(reason, it),
                 Outcome::Saved { .. } => false,
             };
             ensure!(self.is_fair(reason, submit) || of_id.any(was_told), "`outcome` was unfair");
