@@ -38,6 +38,11 @@ At `e81c9cc`, about 14,900 seeds had one failure, seed 10544. At `71f942f`, seed
 At `415a175`, seeds 0 to 100,499 had 2,272,191 faults and one failure, seed 4610, which passes at that commit with its fix. The
 run took 15 to 18 minutes on 60 cores.
 
+At `cbe37a5`, seeds 0 to 99,999 had two failures, 45554 and 90097, and both were the checker's. A submit was rejected in the log,
+lost that answer, met a full disk on its retry and reported that. A later `outcome` gave the logged reason, which was true, and
+which the rule allowed only after an unknown outcome. It now allows it after a full disk too, and still requires it to fit that
+submit's rows. The change had a second reading. Both seeds pass under it; the others were not run again.
+
 ## Wrong guesses
 
 - *The checker was strict.* It passed 1,000 of 1,000 seeds with fences switched off altogether. Its exchange asked
