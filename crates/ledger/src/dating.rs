@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rootbook_host::Clock;
 use rootbook_wire::{Peer, Role, Transport};
 use tokio::time::{Instant, sleep};
@@ -68,7 +69,7 @@ impl Dating {
     /// This node's time if it agrees with the median of the ledger nodes', and otherwise that.
     pub fn agreed_ms(&self) -> u64 {
         let own_ms = self.own_ms();
-        let readings = self.readings();
+        let readings = self.readings.lock();
         let recent =
             readings.peers.values().filter(|peer| peer.taken.elapsed() < PEER_READING_LASTS);
         let mut times: Vec<_> = recent.map(|peer| peer.now_ms()).chain([own_ms]).collect();
@@ -79,7 +80,7 @@ impl Dating {
 
     /// The wall clock or, while a step of it is in doubt, the earlier of its two sides.
     pub fn own_ms(&self) -> u64 {
-        let (wall_ms, mut readings) = (self.clock.unix_ms(), self.readings());
+        let (wall_ms, mut readings) = (self.clock.unix_ms(), self.readings.lock());
         if !readings.believed.agrees_with(wall_ms) {
             let step = readings.doubted.filter(|step| step.agrees_with(wall_ms));
             let step = step.unwrap_or_else(|| {
@@ -112,11 +113,7 @@ impl Dating {
         let Ok(unix_ms) = peer.get(CLOCK_PATH).timeout(ASK_EVERY).json().await else {
             return false;
         };
-        self.readings().peers.insert(peer.name().to_owned(), Reading::new(unix_ms));
+        self.readings.lock().peers.insert(peer.name().to_owned(), Reading::new(unix_ms));
         true
-    }
-
-    fn readings(&self) -> MutexGuard<'_, Readings> {
-        self.readings.lock().expect("nothing panics while it holds the readings")
     }
 }

@@ -49,13 +49,7 @@ impl Routes {
         } else if let Some(reason) = node.halted() {
             return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
         }
-        // Another ledger node, or a command that reads the feed, may only be showing what it has
-        // just read from an old disk.
-        let is_witness = match caller.role {
-            Role::Ledger => false,
-            Role::Exchange => method == Method::POST,
-            _ => true,
-        };
+        let is_witness = witness::is_witness(caller.role, &method);
         let mut seen = seen_header(&request);
         if seen.take_if(|seen| node.view().is_some_and(|view| view.newest == *seen)).is_some() {
             node.witnesses.note_agreement(is_witness);

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use rootbook_feed::hub::newest_seen;
 use rootbook_host::{Disk, Lane};
 use rootbook_protocol::{Encoded, SignedHeader};
-use rootbook_wire::{CallError, Peer, Refusal, Role, State, StatusCode};
+use rootbook_wire::{CallError, Method, Peer, Refusal, Role, State, StatusCode};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -66,6 +66,16 @@ impl Witnesses {
             return None;
         };
         Some(doubt.into())
+    }
+}
+
+/// Whether a call's header says what the caller knew before this node started. Another ledger node,
+/// or a command that reads the feed, may only be showing what it has just read from an old disk.
+pub fn is_witness(role: Role, method: &Method) -> bool {
+    match role {
+        Role::Ledger => false,
+        Role::Exchange => method == Method::POST,
+        _ => true,
     }
 }
 

@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rootbook_cluster::{Cluster, plain_port};
 use rootbook_host::Metrics;
-use rootbook_wire::header::{self, HeaderValue};
 use rootbook_wire::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
-use rootbook_wire::{Transport, reply, segments};
+use rootbook_wire::{Transport, header, reply, segments};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
@@ -73,7 +72,7 @@ impl Routes {
             return Err(Refusal::no_route());
         }
         let survey = self.survey.borrow().clone();
-        let mut response = match segments(request.uri())[..] {
+        let response = match segments(request.uri())[..] {
             [""] => reply::typed("text/html; charset=utf-8", include_str!("../page/index.html")),
             ["page.css"] => reply::typed("text/css", include_str!("../page/page.css")),
             ["page.js"] => reply::typed("text/javascript", include_str!("../page/page.js")),
@@ -86,14 +85,12 @@ impl Routes {
             }
             _ => return Err(Refusal::no_route()),
         };
-        for (name, value) in [
+        let headers = [
             (header::CONTENT_SECURITY_POLICY, PAGE_POLICY),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (header::CACHE_CONTROL, "no-store"),
-        ] {
-            response.headers_mut().insert(name, HeaderValue::from_static(value));
-        }
-        Ok(response)
+        ];
+        Ok(reply::with_headers(headers, response))
     }
 
     /// For Prometheus's HTTP service discovery. It reaches nodes the way that it reached this list.

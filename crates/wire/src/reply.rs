@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use futures::Stream;
 use http::header::CONTENT_TYPE;
-use http::{HeaderValue, StatusCode};
+use http::{HeaderName, HeaderValue, StatusCode};
 use serde::Serialize;
 
 use crate::{Body, Response};
@@ -14,9 +14,7 @@ pub const BINARY: &str = "application/octet-stream";
 pub const JSON: &str = "application/json";
 
 pub fn typed(content_type: &'static str, body: impl Into<Body>) -> Response {
-    let mut response = Response::new(body.into());
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-    response
+    with_headers([(CONTENT_TYPE, content_type)], Response::new(body.into()))
 }
 
 pub fn bytes(body: impl Into<Body>) -> Response {
@@ -36,6 +34,16 @@ pub fn stream(chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static) ->
 /// 204.
 pub fn empty() -> Response {
     with_status(StatusCode::NO_CONTENT, Response::default())
+}
+
+pub fn with_headers(
+    headers: impl IntoIterator<Item = (HeaderName, &'static str)>,
+    mut response: Response,
+) -> Response {
+    for (name, value) in headers {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
 }
 
 pub fn with_status(status: StatusCode, mut response: Response) -> Response {
