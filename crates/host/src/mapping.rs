@@ -36,8 +36,8 @@ impl Guard {
 
 static FIRST_GUARD: Guard = Guard::new();
 static TAKING_A_GUARD: Mutex<()> = Mutex::new(());
-/// The page size, and the handler that was there before: the runtime's, for stack overflows.
-static INSTALLED: OnceLock<(usize, libc::sigaction)> = OnceLock::new();
+/// Set once the handler is installed.
+static PAGE_BYTES: OnceLock<usize> = OnceLock::new();
 
 pub struct Mapping {
     map: memmap2::Mmap,
@@ -46,7 +46,7 @@ pub struct Mapping {
 
 impl Mapping {
     pub fn new(file: &fs::File) -> io::Result<Self> {
-        INSTALLED.get_or_init(install_handler);
+        PAGE_BYTES.get_or_init(install_handler);
         // SAFETY: callers map only files that they never write again, `create` never reuses a
         // file, and the folder's lock keeps other nodes out. Readers check what they take from it.
         let map = unsafe { memmap2::Mmap::map(file) }?;
@@ -72,20 +72,21 @@ impl Drop for Mapping {
     }
 }
 
-fn install_handler() -> (usize, libc::sigaction) {
+/// Returns the size of a page, which the handler may not ask for.
+fn install_handler() -> usize {
     // SAFETY: `sigaction` is plain data, and the handler has the signature that its flags promise.
     unsafe {
-        let (mut action, mut before): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        let mut action: libc::sigaction = mem::zeroed();
         action.sa_sigaction = on_bus_error as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        libc::sigaction(libc::SIGBUS, &action, &mut before);
-        (libc::sysconf(libc::_SC_PAGESIZE) as usize, before)
+        libc::sigaction(libc::SIGBUS, &action, ptr::null_mut());
+        libc::sysconf(libc::_SC_PAGESIZE) as usize
     }
 }
 
 /// On return, the read that faulted is made again.
 extern "C" fn on_bus_error(_signal: c_int, cause: *mut libc::siginfo_t, _context: *mut c_void) {
-    let Some((page_bytes, before)) = INSTALLED.get() else { return };
+    let Some(page_bytes) = PAGE_BYTES.get() else { return };
     let mut guards = std::iter::successors(Some(&FIRST_GUARD), |guard| guard.next.get().copied());
     // SAFETY: the kernel passes a valid `cause`. See the top of the file for the rest.
     unsafe {
@@ -97,13 +98,20 @@ extern "C" fn on_bus_error(_signal: c_int, cause: *mut libc::siginfo_t, _context
                 return;
             }
         }
-        libc::sigaction(libc::SIGBUS, before, ptr::null_mut());
+        // Not ours. The runtime's own handler only tells of a stack overflow, which Linux reports as
+        // `SIGSEGV`, and would let a signal that no read caused pass with this guard gone.
+        libc::signal(libc::SIGBUS, libc::SIG_DFL);
+        libc::raise(libc::SIGBUS);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use rustix::process::{Resource, Rlimit, setrlimit};
 
     use super::*;
 
@@ -127,5 +135,23 @@ mod tests {
             assert!(cut.as_ref() == [[7; HALF], [0; HALF]].concat());
             assert!(sound.as_ref() == [7; 2 * HALF]);
         }
+    }
+
+    /// Linux sends one like this to warn of bad memory. No read is made again after it, so the
+    /// handler once stepped down and left the process running with no guard.
+    #[test]
+    fn a_signal_that_no_read_caused_ends_the_process() {
+        const IS_CHILD: &str = "ROOTBOOK_TEST_RAISES_SIGBUS";
+        if std::env::var_os(IS_CHILD).is_some() {
+            let _guarded = mapped_sevens();
+            let no_core = Rlimit { current: Some(0), maximum: Some(0) };
+            setrlimit(Resource::Core, no_core).unwrap();
+            // SAFETY: the call takes no pointer.
+            unsafe { libc::raise(libc::SIGBUS) };
+            return;
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let ended = child.arg("a_signal_that_no_read_caused").env(IS_CHILD, "").output().unwrap();
+        assert_eq!(ended.status.signal(), Some(libc::SIGBUS));
     }
 }

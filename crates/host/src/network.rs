@@ -2,10 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -26,24 +30,16 @@ pub struct Tcp;
 
 /// Users arrive in bursts, and a dropped SYN costs its sender a whole second.
 const ACCEPT_BACKLOG: u32 = 4096;
+const HEAD_START: Duration = Duration::from_millis(100);
 
 impl Network for Tcp {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
-        Box::pin(async move {
-            let mut failure = io::ErrorKind::AddrNotAvailable.into();
-            for address in tokio::net::lookup_host(address).await? {
-                match async { reusable_socket(address)?.connect(address).await }.await {
-                    Ok(stream) => return without_delay(stream),
-                    Err(error) => failure = error,
-                }
-            }
-            Err(failure)
-        })
+        Box::pin(async move { without_delay(connect_to_any(lookup_host(address).await?).await?) })
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         Box::pin(async move {
-            let mut resolved = tokio::net::lookup_host(address).await?;
+            let mut resolved = lookup_host(address).await?;
             let address = resolved.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = reusable_socket(address)?;
             socket.bind(address)?;
@@ -59,6 +55,22 @@ impl Listener for TcpListener {
 
     fn port(&self) -> io::Result<u16> {
         Ok(self.local_addr()?.port())
+    }
+}
+
+/// An address with no route, as IPv6 often has, would take all of a call's time. So each has only a
+/// head start, after which the next is dialled beside it.
+async fn connect_to_any(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let dial = |address| async move { reusable_socket(address)?.connect(address).await };
+    let (mut attempts, mut failure) = (FuturesUnordered::new(), None);
+    loop {
+        attempts.extend(addresses.next().map(dial));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = Some(error),
+            Ok(None) => return Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into())),
+            Err(_no_answer_yet) => {}
+        }
     }
 }
 
@@ -85,5 +97,17 @@ mod tests {
         let _dialled = Tcp.connect(&server.local_addr().unwrap().to_string()).await.unwrap();
         let (_accepted, dialled_from) = server.accept().await.unwrap();
         assert!(Tcp.listen(&dialled_from.to_string()).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn an_address_that_never_answers_does_not_hide_the_next() {
+        // A listener whose queue is full drops what comes, as a dead route does.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (full, open) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await);
+        let addresses = [&full, open.as_ref().unwrap()].map(|port| port.local_addr().unwrap());
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let dialled = timeout(Duration::from_secs(20), connect_to_any(addresses.into_iter())).await;
+        assert_eq!(dialled.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
     }
 }
