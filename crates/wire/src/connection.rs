@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::header::{CONNECTION, UPGRADE};
-use http::{HeaderValue, StatusCode};
+use http::{HeaderValue, Method, StatusCode};
+use hyper::body::Body as _;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -16,7 +17,7 @@ use rootbook_host::{Listener, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -128,8 +129,12 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
         if request.headers().contains_key(UPGRADE) {
             request.extensions_mut().insert(sequel.clone());
         }
-        handler(request)
-            .map(|answer| Ok::<_, Infallible>(answer.unwrap_or_else(Refusal::into_response)))
+        // hyper remembers that it was HEAD, and leaves the body out.
+        if request.method() == Method::HEAD {
+            *request.method_mut() = Method::GET;
+        }
+        let has_body = !request.body().is_end_stream();
+        handler(request).then(move |answer| respond(answer, has_body))
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -144,6 +149,19 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
     if let Some(upgraded) = upgraded {
         upgraded.await;
     }
+}
+
+async fn respond(
+    answer: Result<Response, Refusal>,
+    request_has_body: bool,
+) -> Result<Response, Infallible> {
+    let response = answer.unwrap_or_else(Refusal::into_response);
+    // hyper closes a connection rather than wait for a body that nobody reads. Given a turn to find
+    // that out, it says so in the response, and the caller sends its next request elsewhere.
+    if request_has_body && !response.status().is_success() {
+        yield_now().await;
+    }
+    Ok(response)
 }
 
 /// What a connection's task does after HTTP. Running it there keeps an upgraded stream under the

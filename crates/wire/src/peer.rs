@@ -62,9 +62,16 @@ impl Peer {
         url: &str,
         authority_pem: Option<&str>,
     ) -> io::Result<Self> {
+        // Errors show the name, and a user's link has their proof key after the `#`.
+        let url = url.split_once('#').map_or(url, |(server, _)| server);
         let invalid = || io::Error::other(format!("{url:?} is not an http:// or https:// URL"));
         let uri: Uri = url.parse().map_err(|_| invalid())?;
         let host = uri.host().ok_or_else(invalid)?;
+        // `Uri` takes a port that it cannot read for no port at all.
+        let authority = uri.authority().map_or("", |it| it.as_str().trim_end_matches(':'));
+        if uri.port().is_none() && !authority.ends_with(host) {
+            return Err(io::Error::other(format!("the port in {url:?} is not 0 to 65535")));
+        }
         let (default_port, tls) = match uri.scheme_str() {
             Some("http") => (80, None),
             Some("https") => {

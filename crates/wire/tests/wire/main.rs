@@ -3,6 +3,7 @@
 mod calls;
 mod limits;
 mod rights;
+mod stock_clients;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
