@@ -1,4 +1,4 @@
-//! What an auditor tells a hub, and what a relay bears witness to. Each call may safely be repeated.
+//! What an auditor tells a hub, and what a hub bears witness to. Each call may safely be repeated.
 
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
 use rootbook_wire::{Call, CallError, Peer, State};
@@ -14,6 +14,8 @@ pub const MAX_COSIGNATURES: usize = 1024;
 pub(crate) const SEEN_PATH: &str = "/v1/seen";
 /// Above a header with the longest slice table.
 const MAX_HEAD_BYTES: usize = 64 << 10;
+/// Above a cosignature for every part of 500 auditors.
+const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -43,6 +45,12 @@ pub async fn post_cosignatures(hub: &Peer, cosignatures: &[Cosignature]) -> Resu
         deliver(hub.post("/v1/cosignatures", joined(some)), TIMEOUT).await?;
     }
     Ok(())
+}
+
+/// What a hub keeps for a batch, however old. None of them is checked.
+pub async fn cosignatures_of(hub: &Peer, batch: u64) -> Result<Vec<Cosignature>, CallError> {
+    let call = hub.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
+    Cosignature::decode_joined(&call.bytes(MAX_BATCH_COSIGNATURES_BYTES).await?).map_err(malformed)
 }
 
 pub async fn post_report(hub: &Peer, report: &Report) -> Result<(), CallError> {

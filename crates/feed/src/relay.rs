@@ -41,7 +41,7 @@ pub async fn run(
 ) -> Result<(), RelayError> {
     let archive = Archive::open(&host, settings.archive).await?;
     archive.set_floor(u64::MAX);
-    let board = Board::open(&host, trust.clone(), settings.board).await?;
+    let board = Board::open_beside(&archive, &host, trust.clone(), settings.board).await?;
     let ledgers =
         FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.client);
     let pieces = Arc::new(Proxy { ledgers: ledgers.clone(), requests: AtomicUsize::new(0) });

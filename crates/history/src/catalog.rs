@@ -57,7 +57,7 @@ impl Listed {
 
 /// The exchange's word to keep a batch, whatever the schedule says.
 ///
-/// Servers copy orders from one another. For each batch the greatest wins, so all come to agree.
+/// Servers copy orders from one another and [merge](Self::merged) them, so all come to agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
@@ -71,6 +71,19 @@ pub struct Order {
 impl Order {
     /// The end of the year 9999, which every JSON reader holds exactly.
     pub const FOR_EVER: u64 = 253_402_300_800_000;
+
+    /// The later of two orders for a batch. Only a withdrawal ends a pin early: whoever gave the
+    /// later one may not have known of the earlier.
+    ///
+    /// The result is never less than either, so every server's order rises to the same one.
+    pub fn merged(self, other: Self) -> Self {
+        let (earlier, later) = (self.min(other), self.max(other));
+        // Revision 0 is a server's stand-in for an order that it has lost.
+        if later.until_ms == 0 || earlier.revision == 0 {
+            return later;
+        }
+        Self { until_ms: later.until_ms.max(earlier.until_ms), ..later }
+    }
 
     /// Once this returns, the order is on the server's disk.
     pub async fn give(&self, server: &Peer) -> Result<(), CallError> {

@@ -121,7 +121,8 @@ pub async fn run_on(
 ) -> Result<(), Error> {
     let port = transport.listen().await?;
     let history = History::open(&host, &transport, trust.clone(), &settings).await?;
-    let board = Board::open(&host, trust.clone(), settings.feed.board).await?;
+    let board =
+        Board::open_beside(&history.archive, &host, trust.clone(), settings.feed.board).await?;
     let disk = host.disk.clone();
     let remembered = host.workers.run(Lane::Disk, move || witness::remembered(&*disk)).await?;
     let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;

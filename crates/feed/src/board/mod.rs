@@ -1,5 +1,6 @@
-//! The board: recent cosignatures, each checked, kept across restarts.
+//! The board: recent cosignatures, each checked, kept across restarts. A hub keeps older ones too.
 
+mod annals;
 mod file;
 mod window;
 
@@ -23,7 +24,7 @@ use window::Window;
 
 use crate::frames::{Frames, malformed};
 use crate::hub::MAX_COSIGNATURES;
-use crate::{BoardSettings, ClientSettings, LiveTrust};
+use crate::{Archive, BoardSettings, ClientSettings, LiveTrust};
 
 /// Jobs that check signatures, so that however many are posted, a root waits behind this many.
 const CHECKS_AT_ONCE: usize = 2;
@@ -45,6 +46,9 @@ struct Shared {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     checks: Turns,
+    /// On a hub, whose annals go as far back as this does.
+    archive: Option<Archive>,
+    look_ups: Turns,
     trust: LiveTrust,
     settings: BoardSettings,
     window: Mutex<Window>,
@@ -54,19 +58,51 @@ struct Shared {
 
 impl Board {
     pub async fn open(host: &Host, trust: LiveTrust, settings: BoardSettings) -> io::Result<Self> {
+        Self::start(host, trust, settings, None).await
+    }
+
+    /// A hub's board, which keeps every batch's cosignatures for as long as `archive` has its delta.
+    pub async fn open_beside(
+        archive: &Archive,
+        host: &Host,
+        trust: LiveTrust,
+        settings: BoardSettings,
+    ) -> io::Result<Self> {
+        Self::start(host, trust, settings, Some(archive.clone())).await
+    }
+
+    async fn start(
+        host: &Host,
+        trust: LiveTrust,
+        settings: BoardSettings,
+        archive: Option<Archive>,
+    ) -> io::Result<Self> {
         let data = host.disk.clone();
         let read = move || {
             let disk = data.folder(file::FOLDER)?;
-            file::read(&*disk).map(|records| (disk, records))
+            file::read(&*disk, file::WINDOW).map(|records| (disk, records))
         };
         let (disk, records) = host.workers.run(Lane::Disk, read).await?;
         let mut window = Window::new(settings.keep_batches);
         let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
         records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
+        // Only now, since those that were pushed out just above had been filed before the restart.
+        window.unfiled = archive.is_some().then(Vec::new);
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
         let workers = host.workers.clone();
         let checks = Turns::new(workers.clone(), Lane::Compute, CHECKS_AT_ONCE);
-        Ok(Self(Arc::new(Shared { disk, workers, checks, trust, settings, window, added })))
+        let look_ups = Turns::new(workers.clone(), Lane::Disk, 1);
+        Ok(Self(Arc::new(Shared {
+            disk,
+            workers,
+            checks,
+            archive,
+            look_ups,
+            trust,
+            settings,
+            window,
+            added,
+        })))
     }
 
     /// Keeps those that an enrolled auditor signed. One that is here already costs no check.
@@ -101,6 +137,19 @@ impl Board {
             one.header == hash && one.slices.fits(header.slicing) && trust.auditor_of(one).is_some()
         };
         self.0.window.lock().of_batch(header.batch).filter(counts).copied().collect()
+    }
+
+    /// All that it has for a batch of any age, under whatever header and key.
+    pub(crate) async fn of_batch(&self, batch: u64) -> io::Result<Vec<Cosignature>> {
+        // Memory first, since a cosignature leaves it only once it is on disk.
+        let mut found: Vec<_> = {
+            let window = self.0.window.lock();
+            let unfiled = window.unfiled.iter().flatten().filter(|one| one.batch == batch);
+            window.of_batch(batch).chain(unfiled).copied().collect()
+        };
+        let disk = self.0.disk.clone();
+        found.extend(self.0.look_ups.run(move || annals::of_batch(&*disk, batch)).await?);
+        Ok(found)
     }
 
     /// Waits, with no time-out of its own, until [`Self::cosignatures`] are `enough`.
@@ -170,20 +219,36 @@ impl Board {
     }
 
     async fn write(&self, written: &mut Written) -> io::Result<()> {
-        let (records, cosignatures, end) = {
+        let (records, cosignatures, end, unfiled) = {
             let window = self.0.window.lock();
             // Taken, so that after a failure the file is replaced, and nothing in it is relied on.
             let records = written.records.take().filter(|&records| records <= 4 * window.len());
             let cursor = if records.is_some() { written.cursor } else { 0 };
-            (records, window.since(cursor).map(|(_, one)| *one).collect::<Vec<_>>(), window.end())
+            let cosignatures: Vec<_> = window.since(cursor).map(|(_, one)| *one).collect();
+            (records, cosignatures, window.end(), window.unfiled.clone().unwrap_or_default())
         };
+        // First, so that after a crash each is in the annals or in the window's file.
+        self.file_away(unfiled).await?;
         let (disk, count) = (self.0.disk.clone(), cosignatures.len());
         let write = move || match records {
-            Some(records) => file::append(&*disk, records, &cosignatures),
-            None => file::replace(&*disk, &cosignatures),
+            Some(records) => file::append(&*disk, file::WINDOW, records, &cosignatures),
+            None => file::replace(&*disk, file::WINDOW, &cosignatures),
         };
         self.0.workers.run(Lane::Disk, write).await?;
         *written = Written { cursor: end, records: Some(records.unwrap_or(0) + count) };
+        Ok(())
+    }
+
+    async fn file_away(&self, unfiled: Vec<Cosignature>) -> io::Result<()> {
+        let Some(archive) = self.0.archive.as_ref().filter(|_| !unfiled.is_empty()) else {
+            return Ok(());
+        };
+        let (disk, count) = (self.0.disk.clone(), unfiled.len());
+        if let (Some(oldest), Some(head)) = (archive.oldest(), archive.head()) {
+            let add = move || annals::add(&*disk, unfiled, oldest..=head.batch());
+            self.0.workers.run(Lane::Disk, add).await?;
+        }
+        self.0.window.lock().unfiled.get_or_insert_default().drain(..count);
         Ok(())
     }
 

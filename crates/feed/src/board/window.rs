@@ -6,8 +6,12 @@ use rootbook_protocol::{Cosignature, PublicKey};
 
 /// One for each key range of an auditor that is split over machines.
 const PER_AUDITOR_AND_BATCH: usize = 64;
+/// 10 MB. Past it, while the disk fails, those that leave the window are lost to this hub.
+const MOST_UNFILED: usize = 1 << 16;
 
 pub(super) struct Window {
+    /// Those that have left, and are not yet in the annals. `None` on a node that keeps no annals.
+    pub(super) unfiled: Option<Vec<Cosignature>>,
     keep_batches: usize,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
     arrived: BTreeMap<u64, Cosignature>,
@@ -17,7 +21,8 @@ pub(super) struct Window {
 
 impl Window {
     pub(super) fn new(keep_batches: usize) -> Self {
-        Self { keep_batches, arrived: BTreeMap::new(), arrivals: 0, by_auditor: BTreeMap::new() }
+        let (arrived, by_auditor) = Default::default();
+        Self { unfiled: None, keep_batches, arrived, arrivals: 0, by_auditor }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -50,7 +55,10 @@ impl Window {
         self.arrivals += 1;
         if batches.len() > self.keep_batches {
             for arrival in batches.pop_first().into_iter().flat_map(|(_, oldest)| oldest) {
-                self.arrived.remove(&arrival);
+                let left = self.arrived.remove(&arrival);
+                if let Some(unfiled) = self.unfiled.as_mut().filter(|it| it.len() < MOST_UNFILED) {
+                    unfiled.extend(left);
+                }
             }
         }
     }

@@ -170,6 +170,11 @@ impl FeedServer {
                     streams::cosignatures(board.clone(), shelf.clone(), from()?, heartbeat);
                 self.seated(&caller, async { Ok(stream) }).await
             }
+            (Method::GET, ["v1", "cosignatures", batch]) => {
+                let kept = board.of_batch(parse(batch, "the batch")?).await;
+                let unread = |error| Refusal::unavailable(format!("cannot use the disk: {error}"));
+                Ok(reply::bytes(joined(&kept.map_err(unread)?)))
+            }
             (Method::POST, ["v1", "cosignatures"]) => {
                 caller.require(Role::AUDITORS)?;
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;

@@ -1,11 +1,12 @@
 //! The board of cosignatures.
 
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rootbook_feed::hub::post_cosignatures;
+use rootbook_feed::hub::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, DiskFault, MemoryDisk};
+use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::{Cosignature, Form, Header};
 use tokio_util::sync::CancellationToken;
 
@@ -100,4 +101,46 @@ async fn a_proof_server_gathers_from_every_hub_and_waits_for_enough() {
     let (enough, _second) = tokio::join!(soon(board.wait_for(&new, |all| all.len() >= 3)), post);
     assert_eq!((enough.len(), board.cosignatures(&old).len()), (3, 0));
     assert_eq!(first.calls_to("prover-1"), 1, "heartbeats keep an idle stream open");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_deltas() {
+    let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
+    cluster.settings.board.keep_batches = 4;
+    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let post = async |cluster: &Cluster, batches: RangeInclusive<u64>| {
+        pass_seconds(3).await;
+        ledger.kept.add(&chain, batches.clone()).await;
+        pass_seconds(3).await;
+        let signed = Vec::from_iter(batches.map(|batch| cosign(&chain.signed(batch).header, 1)));
+        post_cosignatures(&cluster.peer("auditor-1", "relay-1"), &signed).await.unwrap();
+        pass_seconds(3).await;
+    };
+    let relay = cluster.relay("relay-1", &disk);
+    post(&cluster, 1..=100).await;
+    let header = chain.signed(1).header;
+    let unreached =
+        Vec::from_iter((1..50).map(|n| cosign(&Header { batch: n << 20, ..header }, 2)));
+    post_cosignatures(&cluster.peer("auditor-2", "relay-1"), &unreached).await.unwrap();
+    pass_seconds(3).await;
+    relay.task.abort();
+    pass_seconds(3).await;
+
+    let disk = disk.power_cut(0);
+    let files = || disk.folder("board").unwrap().list().unwrap();
+    assert_eq!(files(), ["000000000000.cosignatures", "000000000064.cosignatures", "cosignatures"]);
+    disk.flip_bit("board/000000000064.cosignatures", 9);
+    assert_eq!(check(&disk).unwrap()[0].file, "board/000000000064.cosignatures");
+    cluster.settings.archive.keep_bytes = 0;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    for batch in (1..=100).filter(|&batch| batch != 64) {
+        let kept = cosignatures_of(&cluster.peer("prover-1", "relay-1"), batch).await.unwrap();
+        assert_eq!(kept, [cosign(&chain.signed(batch).header, 1)]);
+    }
+    let ahead = Vec::from_iter((200..205).map(|batch| cosign(&Header { batch, ..header }, 3)));
+    post(&cluster, 101..=200).await;
+    post_cosignatures(&cluster.peer("auditor-3", "relay-1"), &ahead).await.unwrap();
+    pass_seconds(3).await;
+    assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
 }

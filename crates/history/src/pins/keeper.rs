@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
+use rootbook_feed::hub::cosignatures_of;
 use rootbook_feed::{Board, ClientSettings};
 use rootbook_host::{Clock, Disk, Gauge, Host};
 use rootbook_protocol::{Cosignature, SliceRange};
@@ -77,13 +79,7 @@ impl Keeper {
     /// Runs until it is dropped.
     pub async fn run(self) {
         let tend = self.tend().boxed();
-        futures::future::join_all([
-            tend,
-            self.sync().boxed(),
-            self.write().boxed(),
-            self.scrub().boxed(),
-        ])
-        .await;
+        join_all([tend, self.sync().boxed(), self.write().boxed(), self.scrub().boxed()]).await;
     }
 
     /// All that must happen while a batch is recent. It waits for no other proof server.
@@ -215,6 +211,7 @@ impl Keeper {
             for (server, catalog) in &catalogs {
                 self.copy_cosignatures(server, catalog).await;
             }
+            self.fetch_late_cosignatures().await;
             let _ = timeout(pause(self.settings.sync_ms), self.pins.0.to_sync.notified()).await;
         }
     }
@@ -245,20 +242,37 @@ impl Keeper {
             let Some(pin) = self.pins.get(theirs.batch) else { continue };
             let ours = pin.listed(&trust, 0);
             if (theirs.cosigners > ours.cosigners || (theirs.is_cosigned && !ours.is_cosigned))
-                && let Ok(Front { mut cosignatures, .. }) = Front::fetch(server, ours.batch).await
+                && let Ok(front) = Front::fetch(server, ours.batch).await
             {
-                let trust = trust.clone();
-                let check = move |_: &dyn Disk| {
-                    let holds = |one: &Cosignature| {
-                        one.is_about(pin.header())
-                            && trust.auditor_of(one).is_some()
-                            && one.is_signed()
-                    };
-                    cosignatures.retain(holds);
-                    pin.add_cosignatures(cosignatures);
-                };
-                self.pins.in_background(check).await;
+                self.add_if_sound(pin, front.cosignatures).await;
             }
         }
+    }
+
+    /// For a batch that had left this server's board when it was pinned.
+    async fn fetch_late_cosignatures(&self) {
+        let (transport, trust) = (&self.past.transport, self.pins.0.trust.borrow().clone());
+        let mut hubs = Vec::from_iter(transport.roster().hubs().map(|it| transport.peer(&it.name)));
+        for pin in self.pins.all().into_iter().filter(|pin| !pin.listed(&trust, 0).is_cosigned) {
+            let answers = join_all(hubs.iter().map(|hub| cosignatures_of(hub, pin.batch()))).await;
+            // A silent hub costs a round one time-out, and not one for each pin.
+            let mut has_answered = answers.iter().map(Result::is_ok);
+            hubs.retain(|_| has_answered.next() == Some(true));
+            self.add_if_sound(pin, answers.into_iter().flatten().flatten().collect()).await;
+        }
+    }
+
+    async fn add_if_sound(&self, pin: Arc<Pin>, offered: Vec<Cosignature>) {
+        let trust = self.pins.0.trust.borrow().clone();
+        let check = move |_: &dyn Disk| {
+            for one in offered {
+                let is_known = pin.state().cosignatures.contains(&one);
+                let counts = one.is_about(pin.header()) && trust.auditor_of(&one).is_some();
+                if !is_known && counts && one.is_signed() {
+                    pin.add_cosignatures(vec![one]);
+                }
+            }
+        };
+        self.pins.in_background(check).await;
     }
 }

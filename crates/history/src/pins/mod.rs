@@ -103,16 +103,16 @@ impl Pins {
         self.0.pins.lock().values().cloned().collect()
     }
 
-    /// Durably keeps those that outrank the orders here.
-    async fn take_orders(&self, mut offered: Vec<Order>) -> io::Result<()> {
+    /// Durably merges them into the orders here.
+    async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
         let turn = self.0.ordering.clone().lock_owned().await;
         let mut orders = self.0.orders.lock().clone();
-        offered.retain(|order| orders.get(&order.batch) < Some(order));
-        if offered.is_empty() {
+        for order in offered {
+            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
+        }
+        if orders == *self.0.orders.lock() {
             return Ok(());
         }
-        offered.sort();
-        orders.extend(offered.into_iter().map(|order| (order.batch, order)));
         let shared = self.0.clone();
         // The job keeps the turn, since it runs on if the caller hangs up.
         let save = move || {

@@ -85,11 +85,14 @@ impl Keeper {
         Ok(())
     }
 
-    /// An older pin never makes way: it was promised, and the new one can be written later.
+    /// An older pin never makes way: it was promised, and the new one can be written later. One
+    /// that nobody ordered leaves as much free as it takes, or daily pins would use up the room that
+    /// the live tree needs to grow, and that an ordered pin needs.
     async fn require_room(&self, pin: &Pin, slices: &[usize]) -> io::Result<()> {
         let sizes = || slices.iter().map(|&slice| pin.file(slice).bytes());
         let spare = self.settings.leave_free_bytes;
-        let needed = sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
+        let copies = if self.pins.ordered_ms(pin.batch()) > 0 { 1 } else { 2 };
+        let needed = copies * sizes().sum::<u64>() + SLICES_LEFT_FREE * sizes().max().unwrap_or(0);
         let free = self.pins.in_background(|disk| disk.free_bytes()).await?;
         match needed.saturating_add(spare).saturating_sub(free).div_ceil(1 << 20) {
             0 => Ok(()),

@@ -414,3 +414,52 @@ fn users_cannot_take_the_files_that_a_server_needs() {
     let _idle: Vec<_> = (0..FILES).map(connect).collect();
     pin_next(&shell, 2);
 }
+
+/// The later order once won whatever it said, and the files went at its end.
+#[test]
+fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_knows() {
+    let shell = cluster(2, "--auditors 0");
+    let _ledger = start(&shell, "ledger-1");
+    let first = start(&shell, "prover-1");
+    submit(&shell, 1..=1);
+    let pin_for = |period: &str| {
+        shell.run(&format!("pin -c c --batch 1 --keep {period} --json")).json(0)["until_ms"]
+            .as_u64()
+    };
+    let long = pin_for("7years");
+    assert_eq!(pin_for("1day"), long);
+
+    first.stop(Signal::TERM);
+    let _second = start(&shell, "prover-2");
+    assert!(pin_for("1day") < long);
+    let first = start(&shell, "prover-1");
+    wait_for_pin(&shell, 1, 2);
+    eventually("the other has taken the longer order", || {
+        fs::read(shell.path("c/prover-2/data/pins/orders"))
+            .is_ok_and(|note| String::from_utf8_lossy(&note).contains(&long.unwrap().to_string()))
+    });
+    first.stop(Signal::TERM);
+    assert_eq!(until_ms(&shell, 1), long);
+
+    shell.run("unpin -c c --batch 1").succeeds();
+    assert!(pin_for("1day") < long);
+}
+
+/// Hubs once forgot a batch's cosignatures after a few minutes, and kept its delta for days.
+#[test]
+fn a_batch_that_is_pinned_long_after_every_board_has_moved_on_has_receipts() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
+    configure(&shell, "prover-1", FORGETFUL);
+    configure(&shell, "relay-1", "settings.board.keep_batches = 3");
+    let [_ledger, relay, auditor, _server] =
+        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, 0, 1);
+    submit(&shell, 1..=9);
+    assert_proves(&shell, 9, "prover-1");
+    drop(auditor);
+    relay.stop(Signal::TERM);
+    let _relay = start(&shell, "relay-1");
+    assert_eq!(shell.run("pin -c c --batch 2 --json").json(0)["cosigners"], 1);
+    assert_proves(&shell, 2, "prover-1");
+}

@@ -182,7 +182,7 @@ pub struct Pin {
     cluster: ClusterFlag,
     #[command(flatten)]
     batch: BatchFlags,
-    /// For how long from now, such as 90days or 7years [default: until it is unpinned]
+    /// For how long from now, such as 90days or 7years. It never shortens a pin [default: until it is unpinned]
     #[arg(long, value_name = "PERIOD", value_parser = calendar::parse_period)]
     keep: Option<Span>,
 }
@@ -195,7 +195,9 @@ impl Pin {
         asker.past.rebuild(header.batch).await?;
         let end = self.keep.and_then(|period| calendar::end_of(period, Timestamp::now()));
         let until_ms = end.map_or(Order::FOR_EVER, |end| end.as_millisecond() as u64);
-        Survey::take(&asker).await?.order(header.batch, until_ms).await?;
+        let survey = Survey::take(&asker).await?;
+        let standing_ms = survey.order_for(header.batch).map_or(0, |order| order.until_ms);
+        survey.order(header.batch, until_ms.max(standing_ms)).await?;
 
         let mut last_hope = Instant::now();
         let row = loop {
