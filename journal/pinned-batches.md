@@ -47,6 +47,31 @@ another week. Expiry takes both the header's time and the server's clock, so one
 
 The hubs' default went from seven days to eight, because the oldest partial day has deltas and no base.
 
+## An order never shortens another
+
+The later order used to win whatever it said, so `pin --keep 1day` on a batch that a regulator wanted for seven years
+deleted it the next day. A check in the command is not enough: the longer order may be known only to a server that is
+down, or two commands may race. So servers merge two pins into the later revision with the longer time, and only a
+withdrawal lowers the time. The result is never less than either order, so servers still converge, released ones too.
+
+The merge is not associative. If a server is down through both an `unpin` and a shorter `pin`, the old time comes back
+with it. That keeps data too long, which a second `unpin` mends. Remembering the last withdrawal in the order would be
+exact, but released servers refuse a new field.
+
+## Receipts for a late pin
+
+Hubs kept a delta for eight days and its cosignatures for two minutes, so a late pin had entries and no receipt.
+
+| Option | Why not, or why |
+|---|---|
+| Tie the receipt to a later cosigned header | A new receipt format in three verifiers, with up to a day of headers in each receipt. |
+| Have auditors cosign again on request | They keep every 64th header, only dial out, and three implementations would change. |
+| Raise `keep_batches` | The board is in memory: 41 million cosignatures for eight days of 30 auditors. |
+| **File them on the hub's disk as they leave the board** | Chosen. By arithmetic 4.7 KB a batch with 30 auditors, beside a delta of 2.5 MB. No verifier changes. |
+
+They are filed before the board's own file moves on, so a crash leaves each in one or the other. Only batches in the
+archive get a file: an auditor can sign any batch number, and could otherwise fill the disk.
+
 ## What the tests found
 
 - With every file of a pin damaged, the slices that no proof touched stayed damaged. The scrub's first pass had run before
@@ -58,8 +83,7 @@ slices and no cosignatures is now dropped until some server has part of it.
 
 ## What is left
 
-- A batch that is pinned more than 256 batches late has no cosignatures, and so no receipts. Tying a receipt to a later
-  cosigned header, as a statement of totals does, needs a new receipt format in three verifiers.
+- Relays do not copy old cosignatures from one another, so those of a batch last only while a relay that was up then does.
 - Each pin is a whole copy, though most entries do not change in a day.
 - The ledger's pieces move on during a long rebuild of a recent batch. The remaining slices then start from the last pin,
   which is right but replays up to a day.
