@@ -155,7 +155,7 @@ impl ClusterBench {
         mut local: Option<&mut Local>,
         mut timeline: Option<File>,
     ) -> Result<Summary> {
-        let mut run = Run::start(cluster, self.load).await?;
+        let mut run = Run::start(cluster, self.load.clone()).await?;
         let meter = local.as_deref().map(Meter::start).transpose()?;
         let mut survey = Survey::new(cluster.transport()?, run.published().0);
         let each_second = async {
@@ -171,7 +171,8 @@ impl ClusterBench {
         };
         tokio::select! {
             ended = each_second => ended?,
-            never = survey.keep_asking() => never,
+            // Whoever submits asks. A crowd of generators would be a load on the ledger nodes.
+            never = survey.keep_asking(), if !self.load.proofs_only => never,
         }
         let usage = meter.map(|meter| meter.read());
         survey.ask().await;

@@ -126,6 +126,8 @@ pub struct Report {
     pub entries: Option<u64>,
     /// How many of the latest roots every live proof server proved at the end.
     pub provable_roots: Option<u64>,
+    /// Checked within the load's own seconds. Those that a backlog put off do not count.
+    pub proofs_a_second: u64,
     #[serde(flatten)]
     pub counts: Counts,
     #[serde(flatten)]
@@ -181,6 +183,7 @@ impl fmt::Display for Report {
         writeln!(out, "{}", self.times)?;
         writeln!(out, "Batches   {batches}, with {changes} changes; {} late", counts.late_roots)?;
         writeln!(out, "Proofs    {proofs} checked, {absent} of absence, {old} at a chosen root")?;
+        writeln!(out, "          {} a second", HumanCount(self.proofs_a_second))?;
         let grew = if backlog.backlog_grew { "growing" } else { "not growing" };
         writeln!(
             out,

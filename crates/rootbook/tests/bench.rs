@@ -102,6 +102,23 @@ async fn a_generator_of_proofs_alone_checks_them_against_the_batches_of_another(
 }
 
 #[test]
+fn flat_out_asks_only_the_chosen_servers_and_reports_its_rate() {
+    let folder = tempfile::tempdir().unwrap();
+    let bench = |server: &str| {
+        let load = "--seconds 2 --changes 300 --flat-out --connections 4 --skip-final-root";
+        let arguments = format!("bench cluster --json {SMALL_CLUSTER} {load} --servers {server}");
+        rootbook(folder.path(), &arguments)
+    };
+    let report = report(bench("prover-1"), 0);
+    let count = |field: &str| report[field].as_u64().unwrap();
+    assert!((1..=count("proofs") / 2).contains(&count("proofs_a_second")), "{report}");
+    assert!(report["entries"].is_null() && count("provable_roots") == 5, "{report}");
+
+    let refused = String::from_utf8(bench("prover-2").stderr).unwrap();
+    assert!(refused.contains(r#"no proof server is "prover-2""#), "{refused}");
+}
+
+#[test]
 fn the_demo_stops_by_itself_with_a_verified_receipt() {
     let folder = tempfile::tempdir().unwrap();
     let output = rootbook(folder.path(), "demo --seconds 2");

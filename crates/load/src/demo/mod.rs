@@ -102,7 +102,7 @@ impl Demo {
 
 async fn show(local: &mut Local, exchange: &Exchange, load: Load, out: &Term) -> Result<bool> {
     local.ready().await?;
-    let mut run = Run::start(&local.cluster, load).await?;
+    let mut run = Run::start(&local.cluster, load.clone()).await?;
     let mut view = View::new(out, load.seconds);
     while let Some(second) = run.next_second().await {
         view.show(second, run.so_far())?;

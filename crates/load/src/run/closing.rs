@@ -22,11 +22,16 @@ pub async fn check_root(shared: &Arc<Shared>, head: u64) -> Subtree {
     let owner = shared.clone();
     let work = move || recompute(&owner.judge.model.at(head).expect("the model keeps the head"));
     let tree = tokio::task::spawn_blocking(work).await.expect("hashing does not panic");
-    let agreed = shared.judge.hear_root(head, tree.root(), "the model");
-    for what in [agreed, shared.judge.check_chain()].into_iter().filter_map(Result::err) {
+    if let Err(what) = shared.judge.hear_root(head, tree.root(), "the model") {
         shared.record(|tally| tally.wrong(what));
     }
     tree
+}
+
+pub fn check_chain(shared: &Shared) {
+    if let Err(what) = shared.judge.check_chain() {
+        shared.record(|tally| tally.wrong(what));
+    }
 }
 
 /// Asks each live proof server for every root in the window. Returns the fewest that one proved.

@@ -1,14 +1,14 @@
 //! How hard a run pushes, and when everything in it is due.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 
 use crate::traffic::{Traffic, percent};
 
 /// The defaults are the rates that Rootbook is built for.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Load {
     /// How long batches close and proofs are asked for
     #[arg(long, value_name = "S", default_value_t = Self::KESTREL.seconds)]
@@ -23,6 +23,13 @@ pub struct Load {
     #[arg(long, value_name = "N", default_value_t = Self::KESTREL.proof_rate)]
     #[arg(value_parser = value_parser!(u32).range(0..=10_000_000))]
     pub proof_rate: u32,
+    /// Find the most that the servers can answer: each connection asks again as soon as it has
+    /// its answer, and a proof is timed from when it was sent
+    #[arg(long, conflicts_with_all = ["proof_rate", "surge"])]
+    pub flat_out: bool,
+    /// Ask only these proof servers [default: all]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub servers: Vec<String>,
     /// The share of proofs that name a batch, from anywhere in the window
     #[arg(long, value_name = "PERCENT", default_value_t = Self::KESTREL.old_roots)]
     #[arg(value_parser = percent())]
@@ -46,6 +53,12 @@ pub struct Load {
     /// Submit nothing, and check proofs against the batches that another generator submits
     #[arg(long, requires = "cluster")]
     pub proofs_only: bool,
+    /// Begin at this Unix time, so that several generators measure the same seconds
+    #[arg(long, value_name = "S", requires = "cluster")]
+    pub start_at: Option<u32>,
+    /// Do not hash the whole model at the end to check the last root. Proofs are still checked
+    #[arg(long)]
+    pub skip_final_root: bool,
 }
 
 impl Load {
@@ -54,18 +67,31 @@ impl Load {
         interval_ms: 500,
         traffic: Traffic::KESTREL,
         proof_rate: 20_000,
+        flat_out: false,
+        servers: Vec::new(),
         old_roots: 50,
         strangers: 5,
         connections: None,
         new_connections: false,
         surge: 1,
         proofs_only: false,
+        start_at: None,
+        skip_final_root: false,
     };
 
     pub fn validate(&self) -> Result<()> {
         let Traffic { inserts, deletes, .. } = self.traffic;
         ensure!(inserts + deletes <= 100, "--inserts and --deletes add up to more than 100");
         Ok(())
+    }
+
+    /// When the load begins, if getting ready takes `lead` more.
+    pub(crate) fn start(&self, lead: Duration) -> Result<Instant> {
+        let Some(seconds) = self.start_at else { return Ok(Instant::now() + lead) };
+        let wait = (SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()) - lead)
+            .duration_since(SystemTime::now())
+            .context("the generator was not ready by --start-at")?;
+        Ok(Instant::now() + wait + lead)
     }
 
     pub(crate) fn connections(&self) -> u32 {
@@ -102,6 +128,8 @@ impl Load {
 #[derive(Clone, Copy)]
 pub struct Schedule {
     pub start: Instant,
+    /// How long before the start connections are opened.
+    pub lead: Duration,
     pub interval: Duration,
     /// The ledger's newest batch before the run.
     pub before: u64,

@@ -10,7 +10,7 @@ mod load;
 mod onlooker;
 mod proofs;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,8 @@ pub struct Run {
     total: Tally,
     /// The backlog at each second of the load.
     backlogs: Vec<u64>,
+    /// Proofs that were checked before the load's time was up.
+    timely_proofs: u64,
     seconds: u32,
     _stop: DropGuard,
 }
@@ -88,7 +90,7 @@ impl Run {
             "this cluster takes at most {max_rows} rows in a batch"
         );
         let mut recipe = Recipe::read(cluster.path())?;
-        let servers = proof_servers(cluster)?;
+        let servers = chosen_servers(cluster, &load.servers)?;
         ensure!(!servers.is_empty(), "the main job needs a proof server");
         let transport = cluster.transport()?;
         let submitter = cluster.submitter()?;
@@ -110,8 +112,10 @@ impl Run {
         judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
         let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
+        let lead = LEAD * (1 + load.traffic.changes / 100_000) + connecting;
         let schedule = Schedule {
-            start: Instant::now() + LEAD * (1 + load.traffic.changes / 100_000) + connecting,
+            start: load.start(lead)?,
+            lead,
             interval: load.interval(),
             before: head.batch,
             last: head.batch + load.batches(),
@@ -130,12 +134,12 @@ impl Run {
             stop: CancellationToken::new(),
         });
         let _stop = shared.stop.clone().drop_guard();
-        tokio::spawn(
-            shared.stop.clone().run_until_cancelled_owned(watch_nodes(shared.clone(), transport)),
-        );
-        match load.proofs_only {
-            true => onlooker::start(&shared, recipe),
-            false => batches::start(&shared, submitter, head.id - head.batch),
+        if shared.load.proofs_only {
+            onlooker::start(&shared, recipe);
+        } else {
+            let watching = watch_nodes(shared.clone(), transport);
+            tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
+            batches::start(&shared, submitter, head.id - head.batch);
         }
         let user_tallies = proofs::start(&shared)?;
         shared.tasks.close();
@@ -144,6 +148,7 @@ impl Run {
             user_tallies,
             total: Tally::default(),
             backlogs: Vec::new(),
+            timely_proofs: 0,
             seconds: 0,
             _stop,
         })
@@ -166,10 +171,11 @@ impl Run {
         self.seconds += 1;
         // A batch may close at this very instant, and has had no time yet.
         let backlog = self.shared.backlog(end - Duration::from_nanos(1));
-        if self.seconds <= load.seconds {
-            self.backlogs.push(backlog);
-        }
         let tally = self.collect();
+        if self.seconds <= self.shared.load.seconds {
+            self.backlogs.push(backlog);
+            self.timely_proofs += tally.counts.proofs;
+        }
         let (batch, root) = self.published();
         let nodes = self.shared.nodes.lock().clone();
         let times = Percentiles::of(&tally);
@@ -209,7 +215,11 @@ impl Run {
             (None, None)
         } else {
             let proved = closing::prove_window(&shared, batch).await;
-            (Some(proved), Some(closing::check_root(&shared, batch).await.count))
+            closing::check_chain(&shared);
+            match shared.load.skip_final_root {
+                true => (Some(proved), None),
+                false => (Some(proved), Some(closing::check_root(&shared, batch).await.count)),
+            }
         };
         self.collect();
         Report {
@@ -219,6 +229,7 @@ impl Run {
             root,
             entries,
             provable_roots,
+            proofs_a_second: self.timely_proofs / u64::from(shared.load.seconds.max(1)),
             counts: self.total.counts,
             times: Percentiles::of(&self.total),
             backlog: Backlog::of(&self.backlogs),
@@ -361,6 +372,18 @@ async fn watch_nodes(shared: Arc<Shared>, transport: Transport) {
         }
         *shared.nodes.lock() = nodes;
     }
+}
+
+/// Those with `names`, or all if there are none.
+fn chosen_servers(cluster: &Cluster, names: &[String]) -> Result<Vec<ProofServer>> {
+    if names.is_empty() {
+        return proof_servers(cluster);
+    }
+    let all: BTreeMap<_, _> = cluster.proof_servers()?.into_iter().collect();
+    let find = |name: &String| {
+        all.get(name).cloned().with_context(|| format!("--servers: no proof server is {name:?}"))
+    };
+    names.iter().map(find).collect()
 }
 
 pub(crate) fn proof_servers(cluster: &Cluster) -> Result<Vec<ProofServer>> {

@@ -1,13 +1,13 @@
 //! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
+//! Or, flat out, each as soon as its last was.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, iter, thread};
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
@@ -16,7 +16,7 @@ use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Holding, PROVABLE_ROOTS};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Shared;
 use crate::exchange::Slot;
@@ -51,7 +51,10 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
     let cores = thread::available_parallelism()?.get() as u32;
     let load = &shared.load;
     let each = if load.new_connections { CONNECTIONS_A_THREAD } else { PROOFS_A_THREAD };
-    let threads = load.peak_proof_rate().div_ceil(each).min(cores.saturating_sub(1).max(1));
+    let threads = match load.flat_out {
+        true => cores,
+        false => load.peak_proof_rate().div_ceil(each).min(cores.saturating_sub(1).max(1)),
+    };
     let (mut queues, mut tallies) = (Vec::new(), Vec::new());
     for _ in 0..threads {
         let (queue, bursts) = mpsc::unbounded_channel();
@@ -68,16 +71,23 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
         queues.push(queue);
         tallies.push(tally);
     }
-    let shared = shared.clone();
-    thread::Builder::new().name("pacer".into()).spawn(move || pace(&shared, &queues))?;
+    if !load.flat_out {
+        let shared = shared.clone();
+        thread::Builder::new().name("pacer".into()).spawn(move || pace(&shared, &queues))?;
+    }
     Ok(tallies)
+}
+
+/// Where to number requests from, so that users side by side do not ask the same questions, and
+/// warm each other's.
+fn unshared_number() -> u64 {
+    RandomState::new().hash_one(()) >> 16
 }
 
 /// A thread of its own, because tokio's timers are coarser than the times being measured.
 fn pace(shared: &Shared, queues: &[mpsc::UnboundedSender<Burst>]) {
     let Shared { load, schedule, .. } = shared;
-    // Generators that run side by side must not ask the same questions, and warm each other's.
-    let first = if load.proofs_only { RandomState::new().hash_one(()) >> 16 } else { 0 };
+    let first = if load.proofs_only { unshared_number() } else { 0 };
     let ticks = (0..).map(|tick| TICK * tick).take_while(|&elapsed| elapsed < load.duration());
     let bursts = ticks.map(|elapsed| Burst {
         due: schedule.start + elapsed,
@@ -141,15 +151,43 @@ impl Users {
         Self { routes: shared.servers.iter().map(route).collect(), shared, tally }
     }
 
-    async fn serve(self: Rc<Self>, mut bursts: mpsc::UnboundedReceiver<Burst>) {
-        if !self.shared.load.new_connections {
-            let _the_rest_open_when_used =
-                timeout_at(self.shared.schedule.start.into(), self.connect()).await;
+    async fn serve(self: Rc<Self>, bursts: mpsc::UnboundedReceiver<Burst>) {
+        let Shared { load, schedule, .. } = &*self.shared;
+        sleep_until((schedule.start - schedule.lead).into()).await;
+        if !load.new_connections {
+            let _the_rest_open_when_used = timeout_at(schedule.start.into(), self.connect()).await;
         }
+        match load.flat_out {
+            true => self.ask_flat_out().await,
+            false => self.ask_when_due(bursts).await,
+        }
+    }
+
+    async fn ask_flat_out(self: Rc<Self>) {
+        let start = self.shared.schedule.start;
+        let end = start + self.shared.load.duration();
+        sleep_until(start.into()).await;
+        let mut askers = JoinSet::new();
+        for (place, route) in self.routes.iter().enumerate() {
+            for _ in 0..route.connections.available_permits() {
+                let users = self.clone();
+                askers.spawn_local(async move {
+                    let times = iter::repeat_with(Instant::now).take_while(|&now| now < end);
+                    for (number, now) in (unshared_number()..).zip(times) {
+                        users.request(number, place, now).await;
+                    }
+                });
+            }
+        }
+        askers.join_all().await;
+    }
+
+    async fn ask_when_due(self: Rc<Self>, mut bursts: mpsc::UnboundedReceiver<Burst>) {
         let mut under_way = JoinSet::new();
         while let Some(Burst { due, requests }) = bursts.recv().await {
-            for request in requests {
-                under_way.spawn_local(self.clone().request(request, due));
+            for number in requests {
+                let (users, route) = (self.clone(), number as usize % self.routes.len());
+                under_way.spawn_local(async move { users.request(number, route, due).await });
             }
             while let Some(ended) = under_way.try_join_next() {
                 ended.expect("a request does not panic");
@@ -167,8 +205,8 @@ impl Users {
         join_all(opening).await;
     }
 
-    async fn request(self: Rc<Self>, number: u64, due: Instant) {
-        let question = self.question(number, due);
+    async fn request(&self, number: u64, first_route: usize, due: Instant) {
+        let question = self.question(number, first_route, due);
         let ending = self.ask(&question, due + PATIENCE).await;
         let mut tally = self.tally.lock();
         tally.proof.record(due.elapsed());
@@ -185,7 +223,7 @@ impl Users {
         }
     }
 
-    fn question(&self, number: u64, now: Instant) -> Question {
+    fn question(&self, number: u64, first_route: usize, now: Instant) -> Question {
         let Shared { load, schedule, judge, .. } = &*self.shared;
         let exchange = judge.model.exchange();
         let mut random = Random::new(exchange.seed, Purpose::Proof, number);
@@ -193,7 +231,6 @@ impl Users {
             true => Slot::MAX - random.below((Slot::MAX - exchange.slots()).into()) as Slot,
             false => load.traffic.spread.pick(exchange.slots(), &mut random),
         };
-        let first_route = number as usize % self.routes.len();
         let batch = random.chance(load.old_roots).then(|| {
             let route = &self.routes[first_route];
             let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
