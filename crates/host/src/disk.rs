@@ -1,7 +1,7 @@
 //! Files, and exactly what a power cut may do to them.
 //!
 //! Until [`File::sync`] returns, any part of a write may be lost. Until [`Disk::sync`] returns, a
-//! create, rename or remove may be undone. A call that fails may have taken effect all the same.
+//! create, rename, swap or remove may be undone. A call that fails may have taken effect all the same.
 //! Every call blocks, so async code makes it through [`Workers`](crate::Workers).
 
 use std::io;
@@ -24,6 +24,18 @@ pub trait Disk: Send + Sync {
     /// A subfolder, durably made if it is missing.
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Gives each of two files the other's name, in one step. Fails with `Unsupported`, and does
+    /// nothing, where that cannot be done.
+    fn swap(&self, _one: &str, _other: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Opens a file only if it is certain that writing over it would surprise nobody: it has no
+    /// other name, and no process has it open or mapped, this one included.
+    fn open_unshared(&self, _name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        Ok(None)
+    }
 
     /// The whole of a small file, or `None` if there is no such file.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
@@ -68,8 +80,9 @@ pub trait File: Send + Sync {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// After an error, earlier writes may be gone for good even if a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
-    /// The contents of a file that will never change again, without copying them. A page that the
-    /// disk cannot read turns to zeros, even after it was first read, so copy first and then check.
+    /// The contents of a file that will not change while they are held, without copying them. A page
+    /// that the disk cannot read turns to zeros, even after it was first read, so copy first and
+    /// then check.
     fn map(&self) -> io::Result<Bytes>;
     /// Starts writing a range out without waiting, so that a later sync has little left to do and
     /// does not hold up the log's.

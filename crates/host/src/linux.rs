@@ -1,8 +1,8 @@
-//! Hints to the Linux kernel. Each is best effort, and on any other system does nothing.
+//! Hints and questions to the Linux kernel. Each is best effort, and elsewhere does nothing.
 //!
 //! Safety: no call keeps a pointer, and the only one passed is to a local of the size given with it.
 
-pub use system::{ask_for_turns_of, keep_to_own_core, start_writeback};
+pub use system::{ask_for_turns_of, is_open_only_here, keep_to_own_core, start_writeback};
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -20,6 +20,21 @@ mod system {
         let (descriptor, flags) = (file.as_raw_fd(), libc::SYNC_FILE_RANGE_WRITE);
         // SAFETY: the call takes no pointer, and the descriptor is open. A failure shows at `sync`.
         unsafe { libc::sync_file_range(descriptor, offset as i64, length as i64, flags) };
+    }
+
+    /// The kernel grants a write lease only if no other descriptor or mapping has the file open.
+    pub fn is_open_only_here(file: &File) -> bool {
+        /// `libc` has it for few targets, though only PA-RISC gives it another number.
+        const F_SETSIG: libc::c_int = 10;
+        // SAFETY: these three commands take an integer, and the descriptor is open.
+        let succeeds = |command, value: libc::c_int| unsafe {
+            libc::fcntl(file.as_raw_fd(), command, value) == 0
+        };
+        // Whoever opens the file during the lease has us sent a signal. The usual one would end
+        // the process, and this one is ignored.
+        succeeds(F_SETSIG, libc::SIGURG)
+            && succeeds(libc::F_SETLEASE, libc::F_WRLCK)
+            && succeeds(libc::F_SETLEASE, libc::F_UNLCK)
     }
 
     pub fn keep_to_own_core(place: usize, threads: usize) {
@@ -70,6 +85,10 @@ mod system {
 #[cfg(not(target_os = "linux"))]
 mod system {
     pub fn start_writeback(_file: &std::fs::File, _offset: u64, _length: u64) {}
+
+    pub fn is_open_only_here(_file: &std::fs::File) -> bool {
+        false
+    }
 
     pub fn keep_to_own_core(_place: usize, _threads: usize) {}
 

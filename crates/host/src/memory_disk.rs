@@ -66,6 +66,8 @@ struct Contents {
     durable: Vec<u8>,
     unsynced: Vec<Change>,
     unreadable: Option<u64>,
+    /// Each open handle has a clone.
+    handles: Arc<()>,
 }
 
 enum Change {
@@ -292,7 +294,14 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let inode = self.powered()?.inode(&self.path(name))?;
-        Ok(Arc::new(MemoryFile { disk: self.clone(), inode }))
+        let _handle = inode.lock().handles.clone();
+        Ok(Arc::new(MemoryFile { disk: self.clone(), inode, _handle }))
+    }
+
+    fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let inode = self.powered()?.inode(&self.path(name))?;
+        let is_unshared = Arc::strong_count(&inode.lock().handles) == 1;
+        is_unshared.then(|| self.open(name)).transpose()
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -304,6 +313,14 @@ impl Disk for MemoryDisk {
         self.change_names(|state| {
             let inode = state.inode(&self.path(from))?;
             Ok(vec![(self.path(from), None), (self.path(to), Some(inode))])
+        })
+    }
+
+    fn swap(&self, one: &str, other: &str) -> io::Result<()> {
+        self.change_names(|state| {
+            let (one, other) = (self.path(one), self.path(other));
+            let inodes = (state.inode(&one)?, state.inode(&other)?);
+            Ok(vec![(one, Some(inodes.1)), (other, Some(inodes.0))])
         })
     }
 
@@ -338,6 +355,7 @@ impl Disk for MemoryDisk {
 struct MemoryFile {
     disk: MemoryDisk,
     inode: Inode,
+    _handle: Arc<()>,
 }
 
 impl MemoryFile {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -32,7 +32,7 @@ impl OsDisk {
         Ok(Self { path: path.to_owned(), lock: Arc::new(lock) })
     }
 
-    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
+    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<OsFile>> {
         let file = options.read(true).write(true).mode(0o600).open(self.path.join(name))?;
         Ok(Arc::new(OsFile(file)))
     }
@@ -49,12 +49,22 @@ impl Disk for OsDisk {
         // Truncating in place would pull the pages from under anyone who has the old file mapped.
         match self.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.open_with(name, OpenOptions::new().create_new(true)),
+            _ => Ok(self.open_with(name, OpenOptions::new().create_new(true))?),
         }
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.open_with(name, &mut OpenOptions::new())
+        Ok(self.open_with(name, &mut OpenOptions::new())?)
+    }
+
+    fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        // A symbolic link is another name too.
+        if !fs::symlink_metadata(self.path.join(name))?.is_file() {
+            return Ok(None);
+        }
+        let file = self.open_with(name, &mut OpenOptions::new())?;
+        let is_unshared = linux::is_open_only_here(&file.0) && file.0.metadata()?.nlink() == 1;
+        Ok(is_unshared.then_some(file))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -71,6 +81,17 @@ impl Disk for OsDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn swap(&self, one: &str, other: &str) -> io::Result<()> {
+        use rustix::fs::{CWD, RenameFlags, renameat_with};
+        let (one, other) = (self.path.join(one), self.path.join(other));
+        match renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE) {
+            // This is how a file system says that it cannot.
+            Err(rustix::io::Errno::INVAL) => Err(io::ErrorKind::Unsupported.into()),
+            swapped => Ok(swapped?),
+        }
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

@@ -28,6 +28,51 @@ fn both_disks_behave_alike() {
     behaves_like_a_folder(&MemoryDisk::new());
 }
 
+fn swaps_and_knows_what_is_shared(disk: &dyn Disk) {
+    disk.replace("a", b"first").unwrap();
+    disk.replace("b", b"second").unwrap();
+    let reader = disk.open("a").unwrap();
+    disk.swap("a", "b").unwrap();
+    assert_eq!(disk.read("a").unwrap().unwrap(), b"second");
+    assert_eq!(disk.swap("a", "c").unwrap_err().kind(), ErrorKind::NotFound);
+
+    assert!(disk.open_unshared("b").unwrap().is_none());
+    drop(reader);
+    let file = disk.open_unshared("b").unwrap().unwrap();
+    file.write_at(0, b"F").unwrap();
+    assert_eq!(disk.read("b").unwrap().unwrap(), b"First");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_is_shared_by_any_handle_map_link_or_process() {
+    use std::fs;
+    use std::process::{Command, Stdio};
+
+    swaps_and_knows_what_is_shared(&MemoryDisk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let disk = OsDisk::lock(folder.path()).unwrap();
+    swaps_and_knows_what_is_shared(&disk);
+    let (path, link) = (folder.path().join("a"), folder.path().join("link"));
+    let is_shared = |name| disk.open_unshared(name).unwrap().is_none();
+
+    let mapped = disk.open("a").unwrap().map().unwrap();
+    assert!(is_shared("a"));
+    drop(mapped);
+
+    fs::hard_link(&path, &link).unwrap();
+    assert!(is_shared("a"));
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    assert!(is_shared("link") && !is_shared("a"));
+
+    let file = fs::File::open(&path).unwrap();
+    let mut other = Command::new("cat").stdin(Stdio::piped()).stdout(file).spawn().unwrap();
+    assert!(is_shared("a"));
+    other.wait().unwrap();
+    assert!(!is_shared("a"));
+}
+
 #[test]
 fn a_folder_has_one_user_at_a_time() {
     let folder = tempfile::tempdir().unwrap();

@@ -12,7 +12,7 @@ use rootbook_protocol::Path;
 use crate::fetch::Entries;
 use crate::overlay::Link;
 use crate::prefix::{Rising, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Purpose, Segment};
+use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare};
 use crate::shared::{Shared, Window};
 use crate::tree::dangling;
 use crate::{Damage, Error, Reader};
@@ -29,6 +29,12 @@ pub struct Folded {
     pub bytes_written: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    Even,
+    Full,
+}
+
 /// Folds the slices of one store. There is one for each store, on a background thread.
 pub struct Folder<R> {
     /// The newest batch and the changes published, at the last step.
@@ -39,11 +45,13 @@ pub struct Folder<R> {
     /// Replaced segments. Freeing a large file is slow, so it must fall to this thread and not to
     /// whichever reader lets go last.
     replaced: Vec<Arc<Segment<R>>>,
+    /// The file that the last fold retired, with its slice, for the next to write over.
+    spare: Option<(usize, Spare)>,
 }
 
 impl<R> Default for Folder<R> {
     fn default() -> Self {
-        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new() }
+        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new(), spare: None }
     }
 }
 
@@ -59,13 +67,14 @@ impl<R: Hashable> Folder<R> {
         }
         self.accrue(slices);
         // Nor may a spell of errors end in a burst.
-        self.work(slices, limit).inspect_err(|_| self.due = self.due.min(1.0))
+        self.work(slices, limit, Pace::Even).inspect_err(|_| self.due = self.due.min(1.0))
     }
 
-    /// Folds every slice as far as it may go, at full speed.
+    /// Folds every slice as far as it may go, at full speed, and keeps no spare file.
     pub fn fold_all(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         (self.under_way, self.due) = (None, slices.len() as f64);
-        self.work(slices, limit)
+        let folded = self.work(slices, limit, Pace::Full)?;
+        self.remove_spare().map(|()| folded)
     }
 
     fn accrue(&mut self, slices: &[Reader<R>]) {
@@ -88,32 +97,78 @@ impl<R: Hashable> Folder<R> {
         self.due = (self.due + share * slices.len() as f64).min(slices.len() as f64);
     }
 
-    fn work(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+    fn work(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: u64,
+        pace: Pace,
+    ) -> Result<Folded, (usize, Error)> {
         // A slice that was opened afresh is another slice, though it has the same file.
         let is_held =
             |fold: &mut Fold<R>| slices.iter().any(|s| Arc::ptr_eq(&s.shared, &fold.shared));
         self.under_way.take_if(|fold| !is_held(fold));
         let mut folded = Folded::default();
+        self.close_unread();
         while self.due > 0.0 {
-            let fold = match self.under_way.take() {
-                Some(fold) => fold,
-                None => match Fold::start_next(slices, limit)? {
-                    Some(fold) => fold,
-                    None => {
-                        // Time with nothing to fold must not come due later, all at once.
-                        self.due = 0.0;
-                        break;
-                    }
-                },
+            let Some(fold) = self.next_fold(slices, limit)? else {
+                // Time with nothing to fold must not come due later, all at once.
+                self.due = 0.0;
+                self.remove_spare()?;
+                break;
             };
             let slice = fold.shared.slice;
-            self.advance(fold, &mut folded).map_err(|error| (slice, error))?;
+            let Some(old) = self.advance(fold, &mut folded).map_err(|error| (slice, error))? else {
+                continue;
+            };
+            let is_read = Arc::strong_count(&old) > 1;
+            self.replaced.push(old);
+            self.close_unread();
+            // A batch or a proof will have let go of the spare file by the next step.
+            if is_read && pace == Pace::Even {
+                break;
+            }
         }
-        self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
         Ok(folded)
     }
 
-    fn advance(&mut self, mut fold: Fold<R>, folded: &mut Folded) -> Result<(), Error> {
+    fn close_unread(&mut self) {
+        self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
+    }
+
+    fn remove_spare(&mut self) -> Result<(), (usize, Error)> {
+        let Some((slice, spare)) = self.spare.take() else { return Ok(()) };
+        spare.remove().map_err(|error| (slice, error.into()))
+    }
+
+    /// The fold under way, or else one of the slice with the oldest segment that can move forward.
+    fn next_fold(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: u64,
+    ) -> Result<Option<Fold<R>>, (usize, Error)> {
+        if self.under_way.is_some() {
+            return Ok(self.under_way.take());
+        }
+        // A batch that was leapt over has no run, and no state to write.
+        let target = |slice: &Reader<R>| {
+            let latest = limit.min(*slice.retained().start());
+            let runs = &slice.shared.history.lock().runs;
+            let place = runs.partition_point(|run| run.batch <= latest).checked_sub(1);
+            place.map_or(0, |place| runs[place].batch)
+        };
+        let behind = slices.iter().filter(|slice| slice.segment_batch() < target(slice));
+        let Some(slice) = behind.min_by_key(|slice| slice.segment_batch()) else { return Ok(None) };
+        let spare = self.spare.take().map(|(_, spare)| spare);
+        let fold = Fold::start(&slice.shared, target(slice), spare);
+        fold.map(Some).map_err(|error| (slice.slice(), error))
+    }
+
+    /// Does as much of a fold as is due. If that finishes it, returns the segment that it replaced.
+    fn advance(
+        &mut self,
+        mut fold: Fold<R>,
+        folded: &mut Folded,
+    ) -> Result<Option<Arc<Segment<R>>>, Error> {
         let blocks = fold.base.piece.count().div_ceil(BLOCK_RECORDS as u64).max(1);
         let affordable = (self.due * blocks as f64).ceil() as u64;
         let now = fold.next_block..blocks.min(fold.next_block + affordable);
@@ -124,12 +179,13 @@ impl<R: Hashable> Folder<R> {
         fold.next_block = now.end;
         if now.end < blocks {
             self.under_way = Some(fold);
-        } else {
-            self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
-            self.replaced.push(fold.finish()?);
-            folded.segments += 1;
+            return Ok(None);
         }
-        Ok(())
+        let slice = fold.shared.slice;
+        let (old, spare) = fold.finish()?;
+        self.spare = spare.map(|spare| (slice, spare));
+        folded.segments += 1;
+        Ok(Some(old))
     }
 }
 
@@ -147,21 +203,7 @@ struct Fold<R> {
 }
 
 impl<R: Hashable> Fold<R> {
-    /// Starts on the slice with the oldest segment, if any can move forward.
-    fn start_next(slices: &[Reader<R>], limit: u64) -> Result<Option<Self>, (usize, Error)> {
-        // A batch that was leapt over has no run, and no state to write.
-        let target = |slice: &Reader<R>| {
-            let latest = limit.min(*slice.retained().start());
-            let runs = &slice.shared.history.lock().runs;
-            let place = runs.partition_point(|run| run.batch <= latest).checked_sub(1);
-            place.map_or(0, |place| runs[place].batch)
-        };
-        let behind = slices.iter().filter(|slice| slice.segment_batch() < target(slice));
-        let Some(slice) = behind.min_by_key(|slice| slice.segment_batch()) else { return Ok(None) };
-        Self::start(&slice.shared, target(slice)).map(Some).map_err(|error| (slice.slice(), error))
-    }
-
-    fn start(shared: &Arc<Shared<R>>, batch: u64) -> Result<Self, Error> {
+    fn start(shared: &Arc<Shared<R>>, batch: u64, spare: Option<Spare>) -> Result<Self, Error> {
         let base = shared.window.load().segment.clone();
         let unfolded = base.piece.batch() + 1..=batch;
         let history = shared.history.lock();
@@ -171,7 +213,8 @@ impl<R: Hashable> Fold<R> {
 
         let expected_count = runs.last().expect("every published batch has a run").count;
         // A fold that filled the disk would fail anyway, and could take the log down with it.
-        if shared.store.disk.free_bytes()? < 2 * expected_count * R::BYTES as u64 {
+        let room = shared.store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
+        if room < 2 * expected_count * R::BYTES as u64 {
             return Err(Error::Io(ErrorKind::StorageFull.into()));
         }
 
@@ -194,7 +237,7 @@ impl<R: Hashable> Fold<R> {
                 .into_iter()
                 .peekable(),
             expected_count,
-            draft: Draft::create(&store.disk, label, Purpose::Folding)?,
+            draft: Draft::over(&store.disk, label, spare)?,
             index: Index::new(shared.prefix.depth, expected_count, capacity),
             rising: Rising::within(shared.prefix),
         })
@@ -229,19 +272,19 @@ impl<R: Hashable> Fold<R> {
         Ok((merged.len() * R::BYTES) as u64)
     }
 
-    /// Makes the new segment durable, then shows it to readers. Returns the old one.
-    fn finish(self) -> Result<Arc<Segment<R>>, Error> {
+    /// Makes the new segment durable, then shows it to readers. Returns the old one and its file.
+    fn finish(self) -> Result<(Arc<Segment<R>>, Option<Spare>), Error> {
         if self.rising.count() != self.expected_count {
             return Err(self.damaged_overlay().into());
         }
         let (piece, file) = self.draft.finish()?;
-        file.install()?;
+        let spare = file.swap_in()?;
         let segment = Arc::new(Segment::new(&self.shared.store, piece, self.index));
         self.shared.move_window(&mut self.shared.history.lock(), |window| {
             assert!(Arc::ptr_eq(&window.segment, &self.base), "a store has one folder");
             Window { segment, versions: window.versions.clone(), changes: window.changes }
         });
-        Ok(self.base)
+        Ok((self.base, spare))
     }
 
     fn damaged_overlay(&self) -> Damage {

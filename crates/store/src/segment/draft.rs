@@ -1,6 +1,10 @@
 //! Writing a segment, front to back, under a name that nothing opens.
+//!
+//! A fold writes over the file that the last fold retired, if it can. Freeing that file instead
+//! would hand its pages and blocks back to the system, for the next draft to ask for them again,
+//! and a virtual machine can stall while its host takes them.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use rootbook_host::{Disk, File};
@@ -50,10 +54,26 @@ impl Draft {
     }
 
     pub fn create(disk: &Arc<dyn Disk>, label: Label, purpose: Purpose) -> io::Result<Self> {
-        let name = purpose.draft_name(label.slice);
-        let name = DraftName { disk: disk.clone(), name: Some(name) };
-        Ok(Self {
-            file: disk.create(name.as_str())?,
+        let name = DraftName::new(disk, purpose, label.slice);
+        let file = disk.create(name.as_str())?;
+        Ok(Self::in_file(name, file, label))
+    }
+
+    /// A fold's draft, in the `spare` file unless somebody may still be reading that.
+    pub fn over(disk: &Arc<dyn Disk>, label: Label, spare: Option<Spare>) -> io::Result<Self> {
+        match spare.map(Spare::reclaim).transpose()?.flatten() {
+            None => Self::create(disk, label, Purpose::Folding),
+            Some((old_name, file)) => {
+                let name = DraftName::new(disk, Purpose::Folding, label.slice);
+                old_name.rename(name.as_str())?;
+                Ok(Self::in_file(name, file, label))
+            }
+        }
+    }
+
+    fn in_file(name: DraftName, file: Arc<dyn File>, label: Label) -> Self {
+        Self {
+            file,
             name,
             label,
             written_bytes: 0,
@@ -61,7 +81,7 @@ impl Draft {
             count: 0,
             block_checksums: Vec::new(),
             block_hasher: crc32fast::Hasher::new(),
-        })
+        }
     }
 
     pub fn label(&self) -> Label {
@@ -105,6 +125,9 @@ impl Draft {
         }
         self.unwritten.extend(self.label.tail(&self.block_checksums, self.count));
         self.write(self.unwritten.len())?;
+        if self.file.size()? > self.written_bytes {
+            self.file.resize(self.written_bytes)?;
+        }
         let Label { slicing, slice, .. } = self.label;
         let piece = Piece::open(self.file.clone(), slicing, slice)?;
         Ok((piece, Finished { name: self.name, file: self.file, slice }))
@@ -120,24 +143,85 @@ pub struct Finished {
 
 impl Finished {
     /// Durably makes this the slice's segment.
-    pub fn install(mut self) -> io::Result<()> {
+    pub fn install(self) -> io::Result<()> {
         self.file.sync()?;
         // A crash from here on leaves the old segment or the new, and either is whole.
-        self.name.disk.rename(self.name.as_str(), &file_name(self.slice))?;
-        self.name.name = None;
-        self.name.disk.sync()
+        self.replace()
+    }
+
+    /// The same, but keeps the old segment's file if the disk can swap two names.
+    pub fn swap_in(self) -> io::Result<Option<Spare>> {
+        self.file.sync()?;
+        match self.name.disk.swap(self.name.as_str(), &file_name(self.slice)) {
+            Err(error) if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::NotFound) => {
+                return self.replace().map(|()| None);
+            }
+            swapped => swapped?,
+        }
+        // Until this returns, a crash could make the old file the segment again.
+        self.name.disk.sync()?;
+        Ok(Some(Spare { name: self.name }))
+    }
+
+    fn replace(self) -> io::Result<()> {
+        let disk = self.name.disk.clone();
+        self.name.rename(&file_name(self.slice))?;
+        disk.sync()
+    }
+}
+
+/// A file that is durably no longer a segment. Dropping it removes the file.
+///
+/// It has a draft's name, so after a crash it is swept away unread, whatever mix of old and new
+/// blocks it holds.
+pub struct Spare {
+    name: DraftName,
+}
+
+impl Spare {
+    pub fn bytes(&self) -> u64 {
+        self.name.disk.open(self.name.as_str()).and_then(|file| file.size()).unwrap_or(0)
+    }
+
+    pub fn remove(mut self) -> io::Result<()> {
+        match self.name.disk.remove(self.name.as_str()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => self.name.name = None,
+        }
+        Ok(())
+    }
+
+    /// The file, if nobody else has it. Otherwise it is theirs alone from now on.
+    fn reclaim(self) -> io::Result<Option<(DraftName, Arc<dyn File>)>> {
+        // Repairing its slice sweeps it away. That, or any other doubt, only costs a new file.
+        match self.name.disk.open_unshared(self.name.as_str()) {
+            Ok(Some(file)) => Ok(Some((self.name, file))),
+            Ok(None) | Err(_) => self.remove().map(|()| None),
+        }
     }
 }
 
 struct DraftName {
     disk: Arc<dyn Disk>,
-    /// `None` once the file has been renamed.
+    /// `None` once the file has been renamed or removed.
     name: Option<String>,
 }
 
 impl DraftName {
+    fn new(disk: &Arc<dyn Disk>, purpose: Purpose, slice: usize) -> Self {
+        Self { disk: disk.clone(), name: Some(purpose.draft_name(slice)) }
+    }
+
     fn as_str(&self) -> &str {
-        self.name.as_deref().expect("a draft is renamed only once, and last")
+        self.name.as_deref().expect("whatever takes the name away consumes it")
+    }
+
+    fn rename(mut self, to: &str) -> io::Result<()> {
+        if self.as_str() != to {
+            self.disk.rename(self.as_str(), to)?;
+        }
+        self.name = None;
+        Ok(())
     }
 }
 

@@ -1,4 +1,5 @@
-//! A slice's records at one batch, in an immutable file, and the index that finds a bucket in it.
+//! A slice's records at one batch, in a file that never changes while it is read, and the index
+//! that finds a bucket in it.
 
 mod draft;
 mod format;
@@ -12,7 +13,7 @@ use std::sync::atomic::compiler_fence;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
-pub use draft::{Draft, Finished, Purpose};
+pub use draft::{Draft, Finished, Purpose, Spare};
 pub use format::{BLOCK_RECORDS, Label, file_name};
 pub use index::{Index, Span};
 pub use piece::{Piece, check};
