@@ -1,7 +1,7 @@
 //! How a store shares out its memory.
 //!
 //! The window always has room for its versions of the largest batch. What gives way is first the
-//! page cache, then the fineness of the tree, and last the thrift of folding.
+//! fineness of the tree, then the page cache, and last the thrift of folding.
 
 use crate::Settings;
 use crate::settings::{MAX_BUCKET_CAPACITY, MIN_BUCKET_CAPACITY};
@@ -110,8 +110,11 @@ impl Budget {
         let is_warm = |shape: &Shape| total(shape).saturating_add(segment_bytes) <= with_cache;
         let shapes = || Shape::candidates(settings, load);
         let quick = || shapes().take_while(|shape| shape.capacity <= LARGE_CAPACITY);
+        // Versions that may never come are no reason to read a small ledger the slow way.
+        let is_large = segment_bytes > memory / 8;
+        // Once the disk sets the pace, a finer tree only takes page cache, and so costs reads.
         let shape = (quick().find(|shape| fits(shape) && is_warm(shape)))
-            .or_else(|| quick().find(fits))
+            .or_else(|| quick().find(|shape| fits(shape) && !is_large))
             .or_else(|| quick().last().filter(is_small))
             .or_else(|| shapes().find(is_small))
             .or_else(|| shapes().last())
@@ -123,8 +126,7 @@ impl Budget {
         Self {
             capacity: shape.capacity,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
-            // Versions that may never come are no reason to read a small ledger the slow way.
-            is_cold: is_cold && segment_bytes > memory / 8,
+            is_cold: is_cold && is_large,
             needed_mib: (total(&shape) > heap).then(|| {
                 let needed =
                     (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);
@@ -160,13 +162,14 @@ mod tests {
     }
 
     #[test]
-    fn the_tree_gives_way_to_the_segments_only_if_that_makes_them_fit() {
+    fn the_tree_gives_way_to_the_segments() {
         let shape = |gib: u64| {
             let budget = budget(gib << 10, 100, OPEN);
             (budget.capacity, budget.is_cold)
         };
-        let expected = [(4, false), (4, false), (12, false), (39, false), (12, true)];
+        let expected = [(4, false), (4, false), (12, false), (39, false), (39, true)];
         assert_eq!([0, 64, 32, 24, 16].map(shape), expected);
+        assert_eq!(budget(16 << 10, 1, BLIND).capacity, 39);
     }
 
     #[test]
