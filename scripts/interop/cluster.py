@@ -111,7 +111,7 @@ class Cluster:
     def enrol(self, name, form):
         identity = ["--name", name, *(["--open"] if form == "open" else [])]
         key = rootbook("auditor", "keygen", self.folder / name, *identity)["key"]
-        rootbook("auditor", "enrol", "-c", self.path, "--key", key, *identity)
+        rootbook("auditor", "enrol", "-c", self.path, "--key", key, "--require", 0, *identity)
         self.auditors[key] = name
 
     def audit(self, implementation, form):

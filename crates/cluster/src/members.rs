@@ -1,6 +1,6 @@
 //! Changes to who is in a cluster, and where. Running nodes pick them up from their files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -35,7 +35,8 @@ impl Cluster {
     /// `auditor.name` names the node, whose cosignatures count under `part.of` if that is given.
     ///
     /// The trust file goes on asking for as many cosigners as before, unless `require` says
-    /// otherwise: asking for more would fail the receipts that users already hold.
+    /// otherwise: asking for more would fail the receipts that users already hold. Once that would
+    /// be under half of the auditors, `require` must be given.
     pub fn enrol(
         &self,
         mut auditor: Auditor,
@@ -76,6 +77,9 @@ impl Cluster {
         members.push(member);
         let roster = self.roster()?.with_members(members)?;
         trust.auditors.push(auditor);
+        if require.is_none() {
+            require_half(&trust)?;
+        }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
         if !pack.0.exists() {
@@ -186,6 +190,23 @@ impl Cluster {
         let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
         locked.with_context(|| format!("cannot lock {}", path.display()))
     }
+}
+
+/// With fewer, two sets of honest auditors could each cosign a history of its own, with some to spare.
+/// Exactly half passes, since replacing one of three auditors goes through it.
+fn require_half(trust: &Trust) -> Result<()> {
+    let serving = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_none());
+    let auditors = BTreeSet::from_iter(serving.map(|auditor| &auditor.name)).len();
+    let general = trust.require.iter().filter(|one| !one.open && one.group.is_none());
+    let Some(demanded) = general.map(|one| one.at_least).max() else { return Ok(()) };
+    ensure!(
+        2 * demanded >= auditors,
+        "a receipt would need only {demanded} of {auditors} auditors, so users could be shown different \
+         roots. Give --require {} for two thirds, which fails older receipts that have fewer, or \
+         --require {demanded} to leave it",
+        Trust::default_requirements(&trust.auditors)[0].at_least
+    );
+    Ok(())
 }
 
 /// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.

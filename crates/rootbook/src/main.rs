@@ -7,6 +7,7 @@ mod input;
 mod listing;
 mod logging;
 mod output;
+mod privacy;
 
 use std::process::ExitCode;
 
@@ -48,6 +49,7 @@ fn main() -> ExitCode {
         }
         Err(help) => help.exit(),
     };
+    privacy::forbid_core_dumps();
     rootbook_cluster::raise_file_limit();
     let output = Output { json };
     command.run(output).unwrap_or_else(|error| {

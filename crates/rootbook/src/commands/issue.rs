@@ -15,6 +15,7 @@ use super::ClusterFlag;
 use crate::input::name_of;
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
+use crate::privacy::require_private;
 
 /// The most that one proof covers.
 const MOST_ASSETS: usize = rootbook_protocol::ProofRequest::MAX_TAGS;
@@ -80,6 +81,7 @@ impl Link {
                 first.context("the cluster has no proof server, so give --url")?.1
             }
         };
+        require_private(&url)?;
         let issue = |holder: &Holder| {
             let mut assets = Vec::new();
             for asset in holder.assets.iter().chain(&self.assets) {

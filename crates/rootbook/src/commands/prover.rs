@@ -2,8 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
+use rootbook_cluster::Cluster;
+use rootbook_history::Catalog;
 use rootbook_protocol::SliceRange;
 use serde_json::json;
 
@@ -44,7 +46,7 @@ pub struct Remove {
 }
 
 impl Prover {
-    pub fn run(self, output: Output) -> Result<ExitCode> {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(Add { cluster, at, slices, behind_proxy }) => {
                 let (name, folder) = cluster.open()?.add_prover(&at, slices, behind_proxy)?;
@@ -55,11 +57,36 @@ impl Prover {
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, name }) => {
-                cluster.open()?.remove_prover(&name)?;
-                let text =
-                    format!("Removed {name}. Stop it, and delete its folder.\n{SPREAD_THE_ROSTER}");
+                let cluster = cluster.open()?;
+                let has_answered = require_pins_copied(&cluster, &name).await?;
+                cluster.remove_prover(&name)?;
+                let next = match has_answered {
+                    true => "Stop it, and delete its folder.",
+                    false => "It did not answer, so keep its data/pins/: no other may have them.",
+                };
+                let text = format!("Removed {name}. {next}\n{SPREAD_THE_ROSTER}");
                 output.print(json!({ "name": name }), text)
             }
         }
     }
+}
+
+/// Servers copy pins only from members, so a removal would end any that `name` alone has. Says
+/// whether it answered: a dead server must be removable.
+async fn require_pins_copied(cluster: &Cluster, name: &str) -> Result<bool> {
+    let answers = Catalog::of_each(&cluster.transport()?).await.into_iter();
+    let answers = answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?)));
+    let (own, others): (Vec<_>, Vec<_>) = answers.partition(|(server, _)| server.name() == name);
+    for pin in own.iter().flat_map(|(_, catalog)| &catalog.pins) {
+        let copies = || others.iter().filter_map(|(_, catalog)| catalog.pin(pin.batch));
+        let mut slices = pin.slices.iter().flat_map(|range| range.slices());
+        let has_entries = slices.all(|slice| copies().any(|copy| copy.holds(slice)));
+        if !has_entries || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned)) {
+            bail!(
+                "only {name} has all of pinned batch {}: wait until another proof server has copied it. To give the pin up, stop {name} first",
+                pin.batch
+            );
+        }
+    }
+    Ok(!own.is_empty())
 }

@@ -204,7 +204,7 @@ impl Operate {
             Self::Backup(backup) => on_every_core(backup.run(output)),
             Self::Restore(restore) => on_every_core(restore.run(output)),
             Self::Move(moving) => moving.run(output),
-            Self::Prover(prover) => prover.run(output),
+            Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),
         }

@@ -78,3 +78,12 @@ fn a_list_has_what_each_account_would_get_alone() {
     shell.pipe("1\naccount\n2\n", "key -c c --accounts - --out k.csv").fails_with("line 1");
     assert!(!shell.path("k.csv").exists());
 }
+
+/// Behind a proxy, the default was the server's own address in plain HTTP. No server is called.
+#[test]
+fn no_link_sends_a_proof_key_to_a_page_in_plain_http() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --hosts prover=web.example,127.0.0.1 --behind-proxy");
+    shell.run("link -c c 1001 BTC").fails_with("plain HTTP");
+    shell.run("link -c c 1001 BTC --url https://web.example").succeeds();
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
 use crate::shell::{Shell, eventually};
 
@@ -95,4 +95,30 @@ fn a_killed_node_does_not_take_the_others_down() {
     assert!(up.is_running());
     let _again = shell.start("node c/ledger-1");
     shell.wait_for_node("ledger-1", "ready", Some(1));
+}
+
+/// Following the runbook once left a trust file that asked for 2 cosigners of 30.
+#[test]
+fn enrolling_never_quietly_leaves_a_minority_enough_to_cosign() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 3");
+    let [fourth, fifth] = ["fourth", "fifth"].map(|name| {
+        let made = shell.run(&format!("auditor keygen {name} --name {name} --json")).json(0);
+        format!("auditor enrol -c c --name {name} --key {}", made["key"].as_str().unwrap())
+    });
+    shell.run(&fourth).succeeds();
+    shell.run(&fifth).fails_with("only 2 of 5 auditors");
+    assert!(!shell.read("c/trust.json").contains("fifth"));
+    shell.run(&format!("{fifth} --require 4")).succeeds();
+}
+
+#[test]
+fn a_node_dumps_no_core_whatever_its_parent_allows() {
+    let maximum = getrlimit(Resource::Core).maximum;
+    setrlimit(Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let node = shell.start("node c/ledger-1");
+    shell.wait_for_node("ledger-1", "ready", None);
+    let limits = fs::read_to_string(format!("/proc/{}/limits", node.id())).unwrap();
+    let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size"));
+    assert_eq!(core.unwrap().split_whitespace().next(), Some("0"));
 }

@@ -463,3 +463,15 @@ fn a_batch_that_is_pinned_long_after_every_board_has_moved_on_has_receipts() {
     assert_eq!(shell.run("pin -c c --batch 2 --json").json(0)["cosigners"], 1);
     assert_proves(&shell, 2, "prover-1");
 }
+
+/// The command once said to delete the folder, and the new server could no longer copy from it.
+#[test]
+fn the_only_server_that_has_a_pin_is_not_removed() {
+    let shell = cluster(2, "--auditors 0");
+    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, 1);
+    shell.run("prover remove -c c prover-1").fails_with("only prover-1 has all of pinned batch");
+    let _second = start(&shell, "prover-2");
+    eventually("the pins are copied", || shell.run("prover remove -c c prover-1").code == Some(0));
+    assert_proves(&shell, 1, "prover-2");
+}
