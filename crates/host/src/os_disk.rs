@@ -22,13 +22,7 @@ impl OsDisk {
     pub fn lock(path: &Path) -> io::Result<Self> {
         make_folder(path)?;
         let lock = fs::File::open(path)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::new(
-                io::ErrorKind::ResourceBusy,
-                format!("{} is in use by another process", path.display()),
-            ),
-            TryLockError::Error(error) => error,
-        })?;
+        lock.try_lock().map_err(|error| lock_failure(path, error))?;
         Ok(Self { path: path.to_owned(), lock: Arc::new(lock) })
     }
 
@@ -42,6 +36,28 @@ fn make_folder(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     // Also when it was there already: whoever made it may have died before this sync.
     fs::File::open(path.join(".."))?.sync_all()
+}
+
+pub fn lock_failure(path: &Path, error: TryLockError) -> io::Error {
+    match error {
+        TryLockError::WouldBlock => io::Error::new(
+            io::ErrorKind::ResourceBusy,
+            format!("{} is in use by another process", path.display()),
+        ),
+        TryLockError::Error(error) => error,
+    }
+}
+
+pub fn file_names(path: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            names.extend(entry.file_name().into_string());
+        }
+    }
+    names.sort();
+    Ok(names)
 }
 
 impl Disk for OsDisk {
@@ -68,15 +84,7 @@ impl Disk for OsDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() {
-                names.extend(entry.file_name().into_string());
-            }
-        }
-        names.sort();
-        Ok(names)
+        file_names(&self.path)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -114,7 +122,7 @@ impl Disk for OsDisk {
     }
 }
 
-struct OsFile(fs::File);
+pub struct OsFile(pub fs::File);
 
 impl File for OsFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
