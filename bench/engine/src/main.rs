@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bench_harness::measure::{Cost, megabytes, memory_mb, milliseconds, percentile};
+use bench_harness::measure::{Cost, Timing, megabytes, memory_mb, milliseconds, percentile};
 use bench_harness::rootbook::{FromUpdate, Rootbook};
 use bench_harness::traffic::{Mix, Traffic};
 use clap::Parser;
@@ -119,7 +119,10 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     ensure!(engine.crown().entries() == traffic.entries(), "the count of entries is wrong");
 
     let (memory, usage) = (memory_mb(), engine.usage());
-    let root = |percent| percentile(timings.iter().filter_map(|timing| timing.root), percent);
+    let root_of = |timings: &[Timing], percent| {
+        percentile(timings.iter().filter_map(|timing| timing.root), percent)
+    };
+    let root = |percent| root_of(&timings, percent);
     let durable = |percent| percentile(timings.iter().map(|timing| timing.durable), percent);
     let batches = args.batches.max(1);
     let report = json!({
@@ -127,6 +130,8 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         "lanes": lanes.name(), "bucket_capacity": args.bucket_capacity, "versions": args.versions,
         "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "capped": args.cap.is_some(),
         "root_p50_ms": root(50), "root_p99_ms": root(99), "root_max_ms": root(100),
+        "root_p50_ms_by_100": Vec::from_iter(timings.chunks(100).map(|some| root_of(some, 50))),
+        "root_max_ms_by_100": Vec::from_iter(timings.chunks(100).map(|some| root_of(some, 100))),
         "durable_p50_ms": durable(50), "durable_p99_ms": durable(99), "durable_max_ms": durable(100),
         "over_500_ms": timings.iter().filter(|timing| timing.durable.as_millis() >= 500).count(),
         "fold_p50_ms": percentile(folds, 50), "cpu_ms": milliseconds(cost.cpu / batches as u32),
