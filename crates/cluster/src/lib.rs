@@ -20,6 +20,7 @@ mod identity;
 
 // Founding a cluster.
 mod genesis;
+mod head_start;
 mod init;
 mod plan;
 mod seat;
@@ -55,6 +56,7 @@ pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
 pub use genesis::make_genesis;
+pub use head_start::{followed_form, give_head_start};
 pub use heads::{Compared, Heads};
 pub use init::{Founded, init, init_with};
 pub use members::make_auditor;

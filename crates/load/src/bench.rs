@@ -9,8 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use rootbook_books::Dump;
-use rootbook_cluster::{Cluster, Plan, make_genesis};
-use rootbook_protocol::Root;
+use rootbook_cluster::{Cluster, Plan, followed_form, give_head_start, make_genesis};
+use rootbook_protocol::{Root, Slicing};
 use serde::Serialize;
 use tokio::task::block_in_place;
 
@@ -34,10 +34,13 @@ pub enum Bench {
         #[command(flatten)]
         plan: Plan,
     },
-    /// Make the data that `bench init --no-data` left out, on a ledger node's own machine
+    /// Make a node's batch 0 on its own machine, after `bench init --no-data`
     Genesis {
         #[arg(value_name = "DIR/NAME")]
         node: PathBuf,
+        /// As given to `bench init`. A ledger node knows it already
+        #[arg(long, value_name = "N", default_value_t = Plan::default().slice_bits)]
+        slice_bits: u8,
         #[command(flatten)]
         exchange: Exchange,
     },
@@ -82,9 +85,17 @@ impl Bench {
                     block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
                 (made.root, made.entries)
             }
-            Self::Genesis { node, exchange } => {
+            Self::Genesis { node, slice_bits, exchange } => {
                 exchange.validate()?;
                 let dump = Dump::Generated(&exchange);
+                if let Some(form) = followed_form(&node)? {
+                    let (slicing, secret) = (Slicing::new(slice_bits)?, exchange.secret());
+                    let entries = block_in_place(|| {
+                        give_head_start(&node, form, slicing, &secret, dump, interrupt.loading())
+                    })?;
+                    print_head_start(entries, json)?;
+                    return Ok(ExitCode::SUCCESS);
+                }
                 let made = block_in_place(|| make_genesis(&node, dump, interrupt.loading()))?;
                 (made.root, made.entries)
             }
@@ -100,6 +111,15 @@ fn print_genesis(root: Root, entries: u64, json: bool) -> std::io::Result<()> {
         writeln!(out, "{}", serde_json::json!({ "batch": 0, "root": root, "entries": entries }))
     } else {
         writeln!(out, "Batch 0 has {} entries, and the root {root}", HumanCount(entries))
+    }
+}
+
+fn print_head_start(entries: u64, json: bool) -> std::io::Result<()> {
+    let mut out = std::io::stdout();
+    if json {
+        writeln!(out, "{}", serde_json::json!({ "batch": 0, "entries": entries }))
+    } else {
+        writeln!(out, "This node holds {} entries of batch 0", HumanCount(entries))
     }
 }
 

@@ -67,6 +67,37 @@ async fn runs_carry_on_from_each_other_and_notice_books_that_differ_from_the_mod
     assert!(complaints.contains("but the model gives"), "{report}");
 }
 
+#[tokio::test]
+async fn followers_keep_a_head_start_of_the_right_books_and_replace_any_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let init = format!("bench init c --json {SMALL_CLUSTER} --auditor-ranges 2");
+    report(rootbook(folder, &init), 0);
+    let genesis =
+        |node: &str| rootbook(folder, &format!("bench genesis --json --entries 3000 c/{node}"));
+    let entries = |node: &str| report(genesis(node), 0)["entries"].as_u64().unwrap();
+
+    assert_eq!(entries("prover-1"), 3000);
+    assert_eq!(entries("auditor-2-part-1") + entries("auditor-2-part-2"), 3000);
+    entries("auditor-1-part-1 --seed 2");
+    for (node, cause) in [("prover-1", "is not empty"), ("relay-1", "holds no tree")] {
+        let refused = genesis(node);
+        assert!(String::from_utf8_lossy(&refused.stderr).contains(cause), "{refused:?}");
+    }
+
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+    let run = report(rootbook(folder, &format!("bench cluster -c c --json {LIGHT_LOAD}")), 0);
+    assert_eq!([&run["batch"], &run["unaudited"]], [10, 0]);
+    let fetched = |node: &str| {
+        let log = fs::read_to_string(folder.join(format!("c/{node}/node.log"))).unwrap();
+        log.contains("its slice will be fetched")
+    };
+    let nodes = ["prover-1", "auditor-2-part-1", "auditor-2-part-2", "auditor-1-part-1"];
+    assert_eq!(nodes.map(fetched), [false, false, false, true]);
+}
+
 #[test]
 fn a_surge_multiplies_the_middle_third_even_on_new_connections() {
     let folder = tempfile::tempdir().unwrap();
