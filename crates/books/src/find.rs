@@ -1,27 +1,26 @@
-//! From a path or a line back to the row of a dump that has it.
+//! From a line back to the row of a dump that is on it.
 
 use std::ops::ControlFlow;
 
 use rootbook_client::submit::Row;
-use rootbook_protocol::{Account, Asset, Path, Secret};
+use rootbook_protocol::Account;
 
 use crate::{Error, Input};
 
-pub struct Found {
-    pub line: u64,
-    pub account: Account,
-    pub asset: Asset,
-}
-
-/// Tags every row up to that one, on one core.
-pub fn find(input: Input, secret: &Secret, path: &Path) -> Result<Option<Found>, Error> {
-    scan(input, |line, row| {
-        let account = row.account.parse().expect("the reader has checked the account");
-        match secret.tag(&account, &row.asset).path() == *path {
-            true => ControlFlow::Break(Found { line, account, asset: row.asset }),
-            false => ControlFlow::Continue(()),
+/// The account of the row that starts on `line`. Only that row's block is parsed.
+pub fn account_on_line(input: Input, line: u64) -> Result<Option<Account>, Error> {
+    let ((layout, mut blocks), mut holder) = (input.start()?, None);
+    while let Some(block) = blocks.next()?.filter(|block| block.first_line <= line) {
+        holder = Some(block);
+    }
+    let (Some(block), mut found) = (holder, None) else { return Ok(None) };
+    layout.rows(&block, |at, row| {
+        if at == line {
+            found = Some(row.account.parse().expect("the reader has checked the account"));
         }
-    })
+        Ok(())
+    })?;
+    Ok(found)
 }
 
 /// Shows `look` each row with its line, in order, until it breaks off.

@@ -14,5 +14,5 @@ pub use accounts::{Accounts, Holder};
 pub use batch::{BatchFile, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
-pub use find::{Found, find, scan};
+pub use find::{account_on_line, scan};
 pub use read::{DecimalMark, Input};

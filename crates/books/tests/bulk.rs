@@ -120,3 +120,29 @@ fn assets_are_listed_in_byte_order_and_only_with_a_balance() {
     held.sort();
     assert_eq!(held, [(0, "2".parse().unwrap()), (1, Amount::ONE)]);
 }
+
+#[test]
+fn a_slice_comes_with_the_lines_that_lead_back_to_its_accounts() {
+    // Several blocks, each row on two lines.
+    let account = |index: u64| format!("{index}\n{}", "x".repeat(100));
+    let rows: String = (0..25_000).map(|index| format!("\"{}\",BTC,1\n", account(index))).collect();
+    let tag = |index| secret().tag(&account(index).parse().unwrap(), &"BTC".parse().unwrap());
+    for (bits, slice) in [(0, 0), (3, 7), (8, 5)] {
+        let slicing = Slicing::new(bits).unwrap();
+        let mut wanted = Vec::from_iter((0..25_000).map(|index| (tag(index), 2 + 2 * index)));
+        wanted.retain(|(tag, _)| slicing.slice_of(&tag.path()) == slice);
+        wanted.sort_by_cached_key(|(tag, _)| tag.path());
+        let found =
+            Sorted::slice_with_lines(dump(&rows), &secret(), &Loading::default(), (slicing, slice));
+        let found = found.unwrap().1.into_iter().map(|(record, line)| (record.tag, line));
+        assert!(found.eq(wanted));
+    }
+    let on_line = |line| {
+        let Dump::File(input) = dump(&rows) else { unreachable!() };
+        rootbook_books::account_on_line(input, line).unwrap().map(|it| it.as_str().to_owned())
+    };
+    for index in [0, 12_345, 24_999] {
+        assert_eq!(on_line(2 + 2 * index), Some(account(index)));
+    }
+    assert_eq!([1, 3, 50_002].map(on_line), [None, None, None]);
+}

@@ -1,7 +1,7 @@
 //! The first pass: parse, tag, and deal rows into piles by path.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -17,14 +17,15 @@ const PILES: usize = 256;
 /// Few enough that the rows and their hashes stay in the core's own cache.
 const ROWS_TAGGED_AT_ONCE: usize = 1024;
 
-/// The piles, and the assets in the order of their ids.
+/// The piles, and the assets in the order of their ids. Only the piles in `kept` get any rows.
 pub fn deal(
     dump: Dump,
     secret: &Secret,
     loading: &Loading,
+    kept: RangeInclusive<u8>,
 ) -> Result<(Vec<Pile>, AssetList), Error> {
     let piles = std::array::from_fn(|_| Mutex::default());
-    let table = Table { piles, assets: Mutex::default(), secret, loading };
+    let table = Table { piles, kept, assets: Mutex::default(), secret, loading };
     match dump {
         Dump::File(input) => table.deal_file(input)?,
         Dump::Generated(generator) => table.deal_generated(generator)?,
@@ -35,6 +36,7 @@ pub fn deal(
 /// What all threads share.
 struct Table<'a> {
     piles: [Mutex<Pile>; PILES],
+    kept: RangeInclusive<u8>,
     assets: Mutex<AssetList>,
     secret: &'a Secret,
     loading: &'a Loading,
@@ -154,8 +156,10 @@ impl<'a> Hand<'a> {
             self.untagged.iter().map(|row| (&self.accounts[row.account.clone()], row.asset));
         let located = Lanes::fastest().locate(self.table.secret, &names.collect::<Vec<_>>());
         for (row, (tag, path)) in self.untagged.drain(..).zip(located) {
-            let spilled = Spilled::new(&tag.0, row.amount.0, row.asset_id, row.line);
-            self.by_pile[usize::from(path.0[0])].push(spilled);
+            if self.table.kept.contains(&path.0[0]) {
+                let spilled = Spilled::new(&tag.0, row.amount.0, row.asset_id, row.line);
+                self.by_pile[usize::from(path.0[0])].push(spilled);
+            }
         }
         self.accounts.clear();
     }

@@ -10,12 +10,13 @@ mod progress;
 mod runs;
 mod spill;
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
-use rootbook_protocol::{Asset, AssetIndex, AssetList, Crown, Root, Secret, Slicing};
+use rootbook_protocol::{Asset, AssetIndex, AssetList, Crown, OpenRecord, Root, Secret, Slicing};
 use rootbook_store::SubtreeHasher;
 
 use crate::{Error, Input};
@@ -79,7 +80,38 @@ pub struct Sorted {
 
 impl Sorted {
     pub fn new(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Self, Error> {
-        let (piles, met) = deal::deal(dump, secret, loading)?;
+        Self::of_piles(dump, secret, loading, 0..=u8::MAX)
+    }
+
+    /// One slice's entries, each with its line. The other rows are read, and not kept.
+    pub fn slice_with_lines(
+        dump: Dump,
+        secret: &Secret,
+        loading: &Loading,
+        (slicing, slice): (Slicing, usize),
+    ) -> Result<(AssetList, Vec<(OpenRecord, u64)>), Error> {
+        let first = slicing.first_path(slice).0[0];
+        let last = first | (0xFF_u16 >> slicing.bits()) as u8;
+        let sorted = Self::of_piles(dump, secret, loading, first..=last)?;
+        let assets = sorted.assets.clone();
+        let piles = sorted.slices(finest_slicing(), |_, runs| {
+            let mut entries = Vec::new();
+            for run in runs.with_lines() {
+                let (run, lines) = run?;
+                entries.extend(run.into_iter().map(|(_, record)| record).zip(lines));
+            }
+            Ok(entries)
+        })?;
+        Ok((assets, piles.concat()))
+    }
+
+    fn of_piles(
+        dump: Dump,
+        secret: &Secret,
+        loading: &Loading,
+        kept: RangeInclusive<u8>,
+    ) -> Result<Self, Error> {
+        let (piles, met) = deal::deal(dump, secret, loading, kept)?;
         let mut names = met.names().to_vec();
         names.sort_unstable();
         let mut assets = AssetList::default();
@@ -113,6 +145,11 @@ impl Sorted {
     }
 }
 
+/// A slice for each pile.
+fn finest_slicing() -> Slicing {
+    Slicing::new(8).expect("8 bits are allowed")
+}
+
 /// Whichever thread came first, the same file gets the same message.
 fn earliest_fault<T>(results: Vec<Result<T, Error>>) -> Result<Vec<T>, Error> {
     let (mut values, mut errors) = (Vec::new(), Vec::new());
@@ -136,7 +173,7 @@ pub struct Commitment {
 pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment, Error> {
     let sorted = Sorted::new(dump, secret, loading)?;
     let assets = sorted.assets().clone();
-    let finest = Slicing::new(8).expect("8 bits are allowed");
+    let finest = finest_slicing();
     let slices = sorted.slices(finest, |slice, runs| {
         let mut hasher = SubtreeHasher::new(finest, slice);
         for run in runs {

@@ -1,13 +1,11 @@
 //! `explain` on a real auditor's evidence, and auditors comparing heads.
 
-use std::time::Duration;
-
-use rootbook_conform::{Answer, Hex, Process, Request, Subject};
-use rootbook_model::{Draft, LEDGER_SEEDS, Model, SECRET, Write, trust};
+use rootbook_model::{LEDGER_SEEDS, Model, SECRET, Write, trust};
 use rootbook_protocol::{Amount, Encoded, Form, Header, Path, SignedHeader, SigningKey};
 use rootbook_wire::NodeKey;
 use serde_json::{Value, json};
 
+use crate::forgery::{commit_hiding, evidence};
 use crate::shell::Shell;
 
 const ACCOUNTS: u32 = 300;
@@ -42,31 +40,10 @@ fn lie(form: Form, hidden: Write) -> Shell {
     let mut drafts = vec![model.commit(&genesis)];
     model.next_signer = LEDGER_SEEDS[2];
     drafts.extend([model.commit(&[]), model.commit(&[])]);
-    let honest = model.clone().commit(&[row(7, 9)]);
-    let slice = model.slicing.slice_of(&model.clone().entry(&hidden).blind.path);
-    let mut forged = Draft { slices: honest.slices, ..model.commit(&[row(7, 9), hidden.clone()]) };
-    forged.bind_slice(slice);
-    let mut pieces = forged.clone();
-    pieces.slices[slice] = model.in_slice(slice).copied().collect();
+    let (forged, piece) = commit_hiding(&mut model, &[row(7, 9)], &hidden, form);
     drafts.push(forged);
 
-    let command = [env!("CARGO_BIN_EXE_rootbook"), "subject"].map(Into::into).into();
-    let mut auditor = Process::start(command, Duration::from_secs(60)).unwrap();
-    let answers = drafts.iter().map(|draft| {
-        let published = Hex(draft.sign().encode());
-        let assets = (form == Form::Open).then(|| Hex(draft.assets.clone()));
-        let slices = (0..4).map(|slice| Hex(draft.slice_bytes(form, slice))).collect();
-        let (trust, seed) = (trust(), Hex(vec![1; 32]));
-        auditor.ask(&match draft.header.batch {
-            0 => Request::Start { trust, form, seed, published, assets, pieces: slices },
-            _ => Request::Batch { published, assets, slices },
-        })
-    });
-    let Some(Ok(Answer::Halted(evidence))) = Vec::from_iter(answers).pop() else {
-        panic!("no halt")
-    };
-
-    shell.write("evidence", evidence.0);
+    shell.write("evidence", evidence(env!("CARGO_BIN_EXE_rootbook").as_ref(), form, &drafts));
     shell.write("trust.json", json!(trust()).to_string());
     shell.write("handovers", drafts[1].sign().signed.encode());
     shell.write(
@@ -75,7 +52,7 @@ fn lie(form: Form, hidden: Write) -> Shell {
             .to_string(),
     );
     shell.write("secret", SECRET.to_hex());
-    shell.write("piece", pieces.slice_bytes(form, slice));
+    shell.write("piece", piece);
     shell.write("before.csv", dump(&genesis));
     shell.write("after.csv", dump(&[genesis, vec![row(7, 9), hidden]].concat()));
     shell

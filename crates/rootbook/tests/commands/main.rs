@@ -4,6 +4,7 @@ mod cluster;
 mod configuration;
 mod conform;
 mod disputes;
+mod forgery;
 mod issuing;
 mod members;
 mod monitoring;

@@ -99,7 +99,7 @@ impl Trees {
             };
             let in_tree = tree.holding(&path);
             let row = tree.row(&path)?;
-            let line = row.as_ref().map(|row| row.line);
+            let line = row.as_ref().map(|(line, _)| *line);
             let row = match (row, &before) {
                 (None, Some(before)) => before.row(&path)?,
                 (row, _) => row,
@@ -109,7 +109,7 @@ impl Trees {
             };
             Ok(Place::Entry {
                 path,
-                account: row.map(|row| row.account),
+                account: row.map(|(_, account)| account),
                 asset: in_tree.or(by_replay).map(|(asset, _)| asset),
                 line,
                 replay: value(replayed, by_replay),

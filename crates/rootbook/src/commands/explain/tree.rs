@@ -5,13 +5,15 @@ use std::io::Read;
 use std::path::{Path as FilePath, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rootbook_books::{Dump, Found, Input, Loading, Sorted};
-use rootbook_protocol::{Amount, Asset, AssetList, BlindRecord, Leaf, OpenRecord, Path};
+use rayon::prelude::*;
+use rootbook_books::{Dump, Input, Loading, Sorted, account_on_line};
+use rootbook_protocol::{Account, Amount, Asset, AssetList, BlindRecord, Leaf, OpenRecord, Path};
 use rootbook_protocol::{Record, Secret, Slicing, Subtree, decode_slice};
 
 use crate::input::read_whole;
 
 const MOST_PIECE_MIB: u64 = 16 << 10;
+const LEAVES_IN_TASK: usize = 64;
 
 /// Which slice, and what it takes to read it.
 pub struct Wanted<'a> {
@@ -29,7 +31,8 @@ pub struct Tree {
     pub subtree: Subtree,
     /// Beside each leaf, unless the tree is blind.
     holdings: Vec<(Asset, Amount)>,
-    dump: Option<(PathBuf, Secret)>,
+    /// The file, and the line of each leaf.
+    dump: Option<(PathBuf, Vec<u64>)>,
 }
 
 impl Tree {
@@ -51,7 +54,7 @@ impl Tree {
                     && tree.leaves.iter().all(|leaf| slicing.slice_of(&leaf.path) == slice),
                 "its paths do not rise within the slice"
             );
-            tree.subtree = Subtree::of(&tree.leaves, slicing.bits());
+            tree.subtree = subtree_on_every_core(&tree.leaves, slicing.bits());
             Ok(tree)
         };
         read().with_context(|| format!("cannot use {}", file.display()))
@@ -65,7 +68,7 @@ impl Tree {
         let both = |record: &OpenRecord| {
             Some((record.blind(assets)?, (*assets.get(record.asset)?, record.amount)))
         };
-        let both: Option<(_, _)> = records.iter().map(both).collect();
+        let both: Option<(_, _)> = records.par_iter().map(both).collect();
         let (leaves, holdings) = both.context("it names an asset that the batch does not list")?;
         Ok(Self { holdings, ..Self::blind(leaves) })
     }
@@ -73,29 +76,41 @@ impl Tree {
     fn from_dump(file: &FilePath, wanted: &Wanted) -> Result<Self> {
         let secret = wanted.secret.context("it is not a piece, and a dump needs --secret-file")?;
         let loading = Loading { show_progress: true, ..Loading::default() };
-        let sorted = Sorted::new(Dump::File(Input::open(file)?), &secret, &loading)?;
-        let assets = sorted.assets().clone();
-        let slices = sorted.slices(wanted.slicing, |slice, runs| {
-            runs.take_while(|_| slice == wanted.slice).collect::<Result<Vec<_>, _>>()
-        })?;
-        let records = Vec::from_iter(slices.into_iter().flatten().flatten().map(|(_, it)| it));
-        Ok(Self { dump: Some((file.to_owned(), secret)), ..Self::open(&records, &assets)? })
+        let (dump, slice) = (Dump::File(Input::open(file)?), (wanted.slicing, wanted.slice));
+        let (assets, entries) = Sorted::slice_with_lines(dump, &secret, &loading, slice)?;
+        let (records, lines): (Vec<_>, _) = entries.into_iter().unzip();
+        Ok(Self { dump: Some((file.to_owned(), lines)), ..Self::open(&records, &assets)? })
     }
 
     pub fn holding(&self, path: &Path) -> Option<(Asset, Amount)> {
-        let place = self.leaves.binary_search_by_key(path, |leaf| leaf.path).ok()?;
-        self.holdings.get(place).copied()
+        self.holdings.get(self.place(path)?).copied()
     }
 
-    /// The row with this path, if the tree is a dump that has one.
-    pub fn row(&self, path: &Path) -> Result<Option<Found>> {
-        match (&self.dump, self.holding(path)) {
-            (Some((file, secret)), Some(_)) => {
-                Ok(rootbook_books::find(Input::open(file)?, secret, path)?)
-            }
-            _ => Ok(None),
-        }
+    /// The line and account with this path, if the tree is a dump that has one.
+    pub fn row(&self, path: &Path) -> Result<Option<(u64, Account)>> {
+        let (Some((file, lines)), Some(place)) = (&self.dump, self.place(path)) else {
+            return Ok(None);
+        };
+        let account = account_on_line(Input::open(file)?, lines[place])?;
+        let changed = || format!("{} changed as it was read", file.display());
+        Ok(Some((lines[place], account.with_context(changed)?)))
     }
+
+    fn place(&self, path: &Path) -> Option<usize> {
+        self.leaves.binary_search_by_key(path, |leaf| leaf.path).ok()
+    }
+}
+
+fn subtree_on_every_core(leaves: &[Leaf], depth: usize) -> Subtree {
+    if leaves.len() <= LEAVES_IN_TASK {
+        return Subtree::of(leaves, depth);
+    }
+    let (left, right) = leaves.split_at(leaves.partition_point(|it| !it.path.goes_right(depth)));
+    let (left, right) = rayon::join(
+        || subtree_on_every_core(left, depth + 1),
+        || subtree_on_every_core(right, depth + 1),
+    );
+    Subtree::join(left, right)
 }
 
 fn piece<R: Record>(file: &FilePath, wanted: &Wanted) -> Result<Vec<R>> {
