@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_host::inherit_owner;
 use tempfile::{Builder, TempDir};
 
 /// Who may read a file.
@@ -39,6 +40,7 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Res
     let write = || -> std::io::Result<()> {
         let mut draft =
             Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+        inherit_owner(draft.as_file(), draft.path())?;
         draft.write_all(contents.as_ref())?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
@@ -49,6 +51,7 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Res
 
 pub fn make_private_folder(path: &Path) -> Result<()> {
     let made = DirBuilder::new().mode(0o700).create(path);
+    let made = made.and_then(|()| inherit_owner(&File::open(path)?, path));
     made.with_context(|| format!("cannot make {}", path.display()))
 }
 
@@ -61,8 +64,10 @@ pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         if entry.file_type()?.is_dir() {
             copy_folder(&entry.path(), &target)?;
         } else {
-            let copied =
-                fs::copy(entry.path(), &target).and_then(|_| File::open(&target)?.sync_all());
+            let copied = fs::copy(entry.path(), &target).and_then(|_| {
+                let copy = File::open(&target)?;
+                inherit_owner(&copy, &target).and_then(|()| copy.sync_all())
+            });
             copied.with_context(|| format!("cannot write {}", target.display()))?;
         }
     }
@@ -92,6 +97,12 @@ impl<'a> Draft<'a> {
         let place = if target.exists() { target } else { parent(target) };
         let folder = fs::create_dir_all(place)
             .and_then(|()| Builder::new().prefix(".draft-").tempdir_in(place));
+        let folder = folder.and_then(|folder| {
+            if place == target {
+                inherit_owner(&File::open(folder.path())?, folder.path())?;
+            }
+            Ok(folder)
+        });
         let folder = folder.with_context(|| format!("cannot write in {}", place.display()))?;
         Ok(Self { target, folder })
     }

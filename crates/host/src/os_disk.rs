@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::mapping::Mapping;
-use crate::{Disk, File, linux};
+use crate::{Disk, File, inherit_owner, linux};
 
 pub struct OsDisk {
     path: PathBuf,
@@ -64,9 +64,12 @@ impl Disk for OsDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         // Truncating in place would pull the pages from under anyone who has the old file mapped.
         match self.remove(name) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(self.open_with(name, OpenOptions::new().create_new(true))?),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
         }
+        let file = self.open_with(name, OpenOptions::new().create_new(true))?;
+        inherit_owner(&file.0, &self.path.join(name))?;
+        Ok(file)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -113,6 +116,7 @@ impl Disk for OsDisk {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         let path = self.path.join(name);
         make_folder(&path)?;
+        inherit_owner(&fs::File::open(&path)?, &path)?;
         Ok(Arc::new(Self { path, lock: self.lock.clone() }))
     }
 

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_host::inherit_owner;
 use sha2::{Digest, Sha256};
 
 use super::name::CHECKSUM_SUFFIX;
@@ -102,8 +103,13 @@ impl Spool {
     /// Keeps other submitters out until the file is closed.
     pub(super) fn lock(&self) -> Result<File> {
         let path = self.0.join(LOCK);
-        let file = make_folder(&self.saved()).and_then(|()| File::create(&path));
-        let file = file.with_context(|| format!("cannot write in {}", self.0.display()))?;
+        let create = || {
+            make_folder(&self.saved())?;
+            inherit_owner(&File::open(self.saved())?, &self.saved())?;
+            let file = File::create(&path)?;
+            inherit_owner(&file, &path).map(|()| file)
+        };
+        let file = create().with_context(|| format!("cannot write in {}", self.0.display()))?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => {
                 bail!("another submitter is draining {}", self.0.display())
