@@ -106,7 +106,7 @@ impl Node {
         if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
             tokio::spawn(reload::public_certificate(&self.folder, public, exposure));
         }
-        tokio::spawn(service::report(transport.clone()));
+        tokio::spawn(service::report(transport.vitals().clone()));
 
         let shutdown = CancellationToken::new();
         let overdue = async {

@@ -2,36 +2,28 @@
 
 use std::time::Duration;
 
-use rootbook_wire::{NodeStatus, Transport};
+use rootbook_wire::{NodeStatus, Vitals};
 use sd_notify::{NotifyState, notify};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const STARTING_PERIOD: Duration = Duration::from_millis(50);
 const RUNNING_PERIOD: Duration = Duration::from_secs(2);
+/// A node that takes longer to open its files counts as started, lest systemd kill it for that.
+const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A node has started once it answers on its port. Waiting for `ready` would hold up a boot for as
+/// A node has started once its ports and files are open. Waiting for `ready` would hold up a boot for as
 /// long as some other machine is down.
-pub async fn report(transport: Transport) {
+pub async fn report(vitals: Vitals) {
     if std::env::var_os("NOTIFY_SOCKET").is_none() {
         return;
     }
-    let roster = transport.roster();
-    if roster.named(transport.name()).is_some_and(|member| member.role.is_auditor()) {
-        return tell(&[NotifyState::Ready]);
-    }
-    let mut period = STARTING_PERIOD;
+    let (began, mut period) = (Instant::now(), STARTING_PERIOD);
     loop {
         sleep(period).await;
-        let own = transport.peer(transport.name()).get("/v1/status").timeout(RUNNING_PERIOD);
-        let line = match own.json::<NodeStatus>().await {
-            Ok(status) => describe(&status),
-            // It may not be able to reach the address that others dial, and is running all the same.
-            Err(error) if period < RUNNING_PERIOD => {
-                tracing::debug!(%error, "the node does not answer itself yet");
-                period += STARTING_PERIOD;
-                continue;
-            }
-            Err(_) => "no answer at its address in the roster".to_owned(),
+        let line = match vitals.status().await {
+            Some(status) => describe(&status),
+            None if began.elapsed() < PATIENCE => continue,
+            None => "starting or stopping".to_owned(),
         };
         tell(&[NotifyState::Ready, NotifyState::Status(&line)]);
         period = RUNNING_PERIOD;

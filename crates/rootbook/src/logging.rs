@@ -8,7 +8,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::fmt::format::debug_fn;
 
-use crate::output::{Output, harmless};
+use crate::output::{Output, Stderr, harmless};
 
 #[derive(Args)]
 pub struct LogFlag {
@@ -19,9 +19,10 @@ pub struct LogFlag {
 
 impl LogFlag {
     pub fn start(&self, output: Output) -> Result<()> {
+        let destination = Stderr::detect();
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log).context("--log")?)
-            .with_writer(stderr)
+            .with_writer(destination)
             .log_internal_errors(false)
             .with_ansi(stderr().is_terminal());
         // A field may quote a peer or a file, which must not be able to start a line of its own.
@@ -34,6 +35,8 @@ impl LogFlag {
         });
         if output.json {
             logs.json().init()
+        } else if destination.is_journal {
+            logs.fmt_fields(on_one_line.delimited(" ")).without_time().init()
         } else {
             logs.fmt_fields(on_one_line.delimited(" ")).init()
         }

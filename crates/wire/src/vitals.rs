@@ -112,7 +112,8 @@ impl Vitals {
         }
     }
 
-    async fn status(&self) -> Option<NodeStatus> {
+    /// `None` while the role starts or stops.
+    pub async fn status(&self) -> Option<NodeStatus> {
         let source = self.0.source.lock().as_ref()?.upgrade()?;
         Some(source().await)
     }

@@ -10,10 +10,11 @@ use rootbook_books::{Input, read_batch};
 use rootbook_cluster::stop_signal;
 use rootbook_exchange::spool::{self, Drain, Event, Format, Name, Until};
 use serde_json::json;
+use tracing::Level;
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_whole};
-use crate::output::{Output, counted, harmless, note, note_exchange_warnings};
+use crate::output::{Output, counted, harmless, note_at, note_exchange_warnings};
 
 #[derive(Subcommand)]
 pub enum Spool {
@@ -103,12 +104,17 @@ impl Submitter {
                 say(format!("saved: id {} is batch {batch}, root {root}", file.id));
             }
             Event::InGenesis { file } => say(format!("passed: id {} is in genesis", file.id)),
-            Event::Outage { cause } => note(format_args!("waiting for the ledger: {cause}")),
-            Event::Stopped(stop) => note(format_args!("STOPPED: {stop}")),
-            Event::Ignored { file } => note(format_args!(
-                "ignored: {} is not named as a batch, such as 42.csv or 57.after-42.jsonl",
-                harmless(file)
-            )),
+            Event::Outage { cause } => {
+                note_at(Level::WARN, format_args!("waiting for the ledger: {cause}"))
+            }
+            Event::Stopped(stop) => note_at(Level::ERROR, format_args!("STOPPED: {stop}")),
+            Event::Ignored { file } => note_at(
+                Level::WARN,
+                format_args!(
+                    "ignored: {} is not named as a batch, such as 42.csv or 57.after-42.jsonl",
+                    harmless(file)
+                ),
+            ),
         };
         let signal = stop_signal()?;
         let stop = tokio::select! {
@@ -116,7 +122,7 @@ impl Submitter {
             () = signal => (until == Until::Empty).then(|| "interrupted".to_owned()),
         };
         if let Some(stop) = &stop {
-            note(format_args!("STOPPED: {stop}"));
+            note_at(Level::ERROR, format_args!("STOPPED: {stop}"));
         }
         let (id, batch, root) = newest
             .map_or(Default::default(), |(id, batch, root)| (Some(id), Some(batch), Some(root)));

@@ -1,5 +1,7 @@
 //! Results go to standard output, as JSON or for people. All else goes to standard error.
 
+mod journal;
+
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -7,6 +9,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use serde::Serialize;
+use tracing::Level;
+
+pub use journal::Stderr;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -25,7 +30,7 @@ impl Output {
     pub fn fail(self, error: &anyhow::Error) {
         let message = with_causes(error);
         self.error_in_json(&message);
-        note(format_args!("error: {message}"));
+        note_at(Level::ERROR, format_args!("error: {message}"));
     }
 
     pub fn error_in_json(self, message: &str) {
@@ -37,14 +42,19 @@ impl Output {
 }
 
 pub fn note(text: impl Display) {
-    let _nowhere_to_complain = writeln!(io::stderr(), "{text}");
+    note_at(Level::INFO, text);
+}
+
+/// Only systemd's journal shows the level.
+pub fn note_at(level: Level, text: impl Display) {
+    let _nowhere_to_complain = Stderr::detect().at(level).write_all(format!("{text}\n").as_bytes());
 }
 
 /// Shows the faults that the exchange's library carries on after, which it only logs.
 pub fn note_exchange_warnings() {
     let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
     let _already_shown =
-        logs.with_env_filter("rootbook_exchange=warn").with_writer(io::stderr).try_init();
+        logs.with_env_filter("rootbook_exchange=warn").with_writer(Stderr::detect()).try_init();
 }
 
 /// Such as `1 entry` or `20,000 entries`.
