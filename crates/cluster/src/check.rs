@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rootbook_host::{Disk, OsDisk};
+use rootbook_host::{Disk, ReadOnlyDisk};
 use rootbook_wire::Role;
 use serde::Serialize;
 
@@ -55,7 +55,7 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
 }
 
 fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_host::Damage>> {
-    let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
+    let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(data)?);
     let mut spots = Vec::new();
     if role == Role::Ledger {
         spots.extend(rootbook_consensus::check(&disk)?);

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use crate::log::{Kind, Logged, Slot, State};
+use crate::log::{Logged, Slot, State};
 use crate::node::Node;
-use crate::{Checkpoint, Command, Entry, Event, LogId};
+use crate::{Checkpoint, Event, LogId};
 
 /// Entries are read as they are asked for, so a slow reader holds up nothing and costs no memory.
 pub struct Events {
@@ -124,15 +124,8 @@ impl Cursor {
     }
 
     /// Moves past the next entry, and reports it unless it is the log's own.
-    fn pass(&mut self, Logged { id, kind, head, body }: Logged) -> Option<Event> {
-        self.appended.push_back(id);
-        let command = match kind {
-            Kind::Opening => None,
-            Kind::Command | Kind::Flagged => {
-                Some(Command { head, body, flagged: kind == Kind::Flagged })
-            }
-            Kind::Filler | Kind::Membership => return None,
-        };
-        Some(Event::Appended(Entry { id, command }))
+    fn pass(&mut self, logged: Logged) -> Option<Event> {
+        self.appended.push_back(logged.id);
+        logged.into_entry().map(Event::Appended)
     }
 }

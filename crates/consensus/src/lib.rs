@@ -28,7 +28,7 @@ use tracing::Instrument;
 
 pub use self::events::Events;
 use self::log::{Kind, Manifest};
-pub use self::log::{bootstrap, check};
+pub use self::log::{Remains, bootstrap, check};
 use self::node::Node;
 use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;

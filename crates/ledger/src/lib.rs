@@ -35,6 +35,7 @@ mod throne;
 
 // The outside.
 mod genesis;
+mod old_log;
 mod revival;
 mod routes;
 mod settings;
@@ -57,7 +58,8 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 pub use genesis::{Genesis, MAX_ROWS, found};
-pub use revival::{reenact, start_log};
+pub use old_log::{OldLog, Sealed};
+pub use revival::{Reenactor, start_log};
 pub use settings::Settings;
 pub use status::Status;
 pub use timings::{BatchTimings, Stage};

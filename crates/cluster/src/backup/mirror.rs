@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::submit::Rows;
-use rootbook_feed::{Archive, ArchiveSettings, FeedClient, MAX_HEADERS, Sources, WriteError};
-use rootbook_host::{Host, Tcp};
-use rootbook_protocol::{Published, Secret, SignedHeader, Trust};
+use rootbook_feed::{
+    Archive, ArchiveSettings, Batch, FeedClient, MAX_HEADERS, Sources, WriteError,
+};
+use rootbook_host::{Disk, Host, OsDisk, ReadOnlyDisk, Tcp, Threads};
+use rootbook_ledger::{Reenactor, Sealed};
+use rootbook_protocol::{Published, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_replica::{Replica, Stuck};
 use rootbook_wire::{Role, Roster, Transport};
 use tokio::sync::watch;
@@ -32,9 +35,18 @@ pub struct Mirror {
 impl Mirror {
     /// Locks the folder's `data/`, and changes nothing in it that a restart of a node would not.
     pub async fn open(folder: &Folder, trust: Trust) -> Result<Self> {
+        Self::on(folder.claim_data(OsDisk::lock)?, trust).await
+    }
+
+    /// Changes nothing at all, so it cannot advance.
+    pub async fn open_to_read(folder: &Folder, trust: Trust) -> Result<Self> {
+        Self::on(folder.claim_data(ReadOnlyDisk::lock)?, trust).await
+    }
+
+    async fn on(disk: impl Disk + 'static, trust: Trust) -> Result<Self> {
         let machine = Machine::default();
-        let host =
-            folder.claim_data(|data| Host::real(data, machine.compute_threads(Role::Ledger)))?;
+        let workers = Arc::new(Threads::new(machine.compute_threads(Role::Ledger))?);
+        let host = Host { workers, ..Host::inline(disk) };
         // It keeps the deltas that its oldest segment needs, and no others.
         let settings = ArchiveSettings { keep_bytes: 0, ..ArchiveSettings::default() };
         let (archive, stop) = (Archive::open(&host, settings).await?, CancellationToken::new());
@@ -157,12 +169,34 @@ impl Mirror {
         signed: SignedHeader,
         rows: Rows,
     ) -> Result<()> {
-        let previous = *self.newest().context("it holds no batch")?.header();
-        let (workers, replica) = (&*self.host.workers, &mut self.replica);
-        let batch = rootbook_ledger::reenact(workers, secret, replica, &previous, signed, rows);
+        let batch = self.reenactor(secret)?.submitted(signed, rows);
         let (number, id) = (signed.header.batch, signed.header.id);
         let batch =
             batch.with_context(|| format!("these are not the rows of batch {number}, id {id}"))?;
+        self.append(batch).await
+    }
+
+    /// Adds the next batch from an old log. The tree must be at the newest batch.
+    pub async fn reenact_sealed(
+        &mut self,
+        secret: &Secret,
+        sealed: &Sealed,
+        keys: &[SigningKey],
+    ) -> Result<()> {
+        let reenactor = self.reenactor(secret)?;
+        let wanted = reenactor.previous.next_key;
+        let key = keys.iter().find(|key| key.public() == wanted);
+        let key = key.with_context(|| format!("exchange/ lacks the signing key {wanted}"))?;
+        let batch = reenactor.sealed(sealed, key);
+        self.append(batch.context("its rows do not give the header that was sealed")?).await
+    }
+
+    fn reenactor<'a>(&'a mut self, secret: &'a Secret) -> Result<Reenactor<'a>> {
+        let previous = *self.newest().context("it holds no batch")?.header();
+        Ok(Reenactor { workers: &*self.host.workers, secret, replica: &mut self.replica, previous })
+    }
+
+    async fn append(&self, batch: Batch) -> Result<()> {
         self.archive.append(batch).await?;
         Ok(self.archive.flush().await?)
     }

@@ -5,6 +5,7 @@
 //! one more follower does.
 
 mod mirror;
+mod old_disks;
 mod restore;
 mod witnesses;
 
@@ -70,7 +71,8 @@ impl Cluster {
     }
 }
 
-/// Checks every byte of a backup with no cluster, against `trust` or else its own trust file.
+/// Checks every byte of a backup with no cluster, against `trust` or else its own trust file. It
+/// writes nothing.
 pub async fn verify_backup(path: &Path, trust: Option<Trust>) -> Result<Backup> {
     let folder = Folder(path.to_owned());
     ensure!(
@@ -79,6 +81,6 @@ pub async fn verify_backup(path: &Path, trust: Option<Trust>) -> Result<Backup> 
         path.display()
     );
     let trust = trust.map_or_else(|| folder.trust(), Ok)?;
-    let verified = async { Mirror::open(&folder, trust).await?.verify().await }.await;
+    let verified = async { Mirror::open_to_read(&folder, trust).await?.verify().await }.await;
     Ok(Backup::at(&*verified.with_context(|| format!("{} cannot be used", path.display()))?))
 }

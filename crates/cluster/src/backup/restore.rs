@@ -13,14 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rayon::prelude::*;
 use rootbook_client::submit::Rows;
-use rootbook_feed::Sources;
-use rootbook_host::{Disk, OsDisk};
-use rootbook_protocol::{Encoded, Form, Header, Published, SignedHeader};
+use rootbook_feed::{FeedClient, Sources};
+use rootbook_host::{Disk, OsDisk, ReadOnlyDisk};
+use rootbook_protocol::{Header, Published, SignedHeader};
 use rootbook_wire::{Member, NodeKey, NodeStatus, Role, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::mirror::Mirror;
+use super::old_disks::OldLogs;
 use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
 use crate::Cluster;
@@ -28,12 +29,14 @@ use crate::addresses::{listen_address, parse_address};
 use crate::certificates::{is_listening, next_key};
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
-use crate::files::{self, Draft};
+use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 
 /// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
 const WORKBENCH: &str = ".restoring";
 const NEW_KEYS: &str = "keys";
+/// There while the copy has batches from an old log that have not been held against everybody's word.
+const UNCHECKED: &str = "unchecked";
 const COPIED: [&str; 2] = [rootbook_replica::SEGMENTS_FOLDER, "archive"];
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -45,6 +48,8 @@ pub struct Restoring {
     pub headers: Vec<SignedHeader>,
     /// The rows of the last batches whose deltas are lost, oldest first.
     pub lost_batches: Vec<Rows>,
+    /// The operator's override: go on without what an old disk's log held past its damage.
+    pub accepts_damaged_log: bool,
     pub patience: Duration,
 }
 
@@ -53,6 +58,9 @@ pub struct Restored {
     #[serde(flatten)]
     pub at: Backup,
     pub backup_batch: u64,
+    /// Of the batches that only a log had sealed. They are saved now, but the old ledger may have
+    /// told the exchange nothing, or else voided them on disks that are lost.
+    pub ids_only_in_log: Vec<u64>,
     pub ledgers: Vec<String>,
 }
 
@@ -79,6 +87,13 @@ struct Restore<'a> {
     restoring: Restoring,
 }
 
+/// Only the final round signs a header that nobody has seen, since only then can nobody show another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    Trial,
+    Final,
+}
+
 impl Restore<'_> {
     /// The restore story.
     async fn run(self) -> Result<Restored> {
@@ -90,16 +105,21 @@ impl Restore<'_> {
         let mut mirror = self.copy(backup.batch).await?;
         if !is_resumed {
             // A refusal up to here leaves the cluster as it was.
-            self.catch_up(&mut mirror).await?;
+            self.catch_up(&mut mirror, Round::Trial).await?;
         }
         self.shut_out_old_ledger()?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
-        let newest = self.catch_up(&mut mirror).await?;
+        let (newest, ids_only_in_log) = self.catch_up(&mut mirror, Round::Final).await?;
         mirror.close().await?;
         self.install(newest.header())?;
         let ledgers = self.ledgers.iter().map(|member| member.name.clone()).collect();
-        Ok(Restored { at: Backup::at(&newest), backup_batch: backup.batch, ledgers })
+        Ok(Restored {
+            at: Backup::at(&newest),
+            backup_batch: backup.batch,
+            ids_only_in_log,
+            ledgers,
+        })
     }
 
     async fn refuse_if_needless(&self) -> Result<()> {
@@ -118,35 +138,47 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// What an earlier run gathered is kept, unless the backup has more.
+    /// What an earlier run gathered is kept, unless the backup has more or it may be wrong.
     async fn copy(&self, backup_batch: u64) -> Result<Mirror> {
         let (data, trust) = (self.bench.file(folder::DATA), self.cluster.trust()?);
         if data.exists() {
             let earlier = Mirror::open(&self.bench, trust.clone()).await?;
-            if earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch) {
+            let is_ahead = earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch);
+            if is_ahead && !self.bench.file(UNCHECKED).exists() {
                 return Ok(earlier);
             }
             earlier.close().await?;
             fs::remove_dir_all(&data)?;
         }
         let original = self.restoring.backup.join(folder::DATA);
-        let _unchanging = Folder(self.restoring.backup.clone()).claim_data(OsDisk::lock)?;
+        let _unchanging = Folder(self.restoring.backup.clone()).claim_data(ReadOnlyDisk::lock)?;
         copy_batches(&original, &data)?.finish()?;
         Mirror::open(&self.bench, trust).await
     }
 
-    /// Brings `mirror` to the newest batch that anybody has heard of, or fails.
-    async fn catch_up(&self, mirror: &mut Mirror) -> Result<Arc<Published>> {
-        let testimony = self.hear_everyone(mirror).await?;
+    /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids of
+    /// those after it, which only a log has sealed.
+    async fn catch_up(
+        &self,
+        mirror: &mut Mirror,
+        round: Round,
+    ) -> Result<(Arc<Published>, Vec<u64>)> {
+        let mut testimony = self.hear_everyone().await?;
+        let logs = self.salvage(mirror, &mut testimony).await?;
         let (batch, who) = testimony.furthest().unwrap_or_default();
         let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
-        let reached = mirror.advance(&feed, fetched_up_to, *patience).await;
+        let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
+        let last = if round == Round::Final { u64::MAX } else { batch };
+        let mut from_log = self.replay_log(mirror, &feed, (&logs, &testimony), last).await?;
+        if !from_log.is_empty() {
+            reached = Ok(());
+        }
         let own = mirror.newest().context("the backup holds no batch")?.batch();
         ensure!(
-            reached.is_ok() || own >= fetched_up_to,
+            own >= fetched_up_to,
             "{who} knows of batch {batch}, but no relay gives the delta of batch {}, and signing that again would fork the history. Bring back a relay or a backup that has it, or give the rows of the last {} with --batch",
             own + 1,
             if batch - own == 1 { "batch".to_owned() } else { format!("{} batches", batch - own) }
@@ -170,7 +202,12 @@ impl Restore<'_> {
         let keys = self.cluster.folder(EXCHANGE).signing_keys()?;
         let has_key = keys.iter().any(|key| key.public() == newest.header().next_key);
         ensure!(has_key, "exchange/ lacks the signing key {}", newest.header().next_key);
-        Ok(newest)
+        if self.bench.file(UNCHECKED).exists() {
+            fs::remove_file(self.bench.file(UNCHECKED))?;
+            fs::File::open(&self.bench.0)?.sync_all()?;
+        }
+        from_log.retain(|header| header.batch > batch);
+        Ok((newest, from_log.iter().map(|header| header.id).collect()))
     }
 
     /// A relay may reach a node that this machine cannot.
@@ -201,7 +238,7 @@ impl Restore<'_> {
         Ok(())
     }
 
-    async fn hear_everyone(&self, mirror: &Mirror) -> Result<Testimony> {
+    async fn hear_everyone(&self) -> Result<Testimony> {
         let (transport, deadline) =
             (self.cluster.transport()?, Instant::now() + self.restoring.patience);
         let mut testimony = loop {
@@ -226,36 +263,56 @@ impl Restore<'_> {
         testimony
             .headers
             .extend(self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one)));
-        for member @ Member { name, .. } in &self.ledgers {
-            let left = self.salvage(member, mirror).await;
-            let left =
-                left.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
-            testimony
-                .headers
-                .extend(left.into_iter().map(|signed| (format!("{name}'s disk"), signed)));
-        }
         Ok(testimony)
     }
 
-    /// Takes the later batches from an old node's disk, if it is here, and gives its newest headers.
-    async fn salvage(&self, member: &Member, mirror: &Mirror) -> Result<Vec<SignedHeader>> {
-        let folder = self.cluster.folder(&member.name);
-        let data = folder.file(folder::DATA);
-        // One that is running has been asked instead.
-        if !data.exists() || is_listening(member).await {
-            return Ok(Vec::new());
+    async fn salvage(&self, mirror: &Mirror, testimony: &mut Testimony) -> Result<OldLogs> {
+        let backup = &self.restoring.backup;
+        let mut disks = vec![(backup.display().to_string(), Folder(backup.clone()))];
+        for member in &self.ledgers {
+            let folder = self.cluster.folder(&member.name);
+            // One that is running has been asked instead.
+            if folder.file(folder::DATA).exists() && !is_listening(member).await {
+                disks.push((member.name.clone(), folder));
+            }
         }
-        let old = Mirror::open(&folder, self.cluster.trust()?).await?;
-        while let Some(own) = mirror.newest()
-            && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
-            && next.header().check_follows(own.header()).is_ok()
-        {
-            mirror.archive.append(next).await?;
+        let mut logs = OldLogs::default();
+        for disk in disks {
+            logs.salvage(disk, self.cluster.trust()?, mirror, testimony).await?;
         }
-        let contradiction = fs::read(data.join(rootbook_ledger::CONTRADICTION_FILE)).ok();
-        let shown = contradiction.and_then(|kept| SignedHeader::decode(&kept).ok());
-        let headers = old.newest().map(|newest| newest.signed).into_iter().chain(shown).collect();
-        old.close().await.map(|()| headers)
+        if !self.restoring.accepts_damaged_log {
+            logs.require_whole()?;
+        }
+        Ok(logs)
+    }
+
+    /// Adds the batches up to `last` that only an old log holds, and gives their headers.
+    async fn replay_log(
+        &self,
+        mirror: &mut Mirror,
+        feed: &FeedClient,
+        (logs, testimony): (&OldLogs, &Testimony),
+        last: u64,
+    ) -> Result<Vec<Header>> {
+        let newest = |mirror: &Mirror| Some(*mirror.newest()?.header());
+        let own = newest(mirror).context("the backup holds no batch")?;
+        let (name, sealed) = logs.after(&own, testimony).unwrap_or_default();
+        let sealed = &sealed[..sealed.partition_point(|sealed| sealed.batch <= last)];
+        let mut added = Vec::new();
+        if sealed.is_empty() {
+            return Ok(added);
+        }
+        mirror.advance(feed, own.batch, self.restoring.patience).await?;
+        self.bench.write(UNCHECKED, "", Readers::Owner)?;
+        let (secret, keys) =
+            (self.cluster.secret()?, self.cluster.folder(EXCHANGE).signing_keys()?);
+        for one in sealed {
+            let replayed = mirror.reenact_sealed(&secret, one, &keys).await;
+            replayed
+                .with_context(|| format!("cannot replay batch {} of {name}'s log", one.batch))?;
+            added.extend(newest(mirror));
+        }
+        Ok(added)
     }
 
     /// Replaces the keys of the ledger nodes and the exchange, with no overlap. An old node can then

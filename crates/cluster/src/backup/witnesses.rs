@@ -17,6 +17,8 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Testimony {
     /// Each with who showed it. Their signatures are not checked yet.
     pub headers: Vec<(String, SignedHeader)>,
+    /// Batches that were published, though no header comes with the word. Each with whose word.
+    pub numbers: Vec<(String, u64)>,
     /// Of the nodes that answered.
     pub positions: Vec<NodeStatus>,
     /// Relays, proof servers and auditors that did not.
@@ -59,7 +61,7 @@ impl Testimony {
     pub fn furthest(&self) -> Option<(u64, &str)> {
         let shown = self.headers.iter().map(|(who, signed)| (signed.header.batch, &**who));
         let held = self.positions.iter().filter_map(|node| Some((node.batch?, &*node.name)));
-        shown.chain(held).max()
+        shown.chain(held).chain(self.numbers.iter().map(|(who, batch)| (*batch, &**who))).max()
     }
 
     /// Fails unless everybody is on the history in `mirror`, which must be as long as theirs.

@@ -9,6 +9,7 @@ mod file;
 mod manifest;
 pub mod record;
 mod recover;
+mod remains;
 mod shelf;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use self::manifest::Manifest;
 use self::record::Meaning;
 pub use self::record::{Kind, Logged};
 use self::recover::Recovered;
+pub use self::remains::Remains;
 use self::shelf::Shelf;
 use self::writer::{OnSynced, Writer};
 use crate::{Checkpoint, Damage, LogId, Settings};

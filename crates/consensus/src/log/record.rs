@@ -5,7 +5,7 @@ use std::{fmt, io};
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, LogId};
+use crate::{Command, Entry, LogId};
 
 pub const FORMAT_VERSION: u8 = 1;
 pub const HEADER_BYTES: usize = 56;
@@ -38,6 +38,19 @@ pub struct Logged {
 impl Logged {
     pub fn size(&self) -> u64 {
         (HEADER_BYTES + self.head.len() + self.body.len()) as u64
+    }
+
+    /// As the state machine knows it. `None` for an entry that is the log's own.
+    pub fn into_entry(self) -> Option<Entry> {
+        let Self { id, kind, head, body } = self;
+        let command = match kind {
+            Kind::Opening => None,
+            Kind::Command | Kind::Flagged => {
+                Some(Command { head, body, flagged: kind == Kind::Flagged })
+            }
+            Kind::Filler | Kind::Membership => return None,
+        };
+        Some(Entry { id, command })
     }
 
     /// Whether `entries` can come straight after `previous` in a log.

@@ -52,7 +52,10 @@ impl State {
             if let Some(batch) = batch_file::number(&name) {
                 state.note_stored(batch, disk.open(&name)?.size()?);
             } else if name.ends_with(".draft") {
-                disk.remove(&name)?;
+                match disk.remove(&name) {
+                    Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+                    removed => removed?,
+                }
             }
         }
         // A process that died may have renamed a file and not synced the folder.

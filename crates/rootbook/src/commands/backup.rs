@@ -43,7 +43,7 @@ pub struct Backup {
     /// Only check every byte of the backup, with no cluster
     #[arg(long)]
     verify: bool,
-    /// The trust file to check it against [default: the backup's own]
+    /// The trust file to check it against [default: the cluster folder's, or else the backup's own]
     #[arg(long, value_name = "FILE", requires = "verify")]
     trust: Option<PathBuf>,
     #[command(flatten)]
@@ -57,7 +57,11 @@ impl Backup {
                 Cluster::open(cluster)?.back_up(&self.path, self.patience.get()).await?
             }
             None => {
-                let trust = self.trust.as_deref().map(read_trust).transpose()?;
+                let trust = match (&self.trust, &self.cluster) {
+                    (Some(path), _) => Some(read_trust(path)?),
+                    (None, Some(cluster)) => Some(Cluster::open(cluster)?.trust()?),
+                    (None, None) => None,
+                };
                 verify_backup(&self.path, trust).await?
             }
         };
@@ -90,6 +94,10 @@ pub struct Restore {
     /// The file that was submitted for a batch whose delta is lost. Repeat it, oldest first
     #[arg(long, value_name = "FILE")]
     batch: Vec<PathBuf>,
+    /// Go on without what a surviving disk's log held past its damage. If a batch was published
+    /// there, the history forks
+    #[arg(long)]
+    accept_damaged_log: bool,
     #[command(flatten)]
     notation: NotationFlag,
     #[command(flatten)]
@@ -104,6 +112,7 @@ impl Restore {
             absent: self.absent,
             headers: Vec::new(),
             lost_batches: Vec::new(),
+            accepts_damaged_log: self.accept_damaged_log,
             patience: self.patience.get(),
         };
         for path in &self.headers {
@@ -114,7 +123,7 @@ impl Restore {
             restoring.lost_batches.push(file.with_context(|| name_of(path))?.rows);
         }
         let restored = cluster.restore(restoring).await?;
-        let text = format!(
+        let mut text = format!(
             "Restored to batch {} (id {}, root {}) from a backup of batch {}.\nStart {}, after \
              copying each folder to its machine. They and the exchange have new keys, so copy \
              exchange/ to wherever it is used, and destroy the old copies.",
@@ -124,6 +133,14 @@ impl Restore {
             restored.backup_batch,
             restored.ledgers.join(", ")
         );
+        if !restored.ids_only_in_log.is_empty() {
+            let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(u64::to_string));
+            text += &format!(
+                "\nOnly an old disk's log held these ids, which are saved now. Check them against \
+                 the exchange's own record: {}",
+                ids.join(", ")
+            );
+        }
         output.print(restored, text)
     }
 }

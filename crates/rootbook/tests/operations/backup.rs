@@ -1,6 +1,8 @@
 //! Backups, and every way in which a restore could sign a second header for a batch.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -48,6 +50,9 @@ fn a_backup_under_load_is_brought_up_to_date_and_checked_offline() {
     let other = Shell::with_cluster(SMALL);
     shell.write("other.json", other.read("c/trust.json"));
     shell.run("backup b --verify --trust other.json").fails_with("another ledger");
+    shell
+        .run(&format!("backup b --verify -c {}", other.path("c").display()))
+        .fails_with("another ledger");
     for part in ["segments", "archive"] {
         let names = shell.list(&format!("b/data/{part}"));
         let path = |name| shell.path(&format!("b/data/{part}/{name}"));
@@ -182,4 +187,75 @@ fn an_old_disk_gives_the_batches_that_no_follower_got() {
     ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
     resume(&site, "");
     assert!(site.shell.path("c/ledger-2/data.old-1").exists());
+}
+
+fn tool(site: &Site, program: &str, arguments: &[&str]) -> String {
+    let ran =
+        Command::new(program).args(arguments).current_dir(site.shell.path("")).output().unwrap();
+    assert!(ran.status.success());
+    String::from_utf8(ran.stdout).unwrap()
+}
+
+/// Permissions do not bind the superuser, so this also looks for any change.
+#[test]
+fn a_read_only_backup_is_checked_and_restored_where_it_lies() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    site.shell.write("b/data/archive/000000000002.draft", "what a crash left");
+    tool(&site, "chmod", &["-R", "a-w", "b"]);
+    let listing = || tool(&site, "find", &["b", "-printf", "%p %s %T@\n"]);
+    let before = listing();
+    assert_eq!(site.shell.run("backup b --verify --json").json(0)["batch"], 1);
+    resume(&site, "");
+    assert_eq!(listing(), before);
+    let headers = fs::metadata(site.shell.path("c/ledger-1/data/archive/000000000000.headers"));
+    assert_eq!(headers.unwrap().mode() & 0o777, 0o600);
+    tool(&site, "chmod", &["-R", "u+w", "b"]);
+}
+
+/// Batches 4 and 5 are published, and then all is lost but `c/ledger-2`, which has them in its log
+/// alone: its archive and checkpoint are written behind. `c/exchange/seen` is of batch 5.
+fn with_batches_only_in_a_log() -> Site {
+    let site = with_stale_backup();
+    ["relay-1", "prover-1", "ledger-2"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let config = site.shell.read("c/ledger-2/node.toml");
+    site.shell.write("c/ledger-2/node.toml", config + "\n[settings]\ncheckpoint_ms = 3_600_000\n");
+    site.copy("c/ledger-2/data/archive", "archive");
+    site.start("ledger-2");
+    site.shell.wait_for_node("ledger-2", "ready", Some(3));
+    site.pay(2);
+    site.shell.wait_for_node("ledger-2", "ready", Some(5));
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
+        fs::remove_dir_all(site.shell.path(lost)).unwrap();
+    }
+    site.rename("archive", "c/ledger-2/data/archive");
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    site
+}
+
+/// A restore once stopped at batch 3, and the next submit got a second header for batch 4.
+#[test]
+fn an_old_log_gives_the_published_batches_that_nobody_else_knows_of() {
+    let site = with_batches_only_in_a_log();
+    site.rename("c/exchange/seen", "seen");
+    site.rename("c/ledger-2", "disk");
+    let restored = site.shell.run("restore -c c disk --json").json(0);
+    assert_eq!(restored["ids_only_in_log"], serde_json::json!([4, 5]));
+    // The ledger halts if the header that the exchange was given is not its own.
+    site.rename("seen", "c/exchange/seen");
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
+fn an_old_log_gives_the_deltas_of_batches_that_the_exchange_knows_of_unless_it_is_damaged() {
+    let site = with_batches_only_in_a_log();
+    let checkpoint = site.shell.path("c/ledger-2/data/raft/checkpoint");
+    let sound = fs::read(&checkpoint).unwrap();
+    fs::write(&checkpoint, &sound[1..]).unwrap();
+    restore(&site, "").fails_with("ledger-2's log is damaged");
+    restore(&site, "--accept-damaged-log --timeout 3").fails_with("the exchange knows of batch 5");
+    fs::write(&checkpoint, sound).unwrap();
+    resume(&site, "--timeout 4");
 }

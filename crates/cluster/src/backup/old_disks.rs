@@ -1,0 +1,85 @@
+//! What the lost ledger's surviving disks add to a restore. None of them is written to.
+
+use std::cmp::Reverse;
+use std::fs;
+
+use anyhow::{Context, Result, bail};
+use rootbook_host::ReadOnlyDisk;
+use rootbook_ledger::{OldLog, Sealed};
+use rootbook_protocol::{Encoded, Form, Header, SignedHeader, Trust};
+
+use super::mirror::Mirror;
+use super::witnesses::Testimony;
+use crate::folder::{self, Folder};
+
+/// Each disk's log, with the disk's name. The first is the one that Raft would elect.
+#[derive(Default)]
+pub struct OldLogs(Vec<(String, OldLog)>);
+
+impl OldLogs {
+    /// Gives `mirror` the later batches in a disk's archive, and `testimony` all that it knows.
+    pub async fn salvage(
+        &mut self,
+        (name, folder): (String, Folder),
+        trust: Trust,
+        mirror: &Mirror,
+        testimony: &mut Testimony,
+    ) -> Result<()> {
+        let read = async {
+            let headers = salvage_archive(&folder, trust, mirror).await?;
+            anyhow::Ok((headers, OldLog::read(&folder.claim_data(ReadOnlyDisk::lock)?)?))
+        };
+        let (headers, log) =
+            read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
+        let who = format!("{name}'s disk");
+        testimony.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
+        testimony.numbers.push((who, log.checkpoint_batch));
+        self.0.push((name, log));
+        self.0.sort_by_key(|(_, log)| Reverse(log.last));
+        Ok(())
+    }
+
+    /// Fails if damage has cut a log short, and no other goes as far.
+    pub fn require_whole(&self) -> Result<()> {
+        let last = self.0.first().and_then(|(_, log)| log.last);
+        if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > last) {
+            bail!(
+                "{name}'s log is damaged, and batches may have been published past the damage. Bring another disk, or go on with --accept-damaged-log"
+            );
+        }
+        Ok(())
+    }
+
+    /// The seals that follow `newest`, and whose they are. Of the logs that no known header
+    /// overrules and that reach that far, the latest decides: it knows which seals were voided.
+    pub fn after(&self, newest: &Header, testimony: &Testimony) -> Option<(&str, &[Sealed])> {
+        let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
+        let standing = self.0.iter().filter(|(_, log)| {
+            log.checkpoint_batch <= newest.batch && !known().any(|it| log.is_overruled_by(it))
+        });
+        let furthest = testimony.furthest().map_or(0, |(batch, _)| batch);
+        // Among equals `min_by_key` takes the first, which is the latest.
+        let (name, log) =
+            standing.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
+        Some((name, &log.sealed[log.sealed.partition_point(|it| it.batch <= newest.batch)..]))
+    }
+}
+
+/// Gives the disk's newest headers.
+async fn salvage_archive(
+    folder: &Folder,
+    trust: Trust,
+    mirror: &Mirror,
+) -> Result<Vec<SignedHeader>> {
+    let old = Mirror::open_to_read(folder, trust).await?;
+    while let Some(own) = mirror.newest()
+        && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
+        && next.header().check_follows(own.header()).is_ok()
+    {
+        mirror.archive.append(next).await?;
+    }
+    let contradiction = folder.file(folder::DATA).join(rootbook_ledger::CONTRADICTION_FILE);
+    let shown = fs::read(contradiction).ok().and_then(|kept| SignedHeader::decode(&kept).ok());
+    let headers = old.newest().map(|newest| newest.signed).into_iter().chain(shown).collect();
+    old.close().await.map(|()| headers)
+}
