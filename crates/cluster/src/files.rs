@@ -65,6 +65,8 @@ pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
             copy_folder(&entry.path(), &target)?;
         } else {
             let copied = fs::copy(entry.path(), &target).and_then(|_| {
+                // The original may be read-only, or readable by anyone.
+                fs::set_permissions(&target, Permissions::from_mode(0o600))?;
                 let copy = File::open(&target)?;
                 inherit_owner(&copy, &target).and_then(|()| copy.sync_all())
             });

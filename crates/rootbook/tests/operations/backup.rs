@@ -259,3 +259,17 @@ fn an_old_log_gives_the_deltas_of_batches_that_the_exchange_knows_of_unless_it_i
     fs::write(&checkpoint, sound).unwrap();
     resume(&site, "--timeout 4");
 }
+
+#[test]
+fn an_old_log_whose_seals_were_superseded_adds_nothing() {
+    let site = with_batches_only_in_a_log();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.rename("c/ledger-2", "disk");
+    assert_eq!(restore(&site, "").json(0)["batch"], 3);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    let root = site.shell.submit(4, "kim,BTC,9").json(0)["root"].clone();
+    site.shell.wait_for_node("relay-1", "ready", Some(4));
+    site.lose_ledger("old");
+    let restored = site.shell.run("restore -c c disk --json").json(0);
+    assert_eq!((&restored["batch"], &restored["root"]), (&4.into(), &root));
+}
