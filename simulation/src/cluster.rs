@@ -128,6 +128,8 @@ impl Shape {
 
     fn feed(&self) -> rootbook_feed::Settings {
         let mut settings = rootbook_feed::Settings::default();
+        // Batches here are tiny, and should still be forwarded and replayed in parts.
+        settings.client.check_bytes = 100;
         settings.archive.keep_bytes = self.archive_bytes;
         settings.archive.cache_bytes = self.cache_bytes;
         settings.archive.leave_free_bytes = 2000;

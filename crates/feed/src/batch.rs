@@ -37,6 +37,11 @@ impl Batch {
         self.slices.get(slice.checked_sub(self.range.first())?)
     }
 
+    /// Whether every slice of its range is here. They come in order.
+    pub fn has_arrived(&self) -> bool {
+        self.slices.len() == self.range.slices().count()
+    }
+
     pub(crate) fn is_whole(&self) -> bool {
         self.form == Form::Open && self.slices.len() == slice_count(self.header())
     }

@@ -142,12 +142,12 @@ impl Relay {
         let mut follower = self.ledgers.follow(last, Form::Open, None);
         let look_up = Duration::from_millis(self.settings.client.retry_ms.max(1));
         loop {
-            // A preview that forks is refused again, and reported, when it is appended.
-            let next = follower.next_watching(|partial| _ = self.archive.preview(partial));
-            let next = timeout(look_up, next).await;
+            let next = timeout(look_up, follower.next_so_far()).await;
             *self.standing.lock() =
                 follower.source().map_or(Standing::OutOfTouch, Standing::Following);
             match next {
+                // A preview that forks is refused again, and reported, when it is appended.
+                Ok(Ok(partial)) if !partial.has_arrived() => _ = self.archive.preview(&partial),
                 Ok(Ok(batch)) => {
                     if let Err(error) = self.archive.append(batch).await {
                         return error.into();

@@ -82,11 +82,21 @@ pub struct ClientSettings {
     pub probe_ms: u64,
     /// For how long a source that failed is tried last.
     pub shun_ms: u64,
+    /// Slices are checked and passed on in groups of this size. The default is large enough to be
+    /// worth waking a thread, and only two milliseconds of a gigabit link.
+    pub check_bytes: usize,
 }
 
 impl Default for ClientSettings {
     fn default() -> Self {
-        Self { stall_ms: 3000, request_ms: 10_000, retry_ms: 100, probe_ms: 500, shun_ms: 10_000 }
+        Self {
+            stall_ms: 3000,
+            request_ms: 10_000,
+            retry_ms: 100,
+            probe_ms: 500,
+            shun_ms: 10_000,
+            check_bytes: 256 << 10,
+        }
     }
 }
 

@@ -37,10 +37,13 @@ pub fn require(holds: bool) -> Result<(), Mismatch> {
 }
 
 impl<R: Kept> Replica<R> {
-    /// Stages `batch` in every slice that is just before it. If any differs, none keeps it.
+    /// Stages `batch` in every slice that is just before it, and whose changes have arrived.
+    /// If any differs, none keeps it.
     pub(crate) async fn replay(&mut self, batch: &Batch) -> Result<(), Vec<(usize, Mismatch)>> {
         let (batch, parent, lanes) = (batch.clone(), batch.number() - 1, self.settings.lanes());
-        let is_due = move |slice: &Slice<R>| slice.staged_batch() == parent;
+        let arrived = batch.range.first() + batch.slices.len();
+        let is_due =
+            move |slice: &Slice<R>| slice.staged_batch() == parent && slice.number() < arrived;
         let staged = self.stage_each(is_due, move |slice| replay_slice(slice, &batch, lanes)).await;
         staged.inspect_err(|_| self.discard_after(parent))
     }

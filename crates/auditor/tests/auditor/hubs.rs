@@ -92,6 +92,37 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
     }
 }
 
+/// Slices are replayed as they arrive, so the first two here are a batch ahead of the others.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_cut_off_halfway_is_cosigned_only_whole_even_after_a_repair() {
+    for (form, is_damaged) in FORMS.into_iter().flat_map(|form| [(form, false), (form, true)]) {
+        let mut rig = Rig::new(form, 1).await;
+        rig.settings.feed.check_bytes = 1;
+        rig.settings.replica.scrub_records_per_s = 1000;
+        rig.start();
+        rig.cosigns(rig.world.grow(3)).await;
+        rig.world.hub().tamper = Some(Box::new(|name, bytes| {
+            if name == "slice 4 2" {
+                bytes.pop();
+            }
+        }));
+        rig.world.grow(2);
+        settle().await;
+        if is_damaged {
+            let last = *rig.world.chain().at(3).entries.keys().next_back().unwrap();
+            rig.flip_bit(&last, 1, 0);
+            settle().await;
+            let is_repair = |detail: &String| detail.contains("own damage");
+            assert!(rig.world.hub().reports.iter().any(|it| it.detail.iter().any(is_repair)));
+        }
+        assert_eq!(rig.cosigned(), [0, 1, 2, 3]);
+
+        rig.world.hub().tamper = None;
+        rig.cosigns(5).await;
+        assert_eq!(rig.world.hub().cosignatures[&5].since, 0);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_hub_that_always_garbles_does_not_stop_a_join() {
     let mut rig = Rig::new(Form::Open, 2).await;

@@ -44,30 +44,42 @@ impl Follower {
     /// Rides out every failure of the sources. The only errors are [`FeedError::Gone`] and
     /// [`FeedError::Contradiction`], and both are final. Safe to cancel.
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
-        self.next_watching(|_| {}).await
-    }
-
-    /// Also shows the batch to `on_growth` whenever more of it has been checked.
-    pub(crate) async fn next_watching(
-        &mut self,
-        mut on_growth: impl FnMut(&Batch),
-    ) -> Result<Batch, FeedError> {
         loop {
-            if let Some(error) = &self.ended {
-                return Err(error.clone());
-            }
-            match self.parts.recv().await.expect("the task ends only after it sends an error") {
-                Ok(Part::Start(batch)) => self.arriving = Some(batch),
-                Ok(Part::Slices(slices)) => {
-                    self.arriving.as_mut().expect("a start comes first").slices.extend(slices);
-                }
-                Err(error) => self.ended = Some(error),
-            }
-            let is_whole = |batch: &mut Batch| batch.slices.len() == batch.range.slices().count();
-            if let Some(batch) = self.arriving.take_if(is_whole) {
+            let batch = self.next_so_far().await?;
+            if batch.has_arrived() {
                 return Ok(batch);
             }
-            self.arriving.iter().for_each(&mut on_growth);
+        }
+    }
+
+    /// As [`Self::next`], but gives the batch each time that more of it has been checked, until
+    /// it [has arrived](Batch::has_arrived).
+    pub async fn next_so_far(&mut self) -> Result<Batch, FeedError> {
+        if let Some(error) = &self.ended {
+            return Err(error.clone());
+        }
+        let mut part = self.parts.recv().await.expect("the task ends only after it sends an error");
+        loop {
+            let arriving = match part {
+                Ok(Part::Start(batch)) => self.arriving.insert(batch),
+                Ok(Part::Slices(slices)) => {
+                    let arriving = self.arriving.as_mut().expect("a start comes first");
+                    arriving.slices.extend(slices);
+                    arriving
+                }
+                // What came before the error is shown first, since a relay must pass it on.
+                Err(error) => {
+                    self.ended = Some(error.clone());
+                    return self.arriving.take().ok_or(error);
+                }
+            };
+            if arriving.has_arrived() {
+                return Ok(self.arriving.take().expect("it was there a moment ago"));
+            }
+            match self.parts.try_recv() {
+                Ok(waiting) => part = waiting,
+                Err(_) => return Ok(arriving.clone()),
+            }
         }
     }
 

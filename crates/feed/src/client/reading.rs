@@ -17,10 +17,6 @@ use super::{FeedClient, FeedError, Miss, Round, expect};
 use crate::Batch;
 use crate::frames::{Frames, malformed};
 
-/// Slices are hashed in jobs of this size: large enough to be worth waking a thread, and only two
-/// milliseconds of a gigabit link.
-const CHECK_BYTES: usize = 256 << 10;
-
 /// A source that is alive but sends no more of a batch has stalled all the same.
 const MAX_HEARTBEATS_BETWEEN_SLICES: usize = 3;
 
@@ -220,7 +216,7 @@ impl Reading {
             }
             unchecked_bytes += bytes.len();
             unchecked.push((bytes, published.table[slice].digest(self.form)));
-            if unchecked_bytes >= CHECK_BYTES || slice == self.range.last() {
+            if unchecked_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
                 let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await?;
                 unchecked_bytes = 0;
                 self.pass_on(Part::Slices(checked)).await;

@@ -169,6 +169,8 @@ impl<R: Kept> Follower<R> {
         while let Some(durable) = pending.durable(records).await {
             self.publish(durable, on_accepted);
         }
+        // The next batch may have been cut off halfway through its replay.
+        self.replica.discard_after(self.replica.edition().batch());
         match stop {
             Stop::Damaged => Ok(Phase::Repairing),
             Stop::Gone => {
@@ -204,7 +206,7 @@ impl<R: Kept> Follower<R> {
                     continue;
                 }
                 () = reader.damaged() => return Stop::Damaged,
-                batch = batches.next(), if !pending.is_full() => batch,
+                batch = batches.next_so_far(), if !pending.is_full() => batch,
             };
             // The feed has checked the signature, the link, the asset list and the digests.
             let batch = match batch {
@@ -214,6 +216,13 @@ impl<R: Kept> Follower<R> {
                 }
                 Err(_) => return Stop::Gone,
             };
+            if !batch.has_arrived() {
+                // A mismatch here is dropped. It shows again, and is judged, with the whole batch.
+                if !batch.slices.is_empty() {
+                    let _ = self.replica.replay(&batch).await;
+                }
+                continue;
+            }
             self.ages.reach("received", batch.published.header());
             let edition = match Edition::new(batch.published.clone(), batch.assets.clone()) {
                 Ok(edition) => edition,
