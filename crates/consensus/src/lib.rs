@@ -32,7 +32,7 @@ pub use self::log::{Remains, bootstrap, check};
 use self::node::Node;
 use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;
-pub use self::rpc::ahead::Forwarder;
+pub use self::rpc::ahead::{Arrivals, Forwarder, Part};
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
 pub use self::types::{Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status};
@@ -96,6 +96,12 @@ impl Consensus {
     /// and what is proposed afterwards may be anything.
     pub fn forwarder(&self) -> Forwarder {
         Forwarder::new(self.node.arriving.clone(), self.node.settings.ahead_bytes)
+    }
+
+    /// The bodies that are on their way to this node's log, on a leader or a follower. They too
+    /// promise nothing: only [`Events`] says what the log holds.
+    pub fn arrivals(&self) -> Arrivals {
+        Arrivals::new(self.node.arriving.subscribe())
     }
 
     /// An entry at or after everything committed before the call. Works on any voter.

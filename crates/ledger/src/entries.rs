@@ -31,7 +31,7 @@ struct TaggedRow {
 }
 
 /// Each slice's rows lie together, since another core will read them.
-struct TaggedChunk {
+pub struct TaggedChunk {
     rows: Vec<TaggedRow>,
     /// Where each slice's rows begin, and where the last one's end.
     starts: Vec<usize>,
@@ -47,18 +47,24 @@ pub struct Tagged {
 }
 
 impl Tagged {
-    /// The error is that of the first row at fault.
+    /// The error is that of the first row at fault. `tagged_earlier` may have the work on a chunk
+    /// ready, given its place in the request.
     pub fn new(
         workers: &(dyn Workers + 'static),
         secret: &Secret,
         slicing: Slicing,
         assets: &AssetList,
         rows: &Rows,
+        tagged_earlier: impl Fn(usize, &Chunk<'_>) -> Option<TaggedChunk> + Sync,
     ) -> Result<Self, Malformed> {
-        let tag = |chunk| TaggedChunk::new(secret, slicing, assets, &chunk);
+        let tag = |(place, chunk)| match tagged_earlier(place, &chunk) {
+            Some(tagged) => Ok(tagged),
+            None => TaggedChunk::new(secret, slicing, assets, &chunk),
+        };
+        let chunks = workers.map(rows.chunks().enumerate(), tag);
         Ok(Self {
             kind: rows.kind(),
-            chunks: workers.map(rows.chunks(), tag).into_iter().collect::<Result<_, _>>()?,
+            chunks: chunks.into_iter().collect::<Result<_, _>>()?,
             digests: vec![OnceLock::new(); slicing.count()],
         })
     }
@@ -120,7 +126,7 @@ impl Tagged {
 }
 
 impl TaggedChunk {
-    fn new(
+    pub fn new(
         secret: &Secret,
         slicing: Slicing,
         assets: &AssetList,

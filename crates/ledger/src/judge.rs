@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_client::submit::request::Request;
-use rootbook_client::submit::{Malformed, Reason};
+use rootbook_client::submit::{Chunk, Malformed, Reason};
 use rootbook_host::Workers;
 use rootbook_protocol::{AssetList, Header, Secret, SliceSummary};
 use rootbook_replica::{Replica, StageError, Staged};
 
 use crate::entries::{Change, Tagged};
 use crate::fences::Rejection;
+use crate::head_start::HeadStart;
 use crate::record::Motion;
 use crate::state::State;
 use crate::timings::Stage;
@@ -51,6 +52,7 @@ pub struct Judge<'a> {
     pub previous: &'a Header,
     /// The header that already has the motion's id, if one does.
     pub saved: Option<Header>,
+    pub head_start: Option<&'a HeadStart>,
     pub reach: &'a dyn Fn(Stage),
 }
 
@@ -127,8 +129,10 @@ impl Judge<'_> {
             return Err(Failure::Rejected(reason));
         }
         let (previous, assets) = (self.previous, self.replica.staged_assets());
-        let (workers, secret) = (self.workers, self.secret);
-        let tagged = Tagged::new(workers, secret, previous.slicing, &assets, &request.rows)?;
+        let (workers, secret, head_start) = (self.workers, self.secret, self.head_start);
+        let earlier = |place, chunk: &Chunk<'_>| head_start?.take(&assets, place, chunk);
+        let tagged =
+            Tagged::new(workers, secret, previous.slicing, &assets, &request.rows, earlier)?;
         (self.reach)(Stage::Tagged);
         let assets = tagged.list_new_assets(workers, assets).map_err(Failure::Rejected)?;
         let net = |slice| tagged.net(slice, &assets);
@@ -172,12 +176,12 @@ pub fn check_repeat(
     request: &Request,
     saved: &Header,
 ) -> Result<(), Mismatch> {
-    let digest =
-        match Tagged::new(workers, secret, saved.slicing, &AssetList::default(), &request.rows) {
-            Ok(tagged) => tagged.rows_digest(workers),
-            Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
-            Err(_) => return Err(Mismatch::OtherRows),
-        };
+    let (assets, rows) = (AssetList::default(), &request.rows);
+    let digest = match Tagged::new(workers, secret, saved.slicing, &assets, rows, |_, _| None) {
+        Ok(tagged) => tagged.rows_digest(workers),
+        Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
+        Err(_) => return Err(Mismatch::OtherRows),
+    };
     let is_same = secret.rows_mark(&saved.ledger, saved.id, &digest) == saved.rows_mark;
     is_same.then_some(()).ok_or(Mismatch::OtherRows)
 }

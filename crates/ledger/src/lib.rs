@@ -14,6 +14,7 @@ mod verdict;
 
 // From a motion to a verdict.
 mod entries;
+mod head_start;
 mod judge;
 mod net;
 

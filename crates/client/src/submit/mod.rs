@@ -4,12 +4,14 @@
 //! [`request`] and [`api`] are the bytes on the wire, which ledger nodes share.
 
 pub mod api;
+mod cutter;
 mod leader;
 mod outcome;
 pub mod request;
 mod rows;
 mod submitter;
 
+pub use cutter::Cutter;
 pub use outcome::{Outcome, Reason};
-pub use rows::{Chunk, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
+pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
 pub use submitter::{Batch, Submitter, SubmitterSettings};

@@ -7,7 +7,7 @@ use super::{Malformed, Rows};
 const MAGIC: &[u8; 4] = b"RBRQ";
 const VERSION: u8 = 1;
 const CHECKED_BYTES: usize = MAGIC.len() + 1 + 8 + 16 + 17 + 32;
-const PREAMBLE_BYTES: usize = CHECKED_BYTES + 4;
+pub(super) const PREAMBLE_BYTES: usize = CHECKED_BYTES + 4;
 
 /// One sending of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 const CHUNK_ROWS: usize = 512;
 const MAX_ROW_BYTES: usize = 1 + Account::MAX_BYTES + 1 + Asset::MAX_BYTES + 1 + 16;
 /// The kind and the number of rows.
-const HEAD_BYTES: usize = 1 + 4;
+pub(super) const HEAD_BYTES: usize = 1 + 4;
 /// A chunk's length and digest.
 const TABLE_ENTRY_BYTES: usize = 4 + 32;
 const MINUS_BIT: u8 = 0x80;
@@ -137,13 +137,7 @@ impl Rows {
 
     /// Checks the layout alone. The rows are checked as each chunk is read.
     pub fn decode(encoded: Bytes) -> Result<Self, Malformed> {
-        let mut head = encoded.get(..HEAD_BYTES).ok_or(Malformed::Format)?;
-        let kind = match head.get_u8() {
-            1 => Kind::Changes,
-            2 => Kind::Balances,
-            _ => return Err(Malformed::Format),
-        };
-        let count = head.get_u32();
+        let (kind, count) = read_head(&encoded)?;
         let table = encoded.get(HEAD_BYTES..table_end(count)).ok_or(Malformed::Format)?;
         let chunk_bytes: u64 =
             table.chunks_exact(TABLE_ENTRY_BYTES).map(|mut entry| u64::from(entry.get_u32())).sum();
@@ -172,44 +166,89 @@ impl Rows {
 
     pub fn chunks(&self) -> impl Iterator<Item = Chunk<'_>> {
         let (head_and_table, mut rest) = self.encoded.split_at(table_end(self.count));
-        let entries = head_and_table[HEAD_BYTES..].chunks_exact(TABLE_ENTRY_BYTES);
-        entries.zip((0..self.count).step_by(CHUNK_ROWS)).map(move |(mut entry, first_row)| {
+        labels(self.kind, self.count, head_and_table).map(move |label| {
             let bytes;
-            (bytes, rest) = rest.split_at(entry.get_u32() as usize);
-            let count = (self.count - first_row).min(CHUNK_ROWS as u32);
-            Chunk { kind: self.kind, first_row, count, digest: entry, bytes }
+            (bytes, rest) = rest.split_at(label.length);
+            label.on(bytes)
         })
     }
 }
 
-const fn table_end(count: u32) -> usize {
+/// The kind and the number of rows.
+pub(super) fn read_head(encoded: &[u8]) -> Result<(Kind, u32), Malformed> {
+    let mut head = encoded.get(..HEAD_BYTES).ok_or(Malformed::Format)?;
+    let kind = match head.get_u8() {
+        1 => Kind::Changes,
+        2 => Kind::Balances,
+        _ => return Err(Malformed::Format),
+    };
+    Ok((kind, head.get_u32()))
+}
+
+pub(super) fn labels(
+    kind: Kind,
+    count: u32,
+    head_and_table: &[u8],
+) -> impl Iterator<Item = ChunkLabel> {
+    let (entries, _) = head_and_table[HEAD_BYTES..].as_chunks::<TABLE_ENTRY_BYTES>();
+    entries.iter().zip((0..count).step_by(CHUNK_ROWS)).map(move |(entry, first_row)| {
+        let [a, b, c, d, digest @ ..] = *entry;
+        let length = u32::from_be_bytes([a, b, c, d]) as usize;
+        let count = (count - first_row).min(CHUNK_ROWS as u32);
+        ChunkLabel { kind, first_row, count, length, digest }
+    })
+}
+
+pub(super) const fn table_end(count: u32) -> usize {
     HEAD_BYTES + (count as usize).div_ceil(CHUNK_ROWS) * TABLE_ENTRY_BYTES
+}
+
+/// All that a request says about one chunk. Intact chunks with equal labels read alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkLabel {
+    kind: Kind,
+    first_row: u32,
+    count: u32,
+    pub(super) length: usize,
+    digest: [u8; 32],
+}
+
+impl ChunkLabel {
+    pub fn on(self, bytes: &[u8]) -> Chunk<'_> {
+        Chunk { label: self, bytes }
+    }
 }
 
 /// A run of rows that can be read without the others.
 pub struct Chunk<'a> {
-    kind: Kind,
-    first_row: u32,
-    count: u32,
-    digest: &'a [u8],
+    label: ChunkLabel,
     bytes: &'a [u8],
 }
 
 impl<'a> Chunk<'a> {
     /// The index in the batch of this chunk's first row.
     pub fn first_row(&self) -> u32 {
-        self.first_row
+        self.label.first_row
+    }
+
+    pub fn label(&self) -> ChunkLabel {
+        self.label
+    }
+
+    /// Whether it matches its digest.
+    pub fn is_intact(&self) -> bool {
+        Sha256::digest(self.bytes)[..] == self.label.digest
     }
 
     /// Checks the chunk against its digest and parses it.
     pub fn read(&self) -> Result<Vec<Row<'a>>, Malformed> {
-        if Sha256::digest(self.bytes)[..] != *self.digest {
+        if !self.is_intact() {
             return Err(Malformed::Checksum);
         }
-        let mut rest = self.bytes;
-        let mut rows = Vec::with_capacity(self.count as usize);
-        for row in self.first_row..self.first_row + self.count {
-            rows.push(take_row(&mut rest, row)?.checked(self.kind, row)?);
+        let ChunkLabel { kind, first_row, count, .. } = self.label;
+        let (mut rest, mut rows) = (self.bytes, Vec::with_capacity(count as usize));
+        for row in first_row..first_row + count {
+            rows.push(take_row(&mut rest, row)?.checked(kind, row)?);
         }
         if rest.is_empty() { Ok(rows) } else { Err(Malformed::Format) }
     }

@@ -103,17 +103,22 @@ impl Node {
         // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
         let replaced = CancellationToken::new();
         self.streams.lock().insert(caller.name.clone(), replaced.clone().drop_guard());
-        let last_led = self.last_led.clone();
+        let (ahead, last_led) = (Received::new(self.arriving.clone()), self.last_led.clone());
         upgrade(request, |connection| async move {
-            replaced.run_until_cancelled(follow(raft, connection, &last_led)).await;
+            replaced.run_until_cancelled(follow(raft, connection, ahead, &last_led)).await;
         })
     }
 }
 
 /// Passes entries on as they arrive, and answers each message once it is synced.
-async fn follow(raft: Raft, connection: Box<dyn Stream>, last_led: &Mutex<Instant>) {
+async fn follow(
+    raft: Raft,
+    connection: Box<dyn Stream>,
+    ahead: Received,
+    last_led: &Mutex<Instant>,
+) {
     let (reader, mut writer) = tokio::io::split(connection);
-    let source = (BufReader::new(reader), Received::default());
+    let source = (BufReader::new(reader), ahead);
     let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
         let (append, entries) = next_append(&mut reader, &mut ahead).await?;
         let in_order = Logged::follow(append.previous, &entries);
@@ -135,7 +140,7 @@ async fn next_append(
 ) -> Option<(Append, Vec<Logged>)> {
     loop {
         match frame::read(reader).await.ok()? {
-            (Streamed::Ahead { is_first, part }, _) => ahead.add(is_first, &part)?,
+            (Streamed::Ahead { is_first, part }, _) => ahead.add(is_first, part)?,
             (Streamed::Append { append, continued }, mut entries) => {
                 if let Some(place) = continued {
                     ahead.restore(entries.get_mut(place)?)?;
