@@ -91,12 +91,21 @@ fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
 mod tests {
     use super::*;
 
+    /// The port that a dial draws may be in use by other programs' connections too, which would
+    /// refuse the listener for reasons of their own. One that is bound first is shared with nobody.
     #[tokio::test]
     async fn a_connection_does_not_keep_a_listener_from_its_port() {
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let _dialled = Tcp.connect(&server.local_addr().unwrap().to_string()).await.unwrap();
-        let (_accepted, dialled_from) = server.accept().await.unwrap();
-        assert!(Tcp.listen(&dialled_from.to_string()).await.is_ok());
+        let address = server.local_addr().unwrap();
+        let dialled = connect_to_any([address].into_iter()).await.unwrap().into_std().unwrap();
+        let as_dialled = TcpSocket::from_std_stream(dialled).reuseaddr().unwrap();
+
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(as_dialled).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let connection = socket.connect(address).await.unwrap();
+        assert!(as_dialled);
+        Tcp.listen(&connection.local_addr().unwrap().to_string()).await.unwrap();
     }
 
     #[tokio::test]
