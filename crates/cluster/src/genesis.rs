@@ -2,19 +2,27 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use rootbook_books::{Commitment, Dump, Error, Loading, Sorted};
 use rootbook_host::{Disk, OsDisk};
 use rootbook_ledger::Genesis;
 use rootbook_protocol::{Root, Slicing};
 use rootbook_replica::GenesisSlice;
+use rootbook_wire::{NodeStatus, Peer, Role, Transport};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 
 const PENDING: &str = "genesis.json";
+/// Long enough that a service manager does not take the restarts for a crash loop, and give up.
+const PEERS_PATIENCE: Duration = Duration::from_secs(12);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_AGAIN: Duration = Duration::from_millis(200);
 
 /// With the node's keys and the books, all that the first header depends on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +50,38 @@ pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()
 
 pub(crate) fn is_pending(folder: &Folder) -> bool {
     folder.file(PENDING).exists() && !folder.file(folder::DATA).exists()
+}
+
+/// A folder that is still waiting for genesis may be a copy that replaces a lost machine. If the
+/// other nodes have the ledger, it gives up its own genesis, and so starts empty and copies theirs.
+///
+/// That is as safe as any empty disk, and safer than genesis, which would be a very old one.
+pub(crate) async fn forgo_if_founded(folder: &Folder, transport: &Transport) -> Result<()> {
+    if !is_pending(folder) {
+        return Ok(());
+    }
+    tracing::warn!("this node has no data, and `rootbook genesis` has not run: asking its peers");
+    let until_founded = async {
+        while !is_founded(transport).await {
+            sleep(ASK_AGAIN).await;
+        }
+    };
+    if timeout(PEERS_PATIENCE, until_founded).await.is_ok() {
+        tracing::info!("the other nodes have the ledger, so this one will copy it");
+        let order = folder.file(PENDING);
+        std::fs::remove_file(&order)
+            .with_context(|| format!("cannot remove {}", order.display()))?;
+    }
+    Ok(())
+}
+
+/// Most disks of a new cluster must be made by genesis, or the roll call waits for an operator.
+async fn is_founded(transport: &Transport) -> bool {
+    let peers = transport.peers(Role::Ledger);
+    let ask = |peer: &Peer| peer.get("/v1/status").timeout(ANSWER_PATIENCE).json::<NodeStatus>();
+    let answers = join_all(peers.iter().map(ask)).await;
+    let batches: Vec<_> = answers.into_iter().flatten().filter_map(|peer| peer.batch).collect();
+    batches.iter().any(|&batch| batch > 0) || batches.len() > peers.len().div_ceil(2)
 }
 
 /// Makes the `data/` folder that `init --no-data` left out, from the same books.

@@ -14,7 +14,7 @@ use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
 use crate::roles::Part;
-use crate::{reload, service, vitals};
+use crate::{genesis, reload, service, vitals};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -93,6 +93,7 @@ impl Node {
     async fn run_until_stopped(self) -> Result<()> {
         let signal = stop_signal()?;
         let transport = self.transport()?;
+        genesis::forgo_if_founded(&self.folder, &transport).await?;
         let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
         let host = self.folder.claim_data(|data| {
             Host::real(data, self.config.machine.compute_threads(self.config.role))

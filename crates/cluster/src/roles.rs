@@ -41,8 +41,7 @@ impl Part {
                 ensure!(
                     !genesis::is_pending(folder),
                     "this node has no data yet. In a new cluster, make it with `rootbook genesis`. \
-                     To replace a machine in a running one, remove genesis.json, and the node will \
-                     copy from its peers"
+                     To replace a machine, start it while the other ledger nodes are running"
                 );
                 let mut settings: rootbook_ledger::Settings = settings(folder, config)?;
                 settings.consensus.absent_voters = absent_voters;

@@ -149,6 +149,26 @@ fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
     }
 }
 
+/// The new machine once refused to start until somebody removed its `genesis.json`.
+#[test]
+fn a_machine_that_is_replaced_from_the_original_folder_copies_from_its_peers() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1 --no-data");
+    let (order, ledgers) = ("c/ledger-3/genesis.json", ["ledger-1", "ledger-2", "ledger-3"]);
+    let original = shell.read(order);
+    ledgers
+        .iter()
+        .for_each(|name| _ = shell.run(&format!("genesis c/{name} books.csv")).succeeds());
+    let [_first, _second, lost] = ledgers.map(|name| shell.start(&format!("node c/{name}")));
+    shell.submit(1, "kim,BTC,1").json(0);
+
+    lost.stop(Signal::KILL);
+    std::fs::remove_dir_all(shell.path("c/ledger-3/data")).unwrap();
+    shell.write(order, original);
+    let _replacement = shell.start("node c/ledger-3");
+    shell.wait_for_node("ledger-3", "ready", Some(1));
+    assert!(!shell.path(order).exists());
+}
+
 #[test]
 fn a_long_log_is_rotated_while_its_node_runs() {
     let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
