@@ -94,7 +94,13 @@ impl<'a> History<'a> {
                 ensure!(is_saved && !has_saved_rows, "it has the saved rows, or nothing is saved");
             }
             Outcome::Rejected(reason) => {
-                ensure!(!was_saved && self.is_fair(reason, submit), "unfair")
+                ensure!(!was_saved && self.is_fair(reason, submit), "unfair");
+                // A submit that meets a full disk asks for its own outcome.
+                let was_asked = |it: &Submit| {
+                    it.fenced.is_some() || it.outcome == Outcome::Rejected(Reason::DiskFull)
+                };
+                let is_founded = was_asked(submit) || of_id.clone().any(was_asked);
+                ensure!(reason != Reason::Fenced || is_founded, "nobody asked for its outcome");
             }
             Outcome::Unknown { .. } => {}
         }
@@ -108,6 +114,7 @@ impl<'a> History<'a> {
                 Outcome::Rejected(told) => told == reason,
                 Outcome::Saved { .. } => false,
             };
+            ensure!(reason != Reason::DiskFull, "`outcome` gave a reason that no log holds");
             ensure!(self.is_fair(reason, submit) || of_id.any(was_told), "`outcome` was unfair");
         }
         Ok(())

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_client::status::status;
 use rootbook_client::submit::{self, Outcome, Submitter, SubmitterSettings};
+use rootbook_host::Clock;
 use rootbook_protocol::{Encoded, ProofRequest, SignedHeader};
 use rootbook_wire::{NodeStatus, Role, State, Transport};
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,7 @@ const RECOVERY: Duration = Duration::from_secs(60);
 pub struct Clients {
     pub cluster: Arc<Cluster>,
     pub transport: Transport,
+    pub clock: Arc<dyn Clock>,
     pub proof_servers: Vec<ProofServer>,
     pub seed: u64,
 }
@@ -65,7 +67,7 @@ impl Clients {
         let (patience, attempt_timeout) =
             (Duration::from_millis(patience_ms), Duration::from_secs(3));
         let settings = SubmitterSettings { patience, attempt_timeout, ..Default::default() };
-        Submitter::new(self.transport.clone(), settings)
+        Submitter::with_clock(self.transport.clone(), settings, self.clock.clone())
     }
 
     /// Sends pipelined bursts, and acts on each outcome as an exchange would. Gives the last id used.

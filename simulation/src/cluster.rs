@@ -260,6 +260,7 @@ impl Cluster {
         Ok(Clients {
             cluster: self.clone(),
             proof_servers: proof_servers.collect::<Result<_, _>>()?,
+            clock: network.clone(),
             transport: Transport::plain(network, CLIENTS, self.roster.clone()),
             seed,
         })

@@ -115,6 +115,12 @@ impl Consensus {
         rpc::ask(&leader, Barrier, 2 * node.settings.election()).await.map_err(|_| NoQuorum)
     }
 
+    /// Whether a majority has heard this leader so lately that it would elect no other. That rests
+    /// on stopwatches, so it serves only to spare a [`Self::barrier`] where an error is harmless.
+    pub fn is_in_touch(&self) -> bool {
+        steering::is_in_touch(&self.node)
+    }
+
     /// The head of the newest flagged command after the checkpoint, synced or not, and the
     /// checkpoint. `None` until the roll call is over, and while not voting.
     pub fn newest_flagged(&self) -> Option<(Option<Bytes>, Checkpoint)> {

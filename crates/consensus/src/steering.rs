@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::io;
 
 use futures::future::join_all;
+use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -61,6 +62,11 @@ fn status(metrics: &Metrics, voters: &[String]) -> io::Result<Status> {
         leading: metrics.state.is_leader(),
         leader: metrics.current_leader.and_then(|id| voters.get(id as usize).cloned()),
     })
+}
+
+pub fn is_in_touch(node: &Node) -> bool {
+    let heard = node.raft().ok().and_then(|raft| raft.metrics().borrow_watched().last_quorum_acked);
+    heard.is_some_and(|heard| heard.into_inner().elapsed() < node.settings.election())
 }
 
 /// How long a leader has gone without hearing from a majority. Left alone it would lead for ever,

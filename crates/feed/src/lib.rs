@@ -17,6 +17,7 @@ pub mod recent;
 pub mod relay;
 mod server;
 mod settings;
+pub mod witness;
 
 use std::sync::Arc;
 

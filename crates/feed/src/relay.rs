@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use rootbook_host::Host;
+use rootbook_host::{Clock, Host};
 use rootbook_protocol::{Evidence, Form, SignedHeader};
 use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
 use rootbook_wire::{Transport, reply};
@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
-use crate::hub::{SEEN_PATH, joined};
+use crate::witness::testify;
 use crate::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, LiveTrust, Pieces};
 use crate::{Sources, WriteError, seen_header};
 
@@ -55,8 +55,8 @@ pub async fn run(
     );
     let has_halted = server.has_evidence_from(transport.name()).await.map_err(io::Error::other)?;
     let standing = Mutex::new(if has_halted { Standing::Halted } else { Standing::OutOfTouch });
-    let name = transport.name().into();
-    let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
+    let (name, clock) = (transport.name().into(), host.clock.clone());
+    let relay = Arc::new(Relay { name, clock, archive, ledgers, server, settings, standing });
     let port = transport.listen().await?;
     let watched = relay.clone();
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
@@ -76,6 +76,7 @@ pub async fn run(
 
 struct Relay {
     name: String,
+    clock: Arc<dyn Clock>,
     archive: Archive,
     ledgers: FeedClient,
     server: FeedServer,
@@ -167,13 +168,16 @@ impl Relay {
         if request.method() == Method::GET && request.uri().path() == "/v1/status" {
             return Ok(reply::json(&self.status()));
         }
-        if let Some(seen) = seen_header(&request) {
+        // A command may only be showing what it has just read from a ledger node's old disk.
+        if let Some(seen) = seen_header(&request).filter(|_| caller.role != Role::Exchange) {
             self.pass_on(seen);
         }
-        if request.method() == Method::GET && request.uri().path() == SEEN_PATH {
+        let newest = || {
             let head = self.archive.head().map(|head| head.signed);
-            let known = head.into_iter().chain(self.ledgers.newest_seen());
-            return Ok(reply::bytes(joined(known.max_by_key(|it| it.header.batch).as_slice())));
+            head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
+        };
+        if let Some(answer) = testify(&request, &*self.clock, newest) {
+            return Ok(answer);
         }
         self.server.handle(caller, request).await
     }

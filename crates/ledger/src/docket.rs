@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use rootbook_consensus::LogId;
+use tokio::time::Instant;
 
 use crate::record::{Motion, Record, Seal};
 use crate::verdict::Verdict;
@@ -20,6 +21,7 @@ pub struct Docket {
 struct Open {
     position: LogId,
     motion: Motion,
+    logged: Instant,
     end: Option<End>,
 }
 
@@ -40,7 +42,12 @@ impl Docket {
     pub fn append(&mut self, id: LogId, record: Record) {
         let mut unsealed = self.open.iter_mut().filter(|open| open.end.is_none());
         match record {
-            Record::Motion(motion) => self.open.push_back(Open { position: id, motion, end: None }),
+            Record::Motion(motion) => self.open.push_back(Open {
+                position: id,
+                motion,
+                logged: Instant::now(),
+                end: None,
+            }),
             Record::NewTerm => {
                 unsealed.for_each(|open| open.end = Some(End { index: id.index, sealed: None }));
             }
@@ -79,9 +86,9 @@ impl Docket {
         Some((open.position, end.sealed?))
     }
 
-    /// Forgets the motion that [`Self::decided`] gave.
-    pub fn close_decided(&mut self) {
-        self.open.pop_front();
+    /// Forgets the motion that [`Self::decided`] gave, and says when this node read it.
+    pub fn close_decided(&mut self) -> Instant {
+        self.open.pop_front().expect("a motion is decided").logged
     }
 }
 

@@ -1,54 +1,92 @@
-//! How long ago `outcome` fenced each id, by this node's stopwatch.
+//! How long ago `outcome` fenced an id, by the ledger nodes' stopwatches.
 //!
 //! A ticket stops a submit that has reached the ledger. One that is still looking for the leader
-//! has none, and can only tell that it was ended by comparing its own age with the fence's. Every
-//! node keeps these, since any may lead next. An age may be too low, which only rejects a batch
-//! that could have been saved, but never too high.
+//! has none, and can only tell that it was ended by comparing its own age with the fence's. So a
+//! fence must be dated after the question, or it would let such a submit through, and before the
+//! answer, or it would end a later one. Each node that judged it read it between the two. One that
+//! was away read it later, and so takes the earliest date that any peer has.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use rootbook_consensus::LogId;
+use rootbook_wire::{Peer, Role};
+use tokio::time::{Instant, timeout};
 
-use crate::fences::Fences;
+use crate::fences::MAX_FENCES;
+use crate::node::Node;
 
-const KEPT: usize = 256;
+/// Gives another ledger node [`tell`].
+pub const FENCE_AGE_PATH: &str = "/v1/fence-age";
 
-pub struct FenceAges(Mutex<Known>);
+/// By the index of a committed entry.
+#[derive(Default)]
+pub struct FenceAges(Mutex<BTreeMap<u64, Sighting>>);
 
-struct Known {
-    /// Newest first.
-    times: VecDeque<(u64, Instant)>,
-    /// Every fence that took effect after this is in `times`.
-    complete_since: Instant,
+/// An entry, and so every one before it, existed at `time`.
+struct Sighting {
+    term: u64,
+    time: Instant,
+    /// How old a peer knew it to be by then.
+    head_start: Duration,
 }
 
-impl Default for FenceAges {
-    fn default() -> Self {
-        Self(Mutex::new(Known { times: VecDeque::new(), complete_since: Instant::now() }))
+impl Sighting {
+    fn age(&self) -> Duration {
+        self.time.elapsed().saturating_add(self.head_start)
     }
 }
 
 impl FenceAges {
-    pub fn note(&self, id: u64) {
-        let mut known = self.0.lock();
-        known.times.push_front((id, Instant::now()));
-        if let Some((_, crowded_out)) = known.times.remove(KEPT) {
-            known.complete_since = crowded_out;
+    /// `position` is a fence that has taken effect, or the end of a checkpoint that may hold some.
+    pub fn note(&self, position: LogId, time: Instant) {
+        let mut sightings = self.0.lock();
+        let sighting = Sighting { term: position.term, time, head_start: Duration::ZERO };
+        sightings.entry(position.index).or_insert(sighting);
+        if sightings.len() > 2 * MAX_FENCES {
+            sightings.pop_first();
         }
     }
 
-    /// For when a checkpoint brings fences that this node did not see raised.
-    pub fn forget(&self) {
-        *self.0.lock() = Self::default().0.into_inner();
+    /// May be too low, which only rejects a batch that could have been saved, but never too high.
+    pub fn age(&self, index: u64) -> Duration {
+        self.0.lock().range(index..).next().map_or(Duration::ZERO, |(_, sighting)| sighting.age())
     }
 
-    pub fn age(&self, id: u64, fences: &Fences) -> Option<Duration> {
-        let known = self.0.lock();
-        let noted = known.times.iter().find(|(fenced, _)| *fenced == id).map(|(_, time)| *time);
-        noted.or(fences.stops(id, 0).then_some(known.complete_since)).map(|time| time.elapsed())
+    fn learn(&self, index: u64, age: Duration) {
+        if age > self.age(index) {
+            self.0
+                .lock()
+                .insert(index, Sighting { term: 0, time: Instant::now(), head_start: age });
+        }
     }
+}
+
+/// Has the leader of `term` date the fence at `index` as early as any node that answers can.
+pub async fn consult_peers(node: &Node, index: u64, term: u64) {
+    if node.fence_ages.0.lock().get(&index).is_some_and(|sighting| sighting.term == term) {
+        return;
+    }
+    let ask = async |peer: Peer| {
+        let call = peer.post_json(FENCE_AGE_PATH, &index).repeatable().timeout(patience(node));
+        if let Ok(age) = call.json().await {
+            node.fence_ages.learn(index, age);
+        }
+    };
+    join_all(node.transport.peers(Role::Ledger).into_iter().map(ask)).await;
+}
+
+/// The age of the fence at `index`, which this node may be just about to see committed.
+pub async fn tell(node: &Node, index: u64) -> Duration {
+    let enacted = node.view_when(|view| view.sealed.index >= index);
+    let _may_be_far_behind = timeout(patience(node) / 2, enacted).await;
+    node.fence_ages.age(index)
+}
+
+fn patience(node: &Node) -> Duration {
+    Duration::from_millis(node.settings.consensus.election_max_ms)
 }
 
 #[cfg(test)]
@@ -59,16 +97,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fence_whose_time_is_lost_never_looks_older_than_it_is() {
-        let (ages, mut fences) = (FenceAges::default(), Fences::default());
+        let ages = FenceAges::default();
+        let note = |index| ages.note(LogId { term: 1, index }, Instant::now());
+        note(10);
         tokio::time::advance(SECOND).await;
-        fences.raise(7, 10, None);
-        ages.note(7);
-        tokio::time::advance(SECOND).await;
-        assert_eq!((ages.age(7, &fences), ages.age(8, &fences)), (Some(SECOND), None));
+        assert_eq!((ages.age(10), ages.age(11)), (SECOND, Duration::ZERO));
 
-        (100..100 + KEPT as u64).for_each(|id| ages.note(id));
-        assert_eq!(ages.age(7, &fences), Some(SECOND));
-        ages.forget();
-        assert_eq!(ages.age(7, &fences), Some(Duration::ZERO));
+        (100..100 + 2 * MAX_FENCES as u64).for_each(note);
+        assert_eq!(ages.age(10), Duration::ZERO);
+        ages.learn(10, SECOND);
+        ages.learn(10, Duration::ZERO);
+        assert_eq!((ages.age(10), ages.age(100)), (SECOND, Duration::ZERO));
     }
 }

@@ -12,19 +12,29 @@ use rootbook_protocol::sha256;
 use serde::{Deserialize, Serialize};
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
-const MAX_FENCES: usize = 1024;
+pub const MAX_FENCES: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
     by_id: BTreeMap<u64, Fence>,
     /// The fence that stands on every id.
     floor: u64,
+    /// The highest id whose own fence `floor` replaced. A checkpoint that does not say means any.
+    #[serde(default = "any_id")]
+    floor_id: u64,
+}
+
+fn any_id() -> u64 {
+    u64::MAX
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Fence {
     index: u64,
     rejection: Option<Rejection>,
+    /// Only rejections have raised it, and `outcome` has not been asked.
+    #[serde(default)]
+    is_unasked: bool,
 }
 
 /// Kept so that a retry whose first answer was lost, and `outcome`, can still give the reason.
@@ -61,11 +71,21 @@ impl Fences {
         self.by_id.get(&id)?.rejection
     }
 
+    /// The index of a fence that is no older than any that `outcome` has raised on `id`.
+    pub fn asked_by(&self, id: u64) -> Option<u64> {
+        let own = self.by_id.get(&id).filter(|fence| !fence.is_unasked).map(|fence| fence.index);
+        own.or((self.floor > 0 && id <= self.floor_id).then_some(self.floor))
+    }
+
+    /// `rejection` is `None` for `outcome`, which keeps the id's last one.
     pub fn raise(&mut self, id: u64, index: u64, rejection: Option<Rejection>) {
-        self.by_id.insert(id, Fence { index, rejection });
+        let is_unasked = rejection.is_some() && self.by_id.get(&id).is_none_or(|it| it.is_unasked);
+        let rejection = rejection.or(self.rejection(id));
+        self.by_id.insert(id, Fence { index, rejection, is_unasked });
         if self.by_id.len() > MAX_FENCES
             && let Some((&oldest, fence)) = self.by_id.iter().min_by_key(|(_, fence)| fence.index)
         {
+            self.floor_id = if self.floor == 0 { oldest } else { self.floor_id.max(oldest) };
             self.floor = fence.index;
             self.by_id.remove(&oldest);
         }
@@ -98,5 +118,26 @@ mod tests {
         }
         assert_eq!(fences.by_id.len(), MAX_FENCES);
         assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, 10 * id - 1)));
+        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.asked_by(id) >= Some(10 * id)));
+        assert_eq!(fences.asked_by(2 * MAX_FENCES as u64 + 1), None);
+    }
+
+    #[test]
+    fn a_rejection_is_no_question_and_hides_none() {
+        let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: 0, asked: 0 });
+        let mut fences = Fences::default();
+        fences.raise(7, 10, rejection);
+        assert_eq!(fences.asked_by(7), None);
+        fences.raise(7, 20, None);
+        assert_eq!((fences.asked_by(7), fences.rejection(7)), (Some(20), rejection));
+        fences.raise(7, 30, rejection);
+        assert_eq!(fences.asked_by(7), Some(30));
+    }
+
+    #[test]
+    fn a_checkpoint_that_does_not_say_what_was_asked_means_everything() {
+        let released = r#"{"by_id":{"7":{"index":10,"rejection":null}},"floor":4}"#;
+        let fences: Fences = serde_json::from_str(released).unwrap();
+        assert_eq!((fences.asked_by(7), fences.asked_by(900)), (Some(10), Some(4)));
     }
 }

@@ -7,13 +7,16 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::stream;
 use rootbook_client::submit::Reason;
-use rootbook_client::submit::api::{Answer, KeyChange, OutcomeQuery, Ticket, TicketQuery};
+use rootbook_client::submit::api::{
+    Answer, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+};
 use rootbook_client::submit::request::Request;
 use rootbook_consensus::{Phase, Refused};
 use rootbook_host::Lane;
 use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body_watching, reply};
 use tokio::time::{Instant, timeout};
 
+use crate::fence_ages;
 use crate::judge::{Mismatch, check_repeat};
 use crate::node::{Node, View};
 use crate::record::Motion;
@@ -23,13 +26,16 @@ use crate::timings::Stage;
 use crate::verdict::Verdict;
 
 pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal> {
-    let (reign, _) = leading(node)?;
+    let (reign, view) = leading(node)?;
     // A deposed leader's ticket would be safe, but might be stopped by a fence that it never saw.
-    if query.term != Some(reign.term) {
+    if query.term != Some(reign.term) || !node.log.is_in_touch() {
         node.catch_up().await?;
     }
+    if let Some(index) = view.state.fences.asked_by(query.id) {
+        fence_ages::consult_peers(node, index, reign.term).await;
+    }
     let (reign, view) = leading(node)?;
-    let fence_age = node.fence_ages.age(query.id, &view.state.fences);
+    let fence_age = view.state.fences.asked_by(query.id).map(|index| node.fence_ages.age(index));
     Ok(reply::json(&Ticket {
         ticket: view.sealed.index,
         term: reign.term,
@@ -44,12 +50,16 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     let arrived = Instant::now();
     let _place = node.doorway.try_acquire().map_err(|_| busy())?;
     let (reign, view) = leading(node)?;
+    let previous_ms = view.newest.header.time_ms;
+    if let Some(unix_ms) = exchange_time(&call) {
+        node.dating.note_exchange(unix_ms, previous_ms);
+    }
     let (limit, mut forwarder) = (Request::max_bytes(view.state.max_rows), node.log.forwarder());
     let encoded = read_body_watching(call, limit, move |bytes| forwarder.push(bytes)).await?;
     let received = Instant::now();
     let request = Request::decode(&encoded).map_err(Refusal::bad_request)?;
     admit(&request, &reign, &view)?;
-    let motion = Motion::Submit { time_ms: node.dating.agreed_ms(), request: encoded };
+    let motion = Motion::Submit { time_ms: node.dating.batch_ms(previous_ms), request: encoded };
     let started = async {
         check_archive(node, &view)?;
         start(node, reign, motion).await
@@ -76,6 +86,10 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
         Ok(serde_json::to_vec(&answer)?.into())
     };
     Ok(reply::typed(reply::JSON, Body::stream(stream::once(answer))))
+}
+
+fn exchange_time(call: &wire::Request) -> Option<u64> {
+    call.headers().get(TIME_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 /// A saved id sent again changes nothing, so it can be answered when the log has no room.

@@ -13,7 +13,7 @@ use rootbook_host::Lane;
 use rootbook_protocol::{Header, HeaderHash, Published, SignedHeader, SliceSummary};
 use rootbook_replica::{Reader, Replica};
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::docket::Docket;
 use crate::halt::Halt;
@@ -231,10 +231,10 @@ impl Machine {
         } else if let Verdict::Publish { batch, header, .. } = sealed {
             self.check_restored(batch, header).await?;
         }
-        if let Verdict::Fence { id, .. } = sealed {
-            self.node.fence_ages.note(id);
+        let logged = self.docket.close_decided();
+        if let Verdict::Fence { .. } | Verdict::Reject { .. } = sealed {
+            self.node.fence_ages.note(position, logged);
         }
-        self.docket.close_decided();
         self.view.state = self.view.state.after(position.index, sealed);
         self.view.sealed = position;
         self.node.show(&self.view);
@@ -315,8 +315,8 @@ impl Machine {
         let Checkpoint { applied, state } = checkpoint;
         let state = State::decode(&state).ok_or(Halt::UnreadableEntry { position: applied })?;
         let request_bytes = node.hide_view().map_or(0, |view| view.request_bytes);
+        node.fence_ages.note(applied, Instant::now());
         let newest = node.history.restore(&mut *replica.lock().await, state.batch).await?;
-        node.fence_ages.forget();
         let view = View {
             sealed: applied,
             settled: applied,

@@ -74,6 +74,7 @@ impl Node {
         let timings = Timings::new(&host.metrics);
         let dating =
             Dating::new(host.clock.clone(), Duration::from_millis(settings.clock_doubt_ms));
+        let witnesses = Witnesses::new(history.archive.head().map(|head| head.batch()));
         Arc::new(Self {
             host,
             transport,
@@ -87,7 +88,7 @@ impl Node {
             timings,
             dating,
             fence_ages: FenceAges::default(),
-            witnesses: Witnesses::default(),
+            witnesses,
             trust,
             view,
             halted,

@@ -6,15 +6,17 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH};
 use rootbook_consensus::ROUTE_PREFIX;
+use rootbook_feed::witness::CLOCK_PATH;
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_protocol::SignedHeader;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 use tokio::sync::Semaphore;
 
-use crate::dating::CLOCK_PATH;
+use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
 use crate::status::{STATUS_PATH, status};
 use crate::tally::{VERDICTS_PATH, own_reports};
+use crate::witness::TESTIMONY_PATH;
 use crate::{intake, witness};
 
 const SEAL_PATH: &str = "/v1/seal";
@@ -51,21 +53,21 @@ impl Routes {
         }
         let is_witness = witness::is_witness(caller.role, &method);
         let mut seen = seen_header(&request);
-        if seen.take_if(|seen| node.view().is_some_and(|view| view.newest == *seen)).is_some() {
-            node.witnesses.note_agreement(is_witness);
+        if let Some(seen) = seen.filter(|_| is_witness) {
+            witness::take_down(node, &caller.name, seen);
         }
+        seen.take_if(|seen| node.view().is_some_and(|view| view.newest == *seen));
 
         // The exchange's next call could fork the ledger, so it waits while its header is examined.
         let admit_exchange = async || {
             caller.require(&[Role::Exchange])?;
             intake::leading(node)?;
-            witness::until_canvassed(node).await?;
             if let Some(seen) = seen {
-                node.witnesses.note_agreement(witness::hear(node, seen).await?);
+                witness::hear(node, seen).await?;
             }
-            node.witnesses.doubt().map_or(Ok(()), |doubt| Err(Refusal::unavailable(doubt)))
+            witness::require_vouched(node).await
         };
-        match (method, uri.path()) {
+        match (method.clone(), uri.path()) {
             (Method::POST, TICKET_PATH) => {
                 admit_exchange().await?;
                 intake::ticket(node, read_json(request, MAX_JSON_BYTES).await?).await
@@ -86,31 +88,43 @@ impl Routes {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
             }
+            (Method::POST, FENCE_AGE_PATH) => {
+                caller.require(&[Role::Ledger])?;
+                let index = read_json(request, MAX_JSON_BYTES).await?;
+                Ok(reply::json(&fence_ages::tell(node, index).await))
+            }
+            (Method::POST, TESTIMONY_PATH) => {
+                caller.require(&[Role::Ledger])?;
+                let within = read_json(request, MAX_JSON_BYTES).await?;
+                Ok(reply::json(&node.witnesses.shown_within(within)))
+            }
             (Method::GET, CLOCK_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&node.dating.own_ms()))
             }
             (Method::GET, SEAL_PATH) => {
-                self.hear_later(seen, is_witness);
+                self.hear_later(seen);
                 let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
                 Ok(reply::bytes(batch.to_be_bytes().to_vec()))
             }
             _ => {
-                self.hear_later(seen, is_witness);
+                self.hear_later(seen);
+                if is_witness && method == Method::GET {
+                    witness::require_nothing_to_teach(node)?;
+                }
                 self.feed.handle(caller, request).await
             }
         }
     }
 
-    fn hear_later(&self, seen: Option<SignedHeader>, is_witness: bool) {
+    fn hear_later(&self, seen: Option<SignedHeader>) {
         if let Some(seen) = seen
             && let Ok(place) = self.hearings.clone().try_acquire_owned()
         {
             let node = self.node.clone();
             tokio::spawn(async move {
                 let _until_heard = place;
-                let is_known = witness::hear(&node, seen).await.unwrap_or(false);
-                node.witnesses.note_agreement(is_witness && is_known);
+                let _shown_again_if_this_fails = witness::hear(&node, seen).await;
             });
         }
     }

@@ -15,7 +15,8 @@ pub struct Settings {
     pub queue_wait_ms: u64,
     /// A leader takes no batch while its archive has more than this many still to sync.
     pub max_unarchived: u64,
-    /// How long a start waits for each relay to show its newest header.
+    /// How long a start waits for each follower to show its newest header, and for auditors to
+    /// reach a relay that has just come up.
     pub canvass_ms: u64,
     /// How long a step of the wall clock must last before it dates a batch.
     pub clock_doubt_ms: u64,

@@ -36,7 +36,7 @@ impl State {
                 next.fences.drop_below(id);
             }
             Verdict::Reject { id, rejection } => next.fences.raise(id, index, Some(rejection)),
-            Verdict::Fence { id, .. } => next.fences.raise(id, index, self.fences.rejection(id)),
+            Verdict::Fence { id, .. } => next.fences.raise(id, index, None),
             Verdict::ChangeKey { key } => next.next_key = key,
             Verdict::AlreadySaved { .. } | Verdict::Stopped { .. } | Verdict::Void => {}
         }

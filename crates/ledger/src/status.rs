@@ -23,7 +23,7 @@ pub struct Status {
     /// Whether somebody has vouched, since it started, that its history is not an old one.
     #[serde(default = "is_taken_as_witnessed")]
     pub witnessed: bool,
-    /// Whether it knows that a relay has followed this ledger.
+    /// Whether it knows that a relay or a proof server has followed this ledger.
     #[serde(default)]
     pub relayed: bool,
     /// To other members, since the node started.

@@ -58,9 +58,14 @@ impl Reports {
 
 /// Answers a leader as soon as there is something to tell. Its question is there before the
 /// verdict is, so a verdict costs half a round trip.
+///
+/// A node whose history may be an old one tells nothing, so that nothing is sealed on its word.
 pub async fn own_reports(node: &Node, ReportsQuery { after }: ReportsQuery) -> Vec<Report> {
     let mut reports = node.reports.subscribe();
-    let news = reports.wait_for(|reports| reports.after(after).next().is_some());
+    let news = async {
+        node.witnesses.until_vouched().await;
+        reports.wait_for(|reports| reports.after(after).next().is_some()).await
+    };
     match timeout(LONG_POLL, news).await {
         Ok(Ok(reports)) => reports.after(after).collect(),
         _ => Vec::new(),

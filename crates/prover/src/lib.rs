@@ -20,6 +20,8 @@ mod tests;
 use std::io;
 use std::sync::Arc;
 
+use futures::future::{Either, ready};
+use rootbook_feed::witness::testify;
 use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
 use rootbook_history::{Keeper, Pins};
 use rootbook_host::Host;
@@ -88,7 +90,13 @@ pub async fn run(
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
-        move |caller, request| members::handle(prover.clone(), transport.clone(), caller, request)
+        let (feed, clock) = (feed.clone(), host.clock.clone());
+        move |caller, request| match testify(&request, &*clock, || feed.newest_seen()) {
+            Some(answer) => Either::Left(ready(Ok(answer))),
+            None => {
+                Either::Right(members::handle(prover.clone(), transport.clone(), caller, request))
+            }
+        }
     };
     // On a task of its own, so that a storm of new connections cannot hold up the follower.
     let users = AbortOnDropHandle::new(tokio::spawn(users.serve(answer_user, shutdown.clone())));

@@ -11,6 +11,8 @@ pub const OUTCOME_PATH: &str = "/v1/outcome";
 pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
 /// An HTTP header with the newest signed header that the caller has seen, in hex.
 pub const SEEN_HEADER: &str = "rootbook-seen";
+/// An HTTP header on a submit, with the caller's clock in milliseconds since 1970.
+pub const TIME_HEADER: &str = "rootbook-time";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TicketQuery {

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::{PublicKey, SignedHeader};
 use rootbook_wire::{Body, CallError, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::api::{Answer, KeyChange, OUTCOME_PATH, OutcomeQuery, SIGNING_KEY_PATH, SUBMIT_PATH};
+use super::api::{Answer, KeyChange, OutcomeQuery};
+use super::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TIME_HEADER};
 use super::leader::{Finder, Leader};
 use super::request::{After, Attempt, Request};
 use super::{Outcome, Reason, Rows};
@@ -60,6 +62,7 @@ pub struct Submitter(Arc<Shared>);
 struct Shared {
     finder: Finder,
     settings: SubmitterSettings,
+    clock: Arc<dyn Clock>,
     newest: Mutex<Option<Running>>,
 }
 
@@ -80,8 +83,17 @@ struct Progress {
 impl Submitter {
     /// `transport` must have the role of the exchange.
     pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
+        Self::with_clock(transport, settings, Arc::new(SystemClock))
+    }
+
+    /// The ledger holds its own clocks against `clock` when it dates a batch.
+    pub fn with_clock(
+        transport: Transport,
+        settings: SubmitterSettings,
+        clock: Arc<dyn Clock>,
+    ) -> Self {
         let finder = Finder::new(transport, settings);
-        Self(Arc::new(Shared { finder, settings, newest: Mutex::default() }))
+        Self(Arc::new(Shared { finder, settings, clock, newest: Mutex::default() }))
     }
 
     /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
@@ -253,6 +265,7 @@ impl Submit<'_> {
 
     async fn send(&self, leader: &Leader, request: Request) -> Result<Answer, CallError> {
         let call = leader.peer.post(SUBMIT_PATH, Body::joined(request.encode()));
+        let call = call.header(TIME_HEADER, self.shared.clock.unix_ms().to_string());
         // The status line comes once the request is in the log, and the body once it is decided.
         match call.timeout(self.shared.settings.attempt_timeout).send().await {
             Ok(reply) => {

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use rootbook_host::Clock;
+use rootbook_client::submit::Submitter;
+use rootbook_host::{Clock, Host, MemoryDisk};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::harness::Cluster;
 
@@ -19,6 +22,10 @@ struct Wall {
 }
 
 impl Wall {
+    fn beside(&self, error_ms: i64) -> Arc<Self> {
+        Arc::new(Self { started: self.started, error_ms: error_ms.into() })
+    }
+
     fn true_ms(&self) -> i64 {
         10 * DAY_MS + self.started.elapsed().as_millis() as i64
     }
@@ -102,4 +109,51 @@ async fn a_first_leader_that_starts_with_a_wrong_clock_is_outvoted() {
         cluster.kill_all();
     }
     panic!("the node with the wrong clock never led");
+}
+
+fn give_the_exchange(cluster: &mut Cluster, wall: Arc<Wall>) {
+    cluster.submitter = Submitter::with_clock(cluster.transport("desk"), Default::default(), wall);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_exchange_dates_headers_while_every_ledger_clock_is_ahead() {
+    for at_start_ms in [DAY_MS, 0] {
+        let (mut cluster, walls) = start_with_errors([at_start_ms; 3]).await;
+        give_the_exchange(&mut cluster, walls[0].beside(0));
+        for error_ms in [at_start_ms, DAY_MS, DAY_MS, 0] {
+            walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
+            assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+            sleep(Duration::from_secs(70)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_followers_date_headers_if_the_exchange_is_no_help() {
+    let (mut cluster, walls) = start_with_errors([DAY_MS; 3]).await;
+    give_the_exchange(&mut cluster, walls[0].beside(DAY_MS));
+    let host = Host { clock: walls[0].beside(0), ..Host::inline(MemoryDisk::new()) };
+    let (transport, trust) =
+        (cluster.transport("relay"), watch::channel(cluster.trust.clone().into()).1);
+    tokio::spawn(rootbook_feed::relay::run(
+        host,
+        transport,
+        trust,
+        Default::default(),
+        CancellationToken::new(),
+    ));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exchange_whose_clock_is_ahead_or_before_the_last_header_is_ignored() {
+    let (mut cluster, walls) = start_with_errors([0; 3]).await;
+    let exchange = walls[0].beside(0);
+    give_the_exchange(&mut cluster, exchange.clone());
+    for error_ms in [0, DAY_MS, -DAY_MS, -100_000, 0] {
+        exchange.error_ms.store(error_ms, Relaxed);
+        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+        sleep(Duration::from_secs(70)).await;
+    }
 }

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rootbook_client::submit::api::{TICKET_PATH, TicketQuery};
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_host::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
 use rootbook_protocol::PROVABLE_ROOTS;
@@ -193,10 +194,7 @@ async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
     let mut cluster = Cluster::start(3).await;
     let old: Vec<_> = cluster.machines.iter().map(|machine| machine.disk.image()).collect();
     cluster.trade(2).await;
-    let head = cluster.peer(cluster.leader().await).get("/v1/head").bytes(1 << 20).await.unwrap();
-    let relay = cluster.transport("relay").listen().await.unwrap();
-    let answer = move |_, _| std::future::ready(Ok(reply::bytes(head.clone())));
-    tokio::spawn(relay.serve(answer, CancellationToken::new()));
+    relay_the_head(&cluster).await;
     cluster.kill_all();
     for (machine, image) in cluster.machines.iter_mut().zip(old) {
         machine.disk = machine.disk.restore(image);
@@ -212,6 +210,67 @@ async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
         halted += usize::from(status.state == State::Halted);
     }
     assert!(halted >= 2);
+}
+
+/// Has the relay answer with the ledger's present head until the token is cancelled.
+async fn relay_the_head(cluster: &Cluster) -> CancellationToken {
+    let head = cluster.peer(cluster.leader().await).get("/v1/head").bytes(1 << 20).await.unwrap();
+    let (relay, stop) =
+        (cluster.transport("relay").listen().await.unwrap(), CancellationToken::new());
+    let answer = move |_, _| std::future::ready(Ok(reply::bytes(head.clone())));
+    tokio::spawn(relay.serve(answer, stop.clone()));
+    stop
+}
+
+/// It has a mark that a relay follows it, and the relay is gone.
+async fn once_followed() -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(2).await;
+    let relay = relay_the_head(&cluster).await;
+    for node in cluster.nodes() {
+        cluster.until(node, "aware of the relay", |status| status.relayed).await;
+    }
+    relay.cancel();
+    cluster
+}
+
+/// It had been vouched for long ago, and once passed that on to the nodes that restarted.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority() {
+    let mut cluster = once_followed().await;
+    cluster.cut_off(2);
+    let old = [0, 1].map(|node| cluster.machines[node].disk.image());
+    cluster.trade(2).await;
+    for (node, image) in old.into_iter().enumerate() {
+        cluster.kill(node);
+        cluster.machines[node].disk = cluster.machines[node].disk.restore(image);
+    }
+    // The node that stayed up is to lead, since nothing holds it back at the door.
+    for node in [0, 1] {
+        let consensus = &mut cluster.machines[node].settings.consensus;
+        (consensus.election_min_ms, consensus.election_max_ms) = (2000, 2100);
+        cluster.boot(node);
+    }
+    cluster.wires.heal();
+    let outcome = cluster.desk().submit(Batch { id: 9, after: None, rows: changes(&[]) }).await;
+    assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+    assert_eq!(cluster.leader().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restart() {
+    let mut cluster = once_followed().await;
+    let newest = cluster.submitter.newest_header().unwrap();
+    cluster.kill_all();
+    cluster.start_all().await;
+    sleep(Duration::from_secs(5)).await;
+    let leader = cluster.leader().await;
+    assert!(!cluster.status(leader).await.unwrap().witnessed);
+    let call = cluster.peer(leader).post_json(TICKET_PATH, &TicketQuery { id: 3, term: None });
+    call.header("rootbook-seen", newest.to_string()).send().await.unwrap();
+    for node in cluster.nodes() {
+        cluster.until(node, "vouched for", |status| status.witnessed).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

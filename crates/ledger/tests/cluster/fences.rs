@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_client::submit::api::Answer;
+use rootbook_client::submit::api::{Answer, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::After;
-use rootbook_client::submit::{Outcome, Reason};
+use rootbook_client::submit::{Batch, Outcome, Reason};
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
@@ -182,4 +182,71 @@ async fn outcome_ends_a_submit_whose_task_has_not_run_yet() {
     sleep(Duration::from_millis(200)).await;
     let submitted = tokio::task::spawn_blocking(move || busy.block_on(running)).await.unwrap();
     assert_eq!([asked, submitted], [FENCED, FENCED]);
+}
+
+/// A node once dated each fence that it had not seen raised by its own start, so a submit that had
+/// waited for the ledger to start was taken for one that `outcome` had ended.
+#[tokio::test(start_paused = true)]
+async fn an_earlier_rejection_does_not_end_a_submit_that_waits_through_a_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let overdraft = Outcome::Rejected(Reason::Overdraft { row: 0 });
+    assert_eq!(cluster.submit(1, changes(OVERDRAFT)).await, overdraft);
+    sleep(Duration::from_secs(1)).await;
+    cluster.kill_all();
+    let corrected = cluster.submit(1, changes(DEPOSIT));
+    sleep(Duration::from_secs(1)).await;
+    cluster.start_all().await;
+    assert_eq!(corrected.await, cluster.book(1, DEPOSIT));
+}
+
+/// Only a node that does not lead has run since the question, and its stopwatch must decide.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_learnt_of_a_fence_late_still_knows_which_submits_it_ends() {
+    let mut cluster = Cluster::found(3);
+    let never_leads = &mut cluster.machines[2].settings.consensus;
+    (never_leads.election_min_ms, never_leads.election_max_ms) = (600, 700);
+    cluster.start_all().await;
+    cluster.wires.cut_off("desk");
+    let ended = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
+    sleep(Duration::from_millis(50)).await;
+    assert_eq!(cluster.submitter.outcome(1).await, FENCED);
+    let fresh = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(OVERDRAFT) });
+    sleep(Duration::from_millis(50)).await;
+    for node in [0, 1] {
+        cluster.kill(node);
+        cluster.boot(node);
+        cluster.expect_all_level().await;
+    }
+    assert_ne!(cluster.leader().await, 2);
+    cluster.wires.heal();
+    assert_eq!(fresh.await, Outcome::Rejected(Reason::Overdraft { row: 0 }));
+    assert_eq!(ended.await, FENCED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_other_fences_do_not_end_a_waiting_submit() {
+    let mut cluster = Cluster::start(1).await;
+    let desk = cluster.desk();
+    assert_eq!(desk.outcome(1).await, FENCED);
+    cluster.wires.cut_off("exchange");
+    let fresh = cluster.submit(1, changes(DEPOSIT));
+    for id in 2..300 {
+        assert_eq!(desk.outcome(id).await, FENCED);
+    }
+    cluster.wires.heal();
+    assert_eq!(fresh.await, cluster.book(1, DEPOSIT));
+}
+
+/// Its ticket could be older than a rejection by its successor, and would end a submit begun since.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_may_have_been_deposed_gives_no_ticket() {
+    let cluster = Cluster::start(3).await;
+    let term = Some(cluster.request(1, changes(&[])).await.attempt.term);
+    let old = cluster.leader().await;
+    cluster.others(old).into_iter().for_each(|follower| cluster.cut_off(follower));
+    let consensus = &cluster.machines[old].settings.consensus;
+    sleep(Duration::from_millis(consensus.election_max_ms + consensus.heartbeat_ms)).await;
+    assert!(cluster.status(old).await.unwrap().node.leader);
+    let asked = cluster.peer(old).post_json(TICKET_PATH, &TicketQuery { id: 1, term });
+    assert!(asked.json::<Ticket>().await.is_err());
 }

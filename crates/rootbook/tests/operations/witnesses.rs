@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::shell::eventually;
 use crate::site::{LEDGERS, SMALL, Site};
@@ -25,15 +26,20 @@ fn forget_seen(site: &Site) {
 
 /// Everything is stopped, batch 2 was published, and the ledger's disks are back at batch 1.
 fn rolled_back() -> Site {
-    let site = followed();
-    for name in LEDGERS {
+    rolled_back_with(&[])
+}
+
+/// The same, and so are the disks of `followers`.
+fn rolled_back_with(followers: &[&str]) -> Site {
+    let (site, old) = (followed(), [&LEDGERS, followers].concat());
+    for name in &old {
         site.stop(name, Signal::TERM);
         site.copy(&format!("c/{name}/data"), name);
     }
-    LEDGERS.iter().for_each(|name| site.start(name));
+    old.iter().for_each(|name| site.start(name));
     site.assert_sound();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
-    for name in LEDGERS {
+    for name in old {
         fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
         site.rename(name, &format!("c/{name}/data"));
     }
@@ -50,6 +56,53 @@ fn start_at_batch_1(site: &Site, names: &[&str]) {
 fn assert_signs_nothing(site: &Site) {
     let line = "submit -c c - --id 9 --timeout 3 --json";
     site.shell.pipe("account,asset,change\neve,BTC,9\n", line).json(2);
+}
+
+fn wait_for_a_halt(site: &Site) {
+    let has_halted = |node: &Value| node["role"] == "ledger" && node["state"] == "halted";
+    eventually("the ledger halts", || site.status().iter().any(has_halted));
+}
+
+/// It once joined at the old disks' newest header, and showed that back.
+#[test]
+fn an_emptied_relay_is_no_witness() {
+    let site = rolled_back();
+    site.rename("c/relay-1/data", "forgotten");
+    site.start("relay-1");
+    start_at_batch_1(&site, &LEDGERS);
+    site.shell.run("backup -c c backup").succeeds();
+    assert_signs_nothing(&site);
+}
+
+/// The relay answered first, and the ledger once went on without hearing anybody else.
+#[test]
+fn a_relay_that_is_rolled_back_too_does_not_speak_for_other_followers() {
+    for other in ["prover-1", "auditor-1"] {
+        let site = rolled_back_with(&["relay-1"]);
+        site.start(other);
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.start("relay-1");
+        assert_signs_nothing(&site);
+        wait_for_a_halt(&site);
+    }
+}
+
+#[test]
+fn followers_that_are_behind_count_only_once_all_have_answered() {
+    let site = followed();
+    FOLLOWERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.pay(6);
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    forget_seen(&site);
+    LEDGERS.iter().chain(&["relay-1"]).for_each(|name| site.start(name));
+    let awaits_it =
+        |node: &Value| node["detail"].as_str().is_some_and(|it| it.ends_with("from prover-1"));
+    eventually("the ledger says whom it awaits", || site.status().iter().any(awaits_it));
+    assert_signs_nothing(&site);
+
+    site.start("prover-1");
+    site.pay(1);
+    site.wait_until_level();
 }
 
 /// A backup read the old disks' newest header and showed it back, which once passed for a witness.
@@ -80,7 +133,7 @@ fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
     assert_signs_nothing(&site);
 
     site.start("relay-1");
-    eventually("the ledger halts", || site.status().iter().any(|node| node["state"] == "halted"));
+    wait_for_a_halt(&site);
     // The way out: any of the old disks serves as a backup.
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     ["prover-1", "auditor-1"].iter().for_each(|name| site.start(name));

@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import time
 from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -119,7 +120,7 @@ class Nodes:
             self._session = aiohttp.ClientSession(
                 timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS)
             )
-        headers = {"Content-Type": content_type}
+        headers = {"Content-Type": content_type, "rootbook-time": str(time.time_ns() // 1_000_000)}
         if self._seen is not None:
             headers["rootbook-seen"] = self._seen.encoded.hex()
         status = None
