@@ -1,7 +1,8 @@
 //! When a step of upkeep is least in a batch's way.
 //!
 //! However low its priority, a thread that has a core keeps it for a tick of the kernel's, and the
-//! batch waits for the slice that it interrupted. Just after a batch, the next is furthest off.
+//! batch waits for the slice that it interrupted. Its writes also hold up a batch's reads.
+//! Just after a batch, the next is furthest off.
 
 use std::time::Duration;
 
@@ -12,21 +13,31 @@ pub struct Lulls {
     period: Duration,
     published: watch::Receiver<Option<u64>>,
     last: Instant,
+    /// The last step that followed a batch. Only those hold off the next, since a step that found
+    /// no batch had no folding to do.
+    last_after_batch: Instant,
 }
 
 impl Lulls {
     pub fn new(period: Duration, published: watch::Receiver<Option<u64>>) -> Self {
-        Self { period, published, last: Instant::now() }
+        let now = Instant::now();
+        Self { period, published, last: now, last_after_batch: now }
     }
 
-    /// Returns about one period after it last did, and just after a batch if one comes near then.
+    /// Returns just after each batch, unless they come faster than the period, and about once a
+    /// period without them.
     pub async fn next(&mut self) {
-        sleep_until(self.last + self.period * 3 / 4).await;
-        self.published.mark_unchanged();
+        let rested = self.last_after_batch + self.period * 3 / 4;
+        if Instant::now() < rested {
+            sleep_until(rested).await;
+            self.published.mark_unchanged();
+        }
         // Over a period, or steps would keep landing just before batches that come every two.
-        let _or_none_came =
-            timeout_at(self.last + self.period * 9 / 8, self.published.changed()).await;
+        let batch = timeout_at(self.last + self.period * 9 / 8, self.published.changed()).await;
         self.last = Instant::now();
+        if batch.is_ok() {
+            self.last_after_batch = self.last;
+        }
     }
 }
 
@@ -60,5 +71,33 @@ mod tests {
                 sleep(millis(20)).await;
             }
         }
+    }
+
+    /// A step that found no batch once made the next deaf for a while. Batches that were replayed
+    /// from disk often ended just then, so their folding slid into the next batch's reads.
+    #[tokio::test(start_paused = true)]
+    async fn every_batch_is_followed_by_a_step_however_uneven_they_are() {
+        let (publish, published) = watch::channel(None);
+        let (mut lulls, start) =
+            (Lulls::new(Duration::from_millis(250), published), Instant::now());
+        let ends = Vec::from_iter((1..=200).map(|batch| 500 * batch + batch * batch * 37 % 101));
+        let batches = async {
+            for &end in &ends {
+                sleep_until(start + Duration::from_millis(end)).await;
+                publish.send_replace(Some(end));
+            }
+        };
+        let mut steps = Vec::new();
+        let stepping = async {
+            while steps.last() < ends.last() {
+                lulls.next().await;
+                steps.push(start.elapsed().as_millis() as u64);
+            }
+        };
+        tokio::join!(batches, stepping);
+        let delay = |&end| steps[steps.partition_point(|&step| step < end)] - end;
+        let late = Vec::from_iter(ends.iter().map(delay).filter(|&delay| delay > 1));
+        assert!(late.is_empty(), "{} of 200 waited: {late:?}", late.len());
+        assert!(steps.len().abs_diff(400) <= 40, "{} steps in 400 periods", steps.len());
     }
 }
