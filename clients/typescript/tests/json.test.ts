@@ -10,6 +10,14 @@ test("a u64 survives JSON exactly, and digits in strings are left alone", () => 
   assert.equal(formatJson(parsed), text);
 });
 
+test("a repeated field is refused, since a reader could be shown the unchecked one", () => {
+  for (const text of ['{"balance":"9","balance":"1"}', '[{"a":{"b":1}, "\\u0061" :\n2}]', '{"":1,"":1}']) {
+    assert.throws(() => parseJson(text), /repeated/, text);
+  }
+  const text = '{"a":{"a":["a",{"a":18446744073709551615}]},"":"\\"a\\":","__proto__":null}';
+  assert.equal(Object.keys(parseJson(text) as object).length, 3);
+});
+
 test("an object cannot pose as an integer", () => {
   assert.throws(() => parseJson('{"batch":{"\\u0000integer":"7"}}'), Refusal);
 });

@@ -4,22 +4,31 @@ import { demand, Refusal } from "./refusal.js";
 // JSON.parse rounds integers above 2^53, and batch numbers go up to 2^64. So long integers travel
 // through it as strings inside a wrapper object. Strings are matched only to step over them, and
 // the closing quote is optional so that an unfinished one is not searched again from each quote inside it.
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"?|-?\d[\d.eE+-]*/g;
+const STRING_NUMBER_OR_COLON = /"[^"\\]*(?:\\.[^"\\]*)*"?|-?\d[\d.eE+-]*|:/g;
 const LONG_INTEGER = /^[1-9]\d{15,19}$/;
 const WRAPPER = "\0integer";
 
-/** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint. */
+/** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint, and no field may repeat. */
 export function parseJson(text: string): unknown {
   const namesWrapper = text.includes("\\u0000integer");
+  // JSON.parse keeps only the last of a repeated field, so it then has fewer fields than the text has colons.
+  let fieldsLost = 0;
   try {
-    const wrapped = text.replace(STRING_OR_NUMBER, (token) =>
-      LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token,
-    );
-    return JSON.parse(wrapped, (key, value: unknown) => {
-      if (typeof value !== "object" || value === null || !(WRAPPER in value)) return value;
+    const wrapped = text.replace(STRING_NUMBER_OR_COLON, (token) => {
+      if (token === ":") fieldsLost += 1;
+      return LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token;
+    });
+    const parsed: unknown = JSON.parse(wrapped, (key, value: unknown) => {
+      if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
+      if (!(WRAPPER in value)) {
+        fieldsLost -= Object.keys(value).length;
+        return value;
+      }
       demand(!namesWrapper, `${key} has a reserved field`);
       return BigInt(value[WRAPPER] as string);
     });
+    demand(fieldsLost === 0, "a field is repeated");
+    return parsed;
   } catch (error) {
     throw new Refusal(`text is not JSON: ${String(error)}`);
   }
