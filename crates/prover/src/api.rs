@@ -23,6 +23,7 @@ const LONGEST_WAIT_MS: u64 = 10_000;
 
 pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, Refusal> {
     let is_from_page = request.headers().contains_key(header::ORIGIN);
+    let is_cacheable = request.method() == Method::GET;
     let answer = match (request.method(), request.uri().path()) {
         (&Method::POST, "/v1/proofs") => proofs(&prover, request).await,
         (&Method::GET, "/") => Ok(crate::page::response()),
@@ -39,6 +40,11 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
         _ => Err(Refusal::no_route()),
     };
     let mut response = answer.unwrap_or_else(Refusal::into_response);
+    if is_cacheable {
+        // Unless told otherwise, a proxy may go on serving an old root or trust file.
+        let caching = response.headers_mut().entry(header::CACHE_CONTROL);
+        caching.or_insert(HeaderValue::from_static("no-store"));
+    }
     if is_from_page {
         allow_any_page(&mut response);
     }

@@ -176,6 +176,17 @@ async fn bad_requests_are_refused() {
     }
 }
 
+/// A proxy may keep a 200, 404 or 410 that says nothing of caching, for as long as it sees fit.
+#[tokio::test]
+async fn no_cache_may_keep_an_answer_that_will_change() {
+    let ledger = Ledger::start().await;
+    let Running { raw, .. } = Running::start(&ledger, patient()).await;
+    for path in ["/v1/roots/latest", "/v1/roots/99", "/v1/trust", "/v1/pins", "/readyz"] {
+        let reply = raw.get(path).send_unchecked().await.unwrap();
+        assert_eq!(reply.headers().get(header::CACHE_CONTROL).unwrap(), "no-store", "{path}");
+    }
+}
+
 #[tokio::test]
 async fn a_batch_just_ahead_is_waited_for() {
     let mut ledger = Ledger::start().await;
