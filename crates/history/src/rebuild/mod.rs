@@ -9,11 +9,12 @@ use std::io;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_host::Lane;
 use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
 use rootbook_wire::Peer;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::base::{Base, Reading};
 pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
@@ -119,7 +120,14 @@ impl Rebuild {
             let (this, start) = (this.clone(), start.clone());
             async move {
                 let (plans, at_once) = (this.plan(group).await?, this.at_once);
-                let carry_out = move |plan| this.clone().carry_out(plan, start.clone());
+                // Each has a task, or its download would stand still, and be cut off, for as long as
+                // our caller takes over an earlier slice.
+                let carry_out = move |plan| {
+                    let task = tokio::spawn(this.clone().carry_out(plan, start.clone()));
+                    AbortOnDropHandle::new(task).map(|ended| {
+                        ended.map_err(|stop| PastError::Unavailable(stop.to_string()))?
+                    })
+                };
                 Ok::<_, PastError>(stream::iter(plans).map(carry_out).buffered(at_once))
             }
         };

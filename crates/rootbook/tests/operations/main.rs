@@ -7,5 +7,6 @@ mod shell;
 mod backup;
 mod rotation;
 mod site;
+mod slow_reader;
 mod upgrade;
 mod witnesses;
