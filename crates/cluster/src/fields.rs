@@ -11,7 +11,7 @@ use toml::{Table, Value};
 const DAY_MS: i64 = 86_400_000;
 
 /// Settings that cannot work outside a range, by the end of their path.
-const RANGES: [(&str, RangeInclusive<i64>); 19] = [
+const RANGES: [(&str, RangeInclusive<i64>); 21] = [
     (".consensus.heartbeat_ms", 1..=DAY_MS),
     (".election_min_ms", 1..=DAY_MS),
     (".election_max_ms", 1..=DAY_MS),
@@ -22,8 +22,10 @@ const RANGES: [(&str, RangeInclusive<i64>); 19] = [
     (".idle_timeout_ms", 1..=DAY_MS),
     (".stall_timeout_ms", 1..=DAY_MS),
     (".queue_wait_ms", 1..=DAY_MS),
+    (".canvass_ms", 1..=DAY_MS),
     (".probe_ms", 1..=DAY_MS),
     (".server.heartbeat_ms", 1..=DAY_MS),
+    (".retained_versions", 0..=1_000_000),
     (".connections", 1..=i64::MAX),
     (".requests_at_once", 1..=i64::MAX),
     (".streams_per_follower", 1..=i64::MAX),

@@ -15,6 +15,14 @@ const FAULTS: &[(&str, &str, &str, &str, &str)] = &[
     ("ledger-1/node.toml", "\nshare = ", "\nshare = 1", NODE, "`machine.share`"),
     ("ledger-1/node.toml", "", "compute_threads = -1", NODE, "`machine.compute_threads`"),
     ("ledger-1/node.toml", "", "network_threads = 99999", NODE, "`machine.network_threads`"),
+    ("ledger-1/node.toml", "", "[settings]\ncanvass_ms = 0", NODE, "`settings.canvass_ms`"),
+    (
+        "ledger-1/node.toml",
+        "",
+        "[settings.replica.store]\nretained_versions = 9223372036854775807",
+        NODE,
+        "`settings.replica.store.retained_versions`",
+    ),
     ("ledger-1/node.toml", "", "[monitor]\nlisten = \"9465\"", NODE, "`monitor.listen`"),
     (
         "ledger-1/node.toml",
