@@ -169,8 +169,6 @@ impl<R: Kept> Follower<R> {
         while let Some(durable) = pending.durable(records).await {
             self.publish(durable, on_accepted);
         }
-        // The next batch may have been cut off halfway through its replay.
-        self.replica.discard_after(self.replica.edition().batch());
         match stop {
             Stop::Damaged => Ok(Phase::Repairing),
             Stop::Gone => {
