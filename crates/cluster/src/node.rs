@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_host::Host;
+use rootbook_host::{Host, TcpOnLoops};
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -98,7 +98,11 @@ impl Node {
         let host = self.folder.claim_data(|data| {
             Host::real(data, self.config.machine.compute_threads(self.config.role))
         })?;
-        let host = Host { metrics: transport.vitals().metrics().clone(), ..host };
+        let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
+        if self.config.role == Role::Prover {
+            // For the users' port. The members' is the transport's, and stays on this runtime.
+            host.network = Arc::new(TcpOnLoops(self.config.machine.network_threads(Role::Prover)));
+        }
         let host = (self.wrap_host)(&self.folder.0, host)?;
         vitals::start(&self.folder, &self.config, transport.vitals()).await?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));

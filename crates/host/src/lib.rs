@@ -7,6 +7,7 @@ mod damage;
 mod disk;
 #[allow(unsafe_code)]
 mod linux;
+mod loops;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory_disk;
@@ -27,9 +28,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use damage::Damage;
 pub use disk::{Disk, File};
+pub use loops::TcpOnLoops;
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
-pub use network::{Listener, Network, Stream, Tcp};
+pub use network::{Listener, Network, Placed, Stream, Tcp};
 pub use os_disk::OsDisk;
 pub use ownership::inherit_owner;
 pub use pipes::Pipes;

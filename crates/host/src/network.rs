@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -24,7 +25,14 @@ pub trait Network: Send + Sync {
 pub trait Listener: Send + Sync {
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
     fn port(&self) -> io::Result<u16>;
+
+    /// Accepts a stream, and says which runtime should serve it.
+    fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
+        Box::pin(async move { Ok((self.accept().await?, Handle::current())) })
+    }
 }
+
+pub type Placed = (Box<dyn Stream>, Handle);
 
 pub struct Tcp;
 
@@ -38,14 +46,15 @@ impl Network for Tcp {
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
-        Box::pin(async move {
-            let mut resolved = lookup_host(address).await?;
-            let address = resolved.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = reusable_socket(address)?;
-            socket.bind(address)?;
-            Ok(Box::new(socket.listen(ACCEPT_BACKLOG)?) as Box<dyn Listener>)
-        })
+        Box::pin(async move { Ok(Box::new(bind(address).await?) as Box<dyn Listener>) })
     }
+}
+
+pub(crate) async fn bind(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = reusable_socket(address)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_BACKLOG)
 }
 
 impl Listener for TcpListener {
@@ -82,7 +91,7 @@ fn reusable_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+pub(crate) fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{preamble, require, write_sized};
 use crate::{
-    Amount, Asset, DecodeError, Encoded, Proof, ProofError, Reader, Root, Tag, value_hash,
+    Amount, Asset, DecodeError, Encoded, Hash, Proof, ProofError, Reader, Root, Tag, value_hash,
 };
 
 const REQUEST_KIND: u8 = b'Q';
@@ -94,10 +94,20 @@ impl ProofAnswer {
         root: &Root,
         entries: &[(Tag, Asset)],
     ) -> Result<Vec<Holding>, AnswerError> {
+        self.verify_using(root, entries, Hash::inner)
+    }
+
+    /// [`Self::verify`], for a caller with a faster way to what [`Hash::inner`] gives.
+    pub fn verify_using(
+        &self,
+        root: &Root,
+        entries: &[(Tag, Asset)],
+        inner: impl FnMut(&Hash, &Hash) -> Hash,
+    ) -> Result<Vec<Holding>, AnswerError> {
         if self.root != *root {
             return Err(ProofError::OtherRoot.into());
         }
-        verify_balances(&self.proof, root, entries, &self.balances)
+        verify_balances(&self.proof, root, entries, &self.balances, inner)
     }
 }
 
@@ -106,9 +116,10 @@ pub(crate) fn verify_balances(
     root: &Root,
     entries: &[(Tag, Asset)],
     balances: &[Amount],
+    mut inner: impl FnMut(&Hash, &Hash) -> Hash,
 ) -> Result<Vec<Holding>, AnswerError> {
     let paths: Vec<_> = entries.iter().map(|(tag, _)| tag.path()).collect();
-    let found = proof.verify(root, &paths)?;
+    let found = proof.read(root, &paths, None, &mut inner)?;
     let claimed = entries
         .iter()
         .zip(balances)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::answer::verify_balances;
 use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
-use crate::{Keyring, Statement, Tag, Trust};
+use crate::{Hash, Keyring, Statement, Tag, Trust};
 use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
@@ -89,7 +89,8 @@ impl JointReceipt {
         let read =
             |claim: &Claim| ((self.tag(claim), claim.asset), claim.balance.unwrap_or_default());
         let (entries, claimed): (Vec<_>, Vec<_>) = self.entries.iter().map(read).unzip();
-        let holdings = verify_balances(&self.proof, &header.post_root, &entries, &claimed)?;
+        let holdings =
+            verify_balances(&self.proof, &header.post_root, &entries, &claimed, Hash::inner)?;
         let statement = |(claim, holding): (&Claim, _)| Statement {
             account: self.account.clone(),
             asset: claim.asset,

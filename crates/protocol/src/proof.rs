@@ -153,28 +153,29 @@ impl Proof {
         root: &Root,
         paths: &[Path],
     ) -> Result<Vec<Option<ValueHash>>, ProofError> {
-        self.read(root, paths, None)
+        self.read(root, paths, None, &mut Hash::inner)
     }
 
     /// Undoes [`Self::join`]: the walk of each of `paths`, if the proof holds for them.
     pub fn split(&self, root: &Root, paths: &[Path]) -> Result<Vec<(Path, PathProof)>, ProofError> {
         let mut walks = vec![PathProof::default(); paths.len()];
-        self.read(root, paths, Some(&mut walks))?;
+        self.read(root, paths, Some(&mut walks), &mut Hash::inner)?;
         walks.iter_mut().for_each(|walk| walk.siblings.reverse());
         Ok(paths.iter().copied().zip(walks).collect())
     }
 
-    fn read(
+    pub(crate) fn read(
         &self,
         root: &Root,
         paths: &[Path],
         walks: Option<&mut [PathProof]>,
+        inner: &mut impl FnMut(&Hash, &Hash) -> Hash,
     ) -> Result<Vec<Option<ValueHash>>, ProofError> {
         require(!paths.is_empty(), "a proof is for at least one path")?;
         let mut asked: Vec<_> = paths.iter().zip(0..).collect();
         asked.sort_unstable();
-        let mut verifier =
-            Verifier { reader: Reader::new(&self.0), found: vec![None; paths.len()], walks };
+        let (reader, found) = (Reader::new(&self.0), vec![None; paths.len()]);
+        let mut verifier = Verifier { reader, found, walks, inner };
         verifier.reader.preamble(KIND)?;
         let (_, hash) = verifier.subtree(&asked, &Path::ZERO, 0)?;
         verifier.reader.finish()?;
@@ -182,14 +183,16 @@ impl Proof {
     }
 }
 
-struct Verifier<'a> {
+struct Verifier<'a, Inner> {
     reader: Reader<'a>,
     found: Vec<Option<ValueHash>>,
     /// If wanted, each path's walk, with its siblings from the bottom up.
     walks: Option<&'a mut [PathProof]>,
+    /// Gives what [`Hash::inner`] does.
+    inner: Inner,
 }
 
-impl Verifier<'_> {
+impl<Inner: FnMut(&Hash, &Hash) -> Hash> Verifier<'_, Inner> {
     /// Reads a subtree. `asked` has the paths that enter it, each with its place in the answer.
     fn subtree(
         &mut self,
@@ -216,7 +219,7 @@ impl Verifier<'_> {
                 require(!Node::are_lifted(left, right), "an inner node has under two entries")?;
                 self.note(going_left, |walk| walk.siblings.push(right_hash));
                 self.note(going_right, |walk| walk.siblings.push(left_hash));
-                Hash::inner(&left_hash, &right_hash)
+                (self.inner)(&left_hash, &right_hash)
             }
             _ => return Err(DecodeError::Invalid("the proof is for other paths")),
         };

@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::freshness::{ALLOWED_LAG, Verdict};
+use crate::party;
 use crate::prover::{Prover, catching_up};
 use crate::routing::{self, Leeway};
 
@@ -51,7 +52,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
     Ok(response)
 }
 
-async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
+async fn proofs(prover: &Arc<Prover>, request: Request) -> Result<Response, Refusal> {
     let arrived = Instant::now();
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
@@ -59,17 +60,30 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     let large = if is_small { None } else { Some(prover.large_requests.enter()?) };
     let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let format = Format::named_by(&request, header::CONTENT_TYPE);
-    let ProofRequest { batch, tags } =
-        format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
+    let request = format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
 
+    let answer = if !catch_up && let Some(answer) = party::answer(prover, &request).await {
+        answer
+    } else {
+        // Boxed, so that the usual request does not carry its state.
+        Box::pin(answer_alone(prover, request, catch_up)).await?
+    };
+    prover.meters.answered(arrived, answer.balances.len(), answer.stale);
+    Ok(format.reply(&answer, large))
+}
+
+async fn answer_alone(
+    prover: &Prover,
+    ProofRequest { batch, tags }: ProofRequest,
+    catch_up: bool,
+) -> Result<ProofAnswer, Refusal> {
     let (mut answer, verdict) = match batch {
         // Proved before the round, during which the oldest root could leave the window.
         Some(batch) => (prove_at(prover, batch, tags).await?, prover.verdict(catch_up).await),
         None => prove_newest(prover, tags, catch_up).await?,
     };
     answer.stale = verdict == Verdict::Stale;
-    prover.meters.answered(arrived, answer.balances.len(), answer.stale);
-    Ok(format.reply(&answer, large))
+    Ok(answer)
 }
 
 async fn prove_at(prover: &Prover, batch: u64, tags: Vec<Tag>) -> Result<ProofAnswer, Refusal> {

@@ -6,6 +6,7 @@
 //! timers here only decide when to give up and say `stale`, which is always safe.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -62,6 +63,8 @@ pub struct Freshness {
 #[derive(Default)]
 struct Queue {
     waiting: Vec<oneshot::Sender<Verdict>>,
+    /// Requests that wait through one of those.
+    company: usize,
     failed_rounds: u32,
 }
 
@@ -78,6 +81,11 @@ impl Freshness {
     /// answer would take a whole time-out for as long as the ledger is down.
     pub async fn verdict(&self) -> Verdict {
         if self.is_out_of_touch() { Verdict::Stale } else { self.next_round().await }
+    }
+
+    /// Notes that `others` will share the caller's next verdict. Only the pace depends on it.
+    pub fn expect_company(&self, others: usize) {
+        self.queue.lock().company += others;
     }
 
     pub fn is_out_of_touch(&self) -> bool {
@@ -102,11 +110,15 @@ impl Freshness {
             if Instant::now() + TIMER_TICK < due {
                 sleep_until(due).await;
             }
-            let servers = transport.roster().with_role(Role::Prover).count();
-            due = (due + settings.period(servers)).max(Instant::now());
             // Whoever arrives after this line waits for the next round: answers to this one may be
             // older than their request.
-            let waiting = std::mem::take(&mut self.queue.lock().waiting);
+            let (waiting, company) = {
+                let mut queue = self.queue.lock();
+                (take(&mut queue.waiting), take(&mut queue.company))
+            };
+            let servers = transport.roster().with_role(Role::Prover).count();
+            let requests = (waiting.len() + company).try_into().unwrap_or(u32::MAX);
+            due = (due + settings.period(servers, requests)).max(Instant::now());
             let verdict = poll.round(&mut held, timeout).await;
             self.record(verdict);
             waiting.into_iter().for_each(|request| _ = request.send(verdict));

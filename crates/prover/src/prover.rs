@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_feed::{Board, FeedClient, LiveTrust};
 use rootbook_history::Pins;
 use rootbook_host::{Host, Lane, Turns};
-use rootbook_protocol::{SliceRange, Tag};
+use rootbook_protocol::{ProofRequest, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_wire::{NodeStatus, Refusal, Role, State, Transport};
 use tokio::sync::watch;
@@ -17,6 +17,7 @@ use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::gate::Gate;
 use crate::handovers::Handovers;
 use crate::meters::Meters;
+use crate::party::Parties;
 use crate::proving::{Proved, prove};
 use crate::routing::{Holders, PinnedProofs};
 
@@ -33,6 +34,7 @@ pub struct Prover {
     pub board: Board,
     pub handovers: Handovers,
     pub freshness: Freshness,
+    pub parties: Parties,
     pub holders: Holders,
     pub pinned: PinnedProofs,
     pub trust: LiveTrust,
@@ -62,6 +64,7 @@ impl Prover {
             board,
             handovers: Handovers::default(),
             freshness: Freshness::default(),
+            parties: Parties::default(),
             holders: Holders::new(transport.clone(), settings.routing),
             pinned: PinnedProofs::new(host, pins, settings.pinned_requests_at_once),
             trust,
@@ -143,6 +146,14 @@ impl Prover {
         if (1..=JUST_AHEAD).contains(&ahead) && !self.is_halted() {
             let _ = timeout_at(deadline, self.until_held(batch)).await;
         }
+    }
+
+    /// Whether `request` is small, and needs no other server, no pin and no wait for its batch.
+    pub fn is_at_hand(&self, request: &ProofRequest) -> bool {
+        let is_held = |batch| self.reader.window().is_some_and(|held| held.contains(&batch));
+        self.slices.is_none()
+            && request.tags.len() <= INLINE_TAGS
+            && request.batch.is_none_or(is_held)
     }
 
     /// Whether this server's own slices are enough to prove `tag`.

@@ -1,8 +1,11 @@
 //! From tags to an answer that has been checked as its user will check it.
 
-use rootbook_protocol::{Amount, Asset, AssetList, Header, OpenRecord, Path, PathProof};
+use rootbook_lanes::Lanes;
+use rootbook_protocol::{Amount, Asset, AssetList, Hash, Header, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Proof, ProofAnswer, Tag};
 use rootbook_replica::{Pinned, ProveError, Reader};
+
+use crate::climb::Climb;
 
 /// An answer, and the entries that it is checked against.
 pub struct Proved {
@@ -25,6 +28,27 @@ pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<Proved, P
     Err(ProveError::Damaged { slice })
 }
 
+/// What [`prove`] gives for each, at less cost. Where that is `None`, it finds out why.
+pub fn prove_together<'a>(wanted: &[(&'a Pinned, &[Tag])]) -> Vec<Option<ProofAnswer>> {
+    let each = wanted.iter().flat_map(|&(at, tags)| tags.iter().map(move |tag| (at, tag.path())));
+    let paths: Vec<_> = each.collect();
+    let mut walks = paths.iter().zip(Pinned::prove_all(&paths));
+    let draft = |&(pinned, tags): &(&'a Pinned, &[Tag])| {
+        let mut draft = Some(Draft::new(pinned.published().header(), pinned.assets(), tags.len()));
+        for (&tag, (&(_, path), walk)) in tags.iter().zip(&mut walks) {
+            draft = draft.zip(walk.ok()).map(|(draft, walk)| draft.with(tag, path, walk));
+        }
+        draft
+    };
+    let drafts: Vec<_> = wanted.iter().map(draft).collect();
+    let first_walks: Vec<_> = drafts.iter().flatten().map(|draft| &draft.walks[0]).collect();
+    let mut climbs = Climb::all(Lanes::fastest(), &first_walks).into_iter();
+    let check = |draft: Option<Draft>| {
+        Some(draft?.check(climbs.next().expect("each draft has a climb").inner())?.answer)
+    };
+    drafts.into_iter().map(check).collect()
+}
+
 /// `None` if what `walk` gave for each tag's path does not verify.
 pub fn checked(
     header: &Header,
@@ -32,20 +56,48 @@ pub fn checked(
     tags: &[Tag],
     mut walk: impl FnMut(&Path) -> Result<(PathProof, Option<OpenRecord>), ProveError>,
 ) -> Result<Option<Proved>, ProveError> {
-    let unnamed = Asset::new(b"-").expect("that is a valid name");
-    let mut walks = Vec::with_capacity(tags.len());
-    let mut entries = Vec::with_capacity(tags.len());
-    let mut balances = Vec::with_capacity(tags.len());
+    let mut draft = Draft::new(header, assets, tags.len());
     for &tag in tags {
         let path = tag.path();
-        let (walk, record) = walk(&path)?;
-        // An absence does not depend on the asset, and a balance under the wrong one fails below.
-        let asset = record.and_then(|record| assets.get(record.asset).copied());
-        walks.push((path, walk));
-        entries.push((tag, asset.unwrap_or(unnamed)));
-        balances.push(record.map_or(Amount::ZERO, |record| record.amount));
+        draft = draft.with(tag, path, walk(&path)?);
     }
-    let (batch, root) = (header.batch, header.post_root);
-    let answer = ProofAnswer { batch, root, stale: true, balances, proof: Proof::join(&walks) };
-    Ok(answer.verify(&root, &entries).is_ok().then_some(Proved { answer, entries }))
+    Ok(draft.check(Hash::inner))
+}
+
+/// What the tree in memory says, which nothing has checked.
+struct Draft<'a> {
+    header: &'a Header,
+    assets: &'a AssetList,
+    walks: Vec<(Path, PathProof)>,
+    entries: Vec<(Tag, Asset)>,
+    balances: Vec<Amount>,
+}
+
+impl<'a> Draft<'a> {
+    fn new(header: &'a Header, assets: &'a AssetList, tags: usize) -> Self {
+        let (walks, entries) = (Vec::with_capacity(tags), Vec::with_capacity(tags));
+        Self { header, assets, walks, entries, balances: Vec::with_capacity(tags) }
+    }
+
+    fn with(
+        mut self,
+        tag: Tag,
+        path: Path,
+        (walk, record): (PathProof, Option<OpenRecord>),
+    ) -> Self {
+        // An absence does not depend on the asset, and a balance under the wrong one fails.
+        let unnamed = || Asset::new(b"-").expect("that is a valid name");
+        let asset = record.and_then(|record| self.assets.get(record.asset).copied());
+        self.walks.push((path, walk));
+        self.entries.push((tag, asset.unwrap_or_else(unnamed)));
+        self.balances.push(record.map_or(Amount::ZERO, |record| record.amount));
+        self
+    }
+
+    fn check(self, inner: impl FnMut(&Hash, &Hash) -> Hash) -> Option<Proved> {
+        let Self { header, walks, entries, balances, .. } = self;
+        let (batch, root) = (header.batch, header.post_root);
+        let answer = ProofAnswer { batch, root, stale: true, balances, proof: Proof::join(&walks) };
+        answer.verify_using(&root, &entries, inner).is_ok().then_some(Proved { answer, entries })
+    }
 }

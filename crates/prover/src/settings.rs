@@ -61,6 +61,9 @@ pub struct RoundSettings {
     /// The most of all the roster's proof servers together, shared equally. It keeps any number of
     /// them, however flooded, from taking the processors that roots need.
     pub cluster_per_s: NonZero<u32>,
+    /// The most of this server once it answers 50,000 requests a second. Fewer rounds leave it
+    /// more time for proofs.
+    pub busy_per_s: NonZero<u32>,
     /// How long a round waits for a majority, and for this server to come within 2 batches of it.
     pub timeout_ms: u64,
 }
@@ -69,13 +72,18 @@ impl Default for RoundSettings {
     fn default() -> Self {
         let per_s = const { NonZero::new(10_000).unwrap() };
         let cluster_per_s = const { NonZero::new(10_000).unwrap() };
-        Self { per_s, cluster_per_s, timeout_ms: 500 }
+        let busy_per_s = const { NonZero::new(1_000).unwrap() };
+        Self { per_s, cluster_per_s, busy_per_s, timeout_ms: 500 }
     }
 }
 
 impl RoundSettings {
-    pub(crate) fn period(&self, servers: usize) -> Duration {
-        let own = Duration::from_secs(1) / self.per_s.get();
+    /// From a round that answers `requests` to the next, on one of `servers`.
+    pub(crate) fn period(&self, servers: usize, requests: u32) -> Duration {
+        /// Requests that come faster than this make each period longer than the last.
+        const A_REQUEST: Duration = Duration::from_micros(20);
+        let busy = (A_REQUEST * requests).min(Duration::from_secs(1) / self.busy_per_s.get());
+        let own = busy.max(Duration::from_secs(1) / self.per_s.get());
         own.max(Duration::from_secs(servers as u64) / self.cluster_per_s.get())
     }
 }

@@ -173,6 +173,15 @@ pub enum ProveError {
     Damaged { slice: usize },
 }
 
+type Walk<R> = (PathProof, Option<R>);
+
+/// A proof whose slice has been found and pinned.
+struct Begun<R> {
+    tree: rootbook_store::Pinned<R>,
+    slice: usize,
+    walked: Path,
+}
+
 impl<R: Kept> Pinned<R> {
     pub fn published(&self) -> &Arc<Published> {
         &self.edition().published
@@ -190,21 +199,45 @@ impl<R: Kept> Pinned<R> {
     }
 
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
-    pub fn prove(&self, path: &Path) -> Result<(PathProof, Option<R>), ProveError> {
+    pub fn prove(&self, path: &Path) -> Result<Walk<R>, ProveError> {
+        self.finish(path, &self.begin(path)?)
+    }
+
+    /// [`Self::prove`] for each, with their waits for memory overlapped.
+    pub fn prove_all(wanted: &[(&Self, Path)]) -> Vec<Result<Walk<R>, ProveError>> {
+        let begun: Vec<_> = wanted.iter().map(|(pinned, path)| pinned.begin(path)).collect();
+        if begun.len() > 1 {
+            rootbook_store::Pinned::scout(begun.iter().flatten().map(|it| (&it.tree, &it.walked)));
+        }
+        wanted
+            .iter()
+            .zip(begun)
+            .map(|((pinned, path), begun)| pinned.finish(path, &begun?))
+            .collect()
+    }
+
+    fn begin(&self, path: &Path) -> Result<Begun<R>, ProveError> {
         let edition = self.edition();
         let walked = edition.crown.path_to_prove(path);
         let slice = edition.header().slicing.slice_of(&walked);
         let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
-        match tree.pin(edition.batch()).and_then(|tree| tree.prove(&walked, &edition.assets)) {
-            Ok((walk, entry)) => {
-                Ok((edition.crown.extend(path, walk), entry.filter(|_| walked == *path)))
-            }
-            Err(Error::NotRetained { .. }) => Err(ProveError::Pruned),
-            Err(error) => {
-                self.reader.found_damage(slice, &error);
-                Err(ProveError::Damaged { slice })
-            }
+        let tree = tree.pin(edition.batch()).map_err(|error| self.explain(slice, error))?;
+        Ok(Begun { tree, slice, walked })
+    }
+
+    fn finish(&self, path: &Path, begun: &Begun<R>) -> Result<Walk<R>, ProveError> {
+        let (edition, Begun { tree, slice, walked }) = (self.edition(), begun);
+        let (walk, entry) =
+            tree.prove(walked, &edition.assets).map_err(|error| self.explain(*slice, error))?;
+        Ok((edition.crown.extend(path, walk), entry.filter(|_| walked == path)))
+    }
+
+    fn explain(&self, slice: usize, error: Error) -> ProveError {
+        if let Error::NotRetained { .. } = error {
+            return ProveError::Pruned;
         }
+        self.reader.found_damage(slice, &error);
+        ProveError::Damaged { slice }
     }
 
     fn edition(&self) -> &Edition {

@@ -24,6 +24,7 @@ mod overlay;
 mod prefix;
 mod prove;
 mod reader;
+mod scout;
 mod scrub;
 mod segment;
 mod settings;

@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rootbook_host::{Listener, Stream};
+use rootbook_host::{Listener, Placed, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -78,12 +78,13 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
     let seats = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
     let doorway = Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE));
     let mut connections = JoinSet::new();
-    let mut start = |stream, room, permit: OwnedSemaphorePermit| {
+    let mut start = |(stream, runtime): Placed, room, permit: OwnedSemaphorePermit| {
         while connections.try_join_next().is_some() {}
-        connections.spawn(connection(limits.guard(stream), room).map(|()| drop(permit)));
+        let attended = connection(limits.guard(stream), room).map(|()| drop(permit));
+        connections.spawn_on(attended, &runtime);
     };
     let mut failing = false;
-    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept_placed()).await {
         let was_failing = std::mem::replace(&mut failing, accepted.is_err());
         let stream = match accepted {
             Ok(stream) => stream,

@@ -219,6 +219,6 @@ async fn eager_users_cannot_make_rounds_come_faster_than_the_limit() {
         fixture.freshness.verdict().await;
     }
     assert!(start.elapsed() >= Duration::from_secs(100) / ROUNDS_PER_S.get());
-    let period_us = |servers| RoundSettings::default().period(servers).as_micros();
+    let period_us = |servers| RoundSettings::default().period(servers, 1).as_micros();
     assert_eq!([2, 10, 50].map(period_us), [200, 1_000, 5_000]);
 }

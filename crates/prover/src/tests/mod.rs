@@ -3,6 +3,7 @@
 mod halting;
 mod ledger;
 mod overload;
+mod parties;
 mod ranges;
 
 use std::sync::atomic::Ordering::SeqCst;

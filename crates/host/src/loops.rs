@@ -1,0 +1,103 @@
+//! A port whose connections are dealt out among threads, each with an event loop of its own.
+//!
+//! A shared runtime moves a connection from core to core, and its buffers, its socket and the
+//! allocator's lists all follow it through the caches. `journal/proof-speed.md` has the figures.
+
+use std::{io, thread};
+
+use futures::future::BoxFuture;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::network::{Placed, bind, without_delay};
+use crate::{Listener, Network, Stream, Tcp, take_short_turns};
+
+/// [`Tcp`], with this many threads for each port that it listens on.
+pub struct TcpOnLoops(pub usize);
+
+impl Network for TcpOnLoops {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        Tcp.connect(address)
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async move {
+            let listener = bind(address).await?;
+            let loops = (0..self.0.max(1)).map(|_| Loop::start()).collect::<io::Result<_>>()?;
+            Ok(Box::new(Dealer { listener, loops }) as Box<dyn Listener>)
+        })
+    }
+}
+
+/// Its thread ends when this is dropped, and every task on it.
+struct Loop {
+    runtime: Handle,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Loop {
+    fn start() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        thread::Builder::new().name("public".into()).spawn(move || {
+            take_short_turns();
+            let _dropped = runtime.block_on(stopped);
+        })?;
+        Ok(Self { runtime: handle, _stop })
+    }
+}
+
+struct Dealer {
+    listener: TcpListener,
+    loops: Vec<Loop>,
+}
+
+impl Listener for Dealer {
+    fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Listener::accept(&self.listener)
+    }
+
+    fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
+        Box::pin(async move {
+            let socket = self.listener.accept().await?.0.into_std()?;
+            let runtimes = self.loops.iter().map(|one| &one.runtime);
+            let emptiest = runtimes.min_by_key(|runtime| runtime.metrics().num_alive_tasks());
+            let runtime = emptiest.expect("there is a loop").clone();
+            let _registering_there = runtime.enter();
+            Ok((without_delay(TcpStream::from_std(socket)?)?, runtime.clone()))
+        })
+    }
+
+    fn port(&self) -> io::Result<u16> {
+        self.listener.port()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn open_connections_are_spread_over_every_thread() {
+        let listener = TcpOnLoops(3).listen("127.0.0.1:0").await.unwrap();
+        let address = format!("127.0.0.1:{}", listener.port().unwrap());
+        let mut open = Vec::new();
+        for _ in 0..3 {
+            let caller = Tcp.connect(&address).await.unwrap();
+            let (mut stream, runtime) = listener.accept_placed().await.unwrap();
+            let served = async move { (stream.read_u8().await.unwrap(), thread::current().id()) };
+            open.push((caller, runtime.spawn(served)));
+        }
+        let mut threads = HashSet::from([thread::current().id()]);
+        for (mut caller, served) in open {
+            caller.write_u8(7).await.unwrap();
+            let (byte, thread) = served.await.unwrap();
+            assert!(byte == 7 && threads.insert(thread));
+        }
+    }
+}
