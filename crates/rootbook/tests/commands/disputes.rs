@@ -59,8 +59,9 @@ fn lie(form: Form, hidden: Write) -> Shell {
 }
 
 fn difference(shell: &Shell, flags: &str) -> Value {
-    let line =
-        format!("explain evidence --handovers handovers --secret-file secret --json {flags}");
+    let line = format!(
+        "explain evidence --trust trust.json --handovers handovers --secret-file secret --json {flags}"
+    );
     let found = shell.run(&line).json(0);
     assert_eq!((&found["batch"], &found["tree"]["is_signed"]), (&json!(3), &json!(true)));
     found["tree"]["difference"].clone()
@@ -69,9 +70,11 @@ fn difference(shell: &Shell, flags: &str) -> Value {
 #[test]
 fn evidence_after_a_change_of_key_needs_the_handovers() {
     let shell = lie(Form::Blind, row(7, 8));
-    shell.run("explain evidence").fails_with("--handovers");
+    shell.run("explain evidence --trust trust.json").fails_with("--handovers");
     for file in ["handovers", "receipt"] {
-        let found = shell.run(&format!("explain evidence --handovers {file} --json")).json(0);
+        let found = shell
+            .run(&format!("explain evidence --trust trust.json --handovers {file} --json"))
+            .json(0);
         assert_eq!(found["wrong"], "ledger");
     }
 }
@@ -111,7 +114,9 @@ fn an_untouched_entry_is_narrowed_down_and_then_named_from_the_tree_before() {
 #[test]
 fn the_wrong_trees_are_told_apart() {
     let shell = lie(Form::Open, row(7, 8));
-    let explain = |flags| shell.run(&format!("explain evidence --handovers handovers {flags}"));
+    let explain = |flags| {
+        shell.run(&format!("explain evidence --trust trust.json --handovers handovers {flags}"))
+    };
     explain("--tree after.csv").fails_with("--secret-file");
     explain("--secret-file secret --tree piece --before after.csv")
         .fails_with("not the tree of batch 2");
@@ -151,5 +156,8 @@ fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
 
     assert_eq!(compare(&with(twin, key.seed())).json(1)["outcome"], "contradicted");
     shell.wait_for_node("auditor-2", "halted", Some(1));
-    assert_eq!(shell.run("explain c/auditor-2/data/evidence --json").json(0)["batch"], 1);
+    assert_eq!(
+        shell.run("explain c/auditor-2/data/evidence --trust c/trust.json --json").json(0)["batch"],
+        1
+    );
 }

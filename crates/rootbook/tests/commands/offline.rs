@@ -168,10 +168,12 @@ fn explain_says_who_is_wrong() {
         let evidence = Evidence::TwoKeys(Box::new([certificate(1), certificate(other)]));
         shell.write("c/auditor-1/data/evidence", evidence.encode());
         assert_eq!(
-            shell.run("explain c/auditor-1/data/evidence --json").json(code)["wrong"],
+            shell.run("explain c/auditor-1/data/evidence --trust c/trust.json --json").json(code)["wrong"],
             wrong
         );
     }
+    // A trust file that lies beside the evidence may have come with it.
+    assert_eq!(shell.run("explain c/auditor-1/data/evidence").code, Some(64));
     shell.run("explain books.csv --trust c/trust.json").fails_with("not evidence");
 }
 

@@ -21,9 +21,9 @@ use locate::Trees;
 pub struct Explain {
     /// What a halted auditor wrote in its data/ folder; - for standard input
     evidence: PathBuf,
-    /// The trust file [default: the nearest trust.json in a folder above the evidence]
+    /// Your own trust file. Anyone can forge evidence that holds by a trust file of theirs
     #[arg(long, value_name = "FILE")]
-    trust: Option<PathBuf>,
+    trust: PathBuf,
     /// The ledger's changes of key since the trust file: the feed's /v1/handovers, or any receipt
     #[arg(long, value_name = "FILE")]
     handovers: Option<PathBuf>,
@@ -36,13 +36,12 @@ impl Explain {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let evidence = Evidence::decode(&read_whole(&self.evidence, 1024)?)
             .with_context(|| format!("{} is not evidence", name_of(&self.evidence)))?;
-        let trust_path = self.trust_path()?;
-        let judged_by = format!("Judged by {}.", trust_path.display());
-        let Finding { batch, fault } = match evidence.check(&self.keyring(&trust_path)?) {
+        let judged_by = format!("Judged by {}.", self.trust.display());
+        let Finding { batch, fault } = match evidence.check(&self.keyring()?) {
             Ok(finding) => finding,
             // A key that we do not know says nothing for or against anyone.
             Err(Unfounded::Untrusted(error)) => {
-                let trust = trust_path.display();
+                let trust = self.trust.display();
                 let hint =
                     format!("cannot judge by {trust} (after a change of key, give --handovers)");
                 return Err(error).context(hint);
@@ -77,16 +76,8 @@ impl Explain {
         )
     }
 
-    fn trust_path(&self) -> Result<PathBuf> {
-        let nearest = || {
-            let evidence = std::path::absolute(&self.evidence).ok()?;
-            evidence.ancestors().map(|folder| folder.join("trust.json")).find(|path| path.is_file())
-        };
-        self.trust.clone().or_else(nearest).context("give the trust file with --trust")
-    }
-
-    fn keyring(&self, trust_path: &std::path::Path) -> Result<Keyring> {
-        let keyring = read_trust(trust_path)?.keyring();
+    fn keyring(&self) -> Result<Keyring> {
+        let keyring = read_trust(&self.trust)?.keyring();
         let Some(file) = &self.handovers else { return Ok(keyring) };
         let mut headers = read_headers(file)?;
         headers.retain(|signed| signed.header.hands_over());
