@@ -169,6 +169,9 @@ impl Prover {
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
                 Refusal::gone(format!("batch {batch} is too old to prove, and not pinned: {error}"))
             }
+            PinError::CutShort { .. } => {
+                Refusal::unavailable(format!("this server cannot prove batch {batch}: {error}"))
+            }
             // It may well be among the latest roots, and another server will have it.
             PinError::TooOld { .. } | PinError::Empty => catching_up(),
         }
@@ -211,7 +214,13 @@ impl Prover {
             root: header.map(|header| header.post_root.to_hex()),
             id: header.map(|header| header.id),
             time_ms: header.map(|header| header.time_ms),
-            detail: self.progress.borrow().detail.clone().or_else(|| self.pinned.pins.trouble()),
+            detail: self
+                .progress
+                .borrow()
+                .detail
+                .clone()
+                .or_else(|| self.reader.shortage())
+                .or_else(|| self.pinned.pins.trouble()),
             ..NodeStatus::new(name, Role::Prover, state)
         }
     }

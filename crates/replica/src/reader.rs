@@ -19,6 +19,8 @@ pub(crate) struct View<R> {
     pub slices: Vec<rootbook_store::Reader<R>>,
     /// Consecutive batches, never none.
     pub editions: Vec<Arc<Edition>>,
+    /// Whether older batches have left the window early, for want of memory.
+    pub is_cut_short: bool,
 }
 
 impl<R: Kept> View<R> {
@@ -50,6 +52,8 @@ pub enum PinError {
     Empty,
     #[error("the oldest batch held is {oldest}")]
     TooOld { oldest: u64 },
+    #[error("it is short of memory, so the oldest batch held is {oldest}")]
+    CutShort { oldest: u64 },
     #[error("the newest batch held is {newest}")]
     NotYet { newest: u64 },
 }
@@ -75,6 +79,9 @@ impl<R: Kept> Reader<R> {
     pub fn pin(&self, batch: u64) -> Result<Pinned<R>, PinError> {
         let view = self.0.view.load_full().ok_or(PinError::Empty)?;
         let (oldest, newest) = view.window().into_inner();
+        if view.is_cut_short && batch < oldest && newest - batch < self.0.retained_versions as u64 {
+            return Err(PinError::CutShort { oldest });
+        }
         let place = batch.checked_sub(oldest).ok_or(PinError::TooOld { oldest })?;
         if batch > newest {
             return Err(PinError::NotYet { newest });
@@ -86,11 +93,20 @@ impl<R: Kept> Reader<R> {
         self.0.view.load().as_ref().map(|view| view.window())
     }
 
-    /// Whether it holds as many versions as the settings ask for, or all since genesis.
+    /// Whether it holds as many versions as the settings ask for and the memory allows, or all since
+    /// genesis.
     pub fn holds_full_window(&self) -> bool {
         self.0.view.load().as_ref().is_some_and(|view| {
-            view.editions.len() >= self.0.retained_versions || view.editions[0].batch() == 0
+            view.editions.len() >= self.0.retained_versions
+                || view.editions[0].batch() == 0
+                || view.is_cut_short
         })
+    }
+
+    /// For the operator, while the window is cut short.
+    pub fn shortage(&self) -> Option<String> {
+        let held = self.0.view.load().as_ref().filter(|view| view.is_cut_short)?.editions.len();
+        Some(format!("short of memory, so it holds only the latest {held} roots"))
     }
 
     /// The newest published batch.

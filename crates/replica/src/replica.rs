@@ -123,7 +123,8 @@ impl<R: Kept> Replica<R> {
         let mut editions: Vec<_> =
             window.map_while(|batch| self.editions.get(&batch).cloned()).collect();
         editions.reverse();
-        self.reader.show(Some(View { slices, editions }));
+        let is_cut_short = self.slices.values().any(Slice::is_cut_short);
+        self.reader.show(Some(View { slices, editions, is_cut_short }));
         self.reader.newest().expect("a view has just been shown")
     }
 }

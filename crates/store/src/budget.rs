@@ -1,6 +1,6 @@
 //! How a store shares out its memory.
 //!
-//! The window always has room for its versions of the largest batch. What gives way is first the
+//! The window comes first, with room for its versions of the largest batch. What gives way is first the
 //! fineness of the tree, then the page cache, and last the thrift of folding.
 
 use crate::Settings;
@@ -36,6 +36,8 @@ pub struct Budget {
     pub is_cold: bool,
     /// The memory that this takes, if that is more than there is.
     pub needed_mib: Option<u64>,
+    /// Past this, old versions leave the window early. Only a window that needs more gets there.
+    pub most_window_bytes: u64,
 }
 
 /// A tree that could be built, and the most that it takes.
@@ -52,7 +54,7 @@ impl Shape {
         let widths = std::iter::successors(Some(buckets), |width| Some(width / FAN_OUT as u64));
         let nodes: u64 =
             widths.take_while(|&width| width > 0).map(|width| width.min(changes)).sum();
-        let version = nodes * (NODE_BYTES + LISTED_BYTES) + changes * waiting_bytes(load);
+        let version = version_bytes(nodes, changes * 9 / 8, load.change_bytes);
         Self {
             capacity,
             tree_bytes: buckets * (NODE_BYTES * 4 / 3 + INDEX_CELL_BYTES),
@@ -78,6 +80,11 @@ impl Shape {
     fn bytes(self) -> u64 {
         self.tree_bytes.saturating_add(self.window_bytes)
     }
+}
+
+/// What a version holds on to: the nodes that it replaced, and the records that it wrote.
+pub fn version_bytes(nodes: u64, records: u64, change_bytes: u64) -> u64 {
+    nodes * (NODE_BYTES + LISTED_BYTES) + records * (change_bytes + LISTED_BYTES)
 }
 
 /// Of an unfolded change, with an eighth more for the records that splits copy.
@@ -127,6 +134,7 @@ impl Budget {
             capacity: shape.capacity,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
             is_cold: is_cold && is_large,
+            most_window_bytes: with_cache.saturating_sub(shape.tree_bytes + least_bytes),
             needed_mib: (total(&shape) > heap).then(|| {
                 let needed =
                     (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);

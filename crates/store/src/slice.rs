@@ -1,13 +1,18 @@
 //! The one writer of a slice.
 
+mod retention;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
+use self::retention::Retention;
 use crate::apply::{Staged, apply};
+use crate::budget::version_bytes;
 use crate::fold::last_changes;
+use crate::overlay::Overlay;
 use crate::shared::{Shared, Version, Window};
 use crate::slab::Slot;
 use crate::{Applied, ApplyError, Error, Reader};
@@ -19,6 +24,7 @@ pub struct Slice<R> {
     staged: VecDeque<Staged>,
     /// For each published batch, the nodes that only older versions use.
     replaced_nodes: VecDeque<(u64, Vec<Slot>)>,
+    retention: Retention,
 }
 
 /// What a slice takes, in bytes. Memory that was freed is kept for reuse, and is counted.
@@ -33,7 +39,8 @@ impl<R: Hashable> Slice<R> {
     pub(crate) fn new(shared: Shared<R>) -> Self {
         let published = shared.window.load().newest();
         let (staged, replaced_nodes) = Default::default();
-        Self { shared: Arc::new(shared), published, staged, replaced_nodes }
+        let retention = Retention::of_one_version();
+        Self { shared: Arc::new(shared), published, staged, replaced_nodes, retention }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -52,6 +59,11 @@ impl<R: Hashable> Slice<R> {
 
     pub fn published_batch(&self) -> u64 {
         self.published.batch
+    }
+
+    /// Whether it retains fewer versions than the settings ask for, for want of memory.
+    pub fn is_cut_short(&self) -> bool {
+        self.retention.is_cut_short
     }
 
     fn tip(&self) -> Version {
@@ -136,9 +148,21 @@ impl<R: Hashable> Slice<R> {
     fn publish_one(&mut self, Staged { version, run, replaced_nodes, .. }: Staged) {
         let is_leap = version.batch > self.published.batch + 1;
         self.published = version;
+        let (store, records) = (&self.shared.store, (run.changes.len() + run.copies.len()) as u64);
+        let older = if is_leap {
+            self.retention = Retention::of_one_version();
+            0
+        } else {
+            let bytes =
+                version_bytes(replaced_nodes.len() as u64, records, Overlay::<R>::CHANGE_BYTES);
+            let most_bytes = store.budget::<R>(version.subtree.count).most_window_bytes;
+            self.retention.add(
+                bytes,
+                store.settings.retained_versions,
+                most_bytes / store.slices_held,
+            )
+        };
         self.replaced_nodes.push_back((version.batch, replaced_nodes));
-        let retained = if is_leap { 1 } else { self.shared.store.settings.retained_versions };
-        let older = retained.saturating_sub(1);
 
         let mut history = self.shared.history.lock();
         let reach = self.shared.move_window(&mut history, |window| {
@@ -146,7 +170,7 @@ impl<R: Hashable> Slice<R> {
             Window {
                 segment: window.segment.clone(),
                 versions: [kept, &[version]].concat(),
-                changes: window.changes + (run.changes.len() + run.copies.len()) as u64,
+                changes: window.changes + records,
             }
         });
         history.runs.push_back(Arc::new(run));

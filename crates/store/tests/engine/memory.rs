@@ -7,24 +7,26 @@ use crate::rig::*;
 
 const LARGEST_BATCH: usize = 1000;
 
-/// The peak over a full window of the largest batches and more than a cycle of folding.
-fn peak_mib(memory_mib: u64) -> u64 {
+/// After a full window of the largest batches and more than a cycle of folding, then `empty` batches.
+fn loaded(memory_mib: u64, empty: u64) -> Rig<BlindRecord> {
     let (rng, mut setup) = (&mut rng(1), Setup::new(3, 4, 100));
     setup.settings.fold_cycle_batches = 250;
     (setup.settings.memory_mib, setup.settings.largest_batch) = (memory_mib, LARGEST_BATCH as u64);
     let keys = keys(rng, 200_000);
     let mut rig = Rig::new(&setup, keys.iter().map(|&key| BlindRecord::new(key, 1)));
-    assert_eq!(rig.readers()[0].needed_mib(), None);
-    for batch in 1..=400 {
+    for batch in 1..=400 + empty {
         let mut update = |_| BlindRecord::new(keys[rng.random_range(0..keys.len())], batch + 1);
-        let updates = by_path((0..LARGEST_BATCH).map(&mut update));
+        let updates = by_path((0..if batch <= 400 { LARGEST_BATCH } else { 0 }).map(&mut update));
         for (index, slice) in rig.slices.iter_mut().enumerate() {
             slice.apply_records(batch, &ASSETS, &share(rig.slicing, index, &updates)).unwrap();
             slice.publish(batch).unwrap();
         }
         rig.fold_step();
     }
-    assert_eq!(rig.readers()[0].retained(), 301..=400);
+    rig
+}
+
+fn peak_mib(rig: &Rig<BlindRecord>) -> u64 {
     let trees = rig.slices.iter().map(|slice| slice.usage().tree + slice.usage().index);
     (trees.sum::<u64>() + rig.store.overlay_bytes()) >> 20
 }
@@ -32,6 +34,23 @@ fn peak_mib(memory_mib: u64) -> u64 {
 /// Retained versions once came on top of the memory that was set.
 #[test]
 fn a_full_window_stays_within_three_quarters_of_the_memory() {
-    let (unlimited, limited) = (peak_mib(0), peak_mib(48));
+    let [unlimited, limited] = [0, 48].map(|memory_mib| {
+        let rig = loaded(memory_mib, 0);
+        assert_eq!(rig.readers()[0].needed_mib(), None);
+        assert_eq!(rig.readers()[0].retained(), 301..=400);
+        peak_mib(&rig)
+    });
     assert!(limited < 36 && unlimited > 40, "{limited} and {unlimited} MiB");
+}
+
+/// Such a store once logged a warning, and took all that it needed.
+#[test]
+fn a_window_that_cannot_fit_is_cut_short_until_batches_are_smaller() {
+    let (pressed, relieved) = (loaded(16, 0), loaded(16, 100));
+    assert!(peak_mib(&pressed) < 16, "{} MiB", peak_mib(&pressed));
+    let oldest = *pressed.readers()[0].retained().start();
+    assert!(pressed.slices[0].is_cut_short() && (302..390).contains(&oldest), "from {oldest}");
+    assert!(!relieved.slices[0].is_cut_short());
+    assert_eq!(relieved.readers()[0].retained(), 401..=500);
+    assert_eq!(pressed.slices[0].subtree(), loaded(0, 0).slices[0].subtree());
 }
