@@ -50,6 +50,23 @@ Refusing is safe, but would end the ledger. A header is a function of the rows, 
 carries the last two. So `--batch` runs the ledger's own judge on the exchange's file, and takes the delta only if the
 header comes out the same. Nothing is signed.
 
+## The old log
+
+A ledger node's archive is written behind its log, so a surviving disk can hold a published batch in the log alone. With
+no other witness, a restore stopped short of it, and the next submit forked. It now replays each sealed request through the
+ledger's own judge, and signs only if that gives the sealed hash. Ed25519 is deterministic, so the signature is the old one.
+
+One disk cannot tell whether its last seals were committed. Dropping them may lose a batch that was saved, and taking them
+may apply one that a later leader voided. We take them, as Raft would if it elected that node, and list their ids.
+
+| Risk | Rule |
+|---|---|
+| A seal was voided, and somebody holds the true header | A log that any known header contradicts is ignored, and the relays' deltas are taken first. |
+| Two disks disagree | The later log decides, by Raft's order. |
+| The true header turns up between the two passes | A header that nobody has shown is signed only in the last pass. |
+| A refusal leaves such a batch in the work folder | A marker makes the next run start from the backup. |
+| Damage hides later seals | A refusal, unless another log goes as far. |
+
 ## Rolled-back disks
 
 A start used to ask the relays for one second, and then go on. With every disk rolled back, the relays down and no
@@ -73,6 +90,7 @@ a header, which it records on its disk, or [a peer says the same](assumptions.md
 - A rollback to batch 0, or to before any relay had followed, looks like a first start. With no relay, nobody is awaited.
 - A header that only lost disks held gets a twin. Nobody outside saw the first.
 - An old ledger that reaches no relay, fed by an old copy of the exchange's key, can sign. No follower accepts it.
+- A seal that only lost disks voided is applied, though the exchange may have been told "rejected".
 - A restore forgets the fences behind "rejected". Attempts under way die with the old exchange key instead.
 - Each backup run follows the headers from genesis, which is 23 GB for each year at two batches a second.
 

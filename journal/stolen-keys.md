@@ -45,6 +45,18 @@ for an absence holds again with a new certificate put in it.
 
 These were argued, not built.
 
+## A theft that nobody has noticed
+
+We looked again for anything that narrows it with the released receipts and trust files, and found nothing. A verifier
+has only the certificate to tie a proof key to an account, and the thief's is the same bytes as the ledger's.
+
+| Set aside | Why |
+|---|---|
+| A key that only certifies, kept off the ledger nodes | Header keys would have to stop certifying, and released verifiers refuse `"certifies": false` on a key in use. |
+| `retire --stolen` on a schedule | It ends a theft of the old key only, and breaks every saved absence each time. An operator can do it today. |
+| A leaf for each account, so that an absence is proved beside a presence | This closes it, for accounts that exist. It changes every root, and tells auditors how many accounts there are. |
+| Auditors cosign certificates | They would learn accounts, or vouch blindly for the thief's too. |
+
 ## Halts
 
 A ledger node now ignores a differing header under a retired key for a batch that its history holds. An auditor

@@ -1,0 +1,65 @@
+# The defaults
+
+We reread every warning, caveat, limit and safety option in the README, `docs/`, each command's `--help` and each role's
+`--settings`. The question was the same for each: can somebody who takes the defaults get a wrong result, lose data,
+fill a disk until a node stops, or leak? If so, a warning or an option does not count as a fix.
+
+## Changed
+
+| The default was | Which could | Now |
+|---|---|---|
+| The later `pin` wins. | Delete a batch that a regulator had asked for. | [Only `unpin` shortens](pinned-batches.md#an-order-never-shortens-another). |
+| Cosignatures last 256 batches. | Leave a late pin with no receipt. | [They last as long as the delta](pinned-batches.md#receipts-for-a-late-pin). |
+| A daily pin may leave 512 MiB and four slices. | Leave the live tree no room to grow, so that folding stops, and an ordered pin none at all. | It also leaves as much as it takes. No test covers this. |
+| `prover remove` looks only at the roster, and says to delete the folder. | Lose the only copy of a pin. | It refuses while that server alone has one. If the server is down, it says to keep `data/pins/`. |
+| `restore` reads an old disk's archive. | Fork the history. | [It reads the log too](backup.md#the-old-log). |
+| Checking or restoring opens a backup for writing. | Fail on read-only media, or change the last copy. | Neither writes to it, and nor does `check`. |
+| `backup --verify -c DIR` believes the backup's own trust file. | Pass another ledger's backup. | It uses the cluster's. |
+| The window takes the memory that it needs. | Have every ledger node killed at one batch, and again at each restart. | [It is cut short](#the-window). |
+| `auditor enrol` leaves the demand as it was. | End at 2 cosigners of 30, by following the runbook. | Under half, `--require` must be given. |
+| `explain` takes the nearest `trust.json`. | Uphold forged evidence that came with its own trust file. | `--trust` is required. |
+| `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. |
+| Only the systemd units turn core dumps off. | Put the secret in a crash report. | Every command does. |
+
+Raising the demand for cosigners by itself would fail every older receipt and pin, and leaving it weakens new ones. With
+no harmless default, the operator has to choose. Exactly half still passes unasked, because replacing one of three
+auditors goes through 2 of 4.
+
+### The window
+
+| Option | Why not, or why |
+|---|---|
+| Refuse to start if a window of the largest batches would not fit | That window may never come. It would stop nodes that run well today, and do nothing for a ledger that grows. |
+| Have the leader refuse large batches | One small proof server would then hold up roots, or else be left unprotected. |
+| **Drop the oldest versions once those that really came pass the memory** | Chosen. It costs old proofs on that server, and nothing else. |
+
+In the engine's test, 200,000 entries with 100 versions of 1,000 changes take over 40 MiB. Given 16 MiB, the store now
+stays below that, with the same roots. Changes that wait for a full disk can still pass the memory: dropping them would
+lose the tree.
+
+## Left as they are
+
+| Caveat | Verdict |
+|---|---|
+| An unnoticed theft of a signing key allows a false absence. | Real, and [only a new format narrows it](stolen-keys.md#a-theft-that-nobody-has-noticed). |
+| A receipt for an absence carries the proof key. | Nothing else proves an absence. The receipt says so in a field, and `--separate` gives each balance without it. |
+| A browser's history keeps an opened link. | No page can remove it. |
+| `--proof-key` on a command line shows to other users. | It has no default, and takes a file. |
+| `init` makes auditors' keys, so the exchange holds them. | A trial needs some. Who an auditor is cannot be checked by a program: users get the trust file from one. |
+| `submit` without `--after` may follow a batch that was lost. | Ids may skip, so `N - 1` would refuse right batches. The lost one was never called saved. The spool has the default. |
+| `--genesis-id` is 0. | Nothing but `reconcile` can know it. A spool that starts later stops at the gap. |
+| Three ledger nodes wait longer than five. | It costs time only. |
+| Headers grow by 23 GB a year on each hub and in a backup. | Promised for ever. Deltas give way to them, and `RootbookDiskLow` fires. |
+| Deltas give way on a small disk, so a backup can fall behind. | The other choice stops the node. `backup` then fails, and keeps the old one whole. |
+| A backup has no pins and no keys. | Every proof server holds its range's pins, and there are two by default. Keys are kept apart on purpose. |
+| The spool's `saved/`, `node.log`, evidence and the Raft log grow. | Each has a bound. |
+| The Raft log and `data.old-N` hold account names. | Both are in a folder that holds the secret too. A restore must not delete what may be the last copy. |
+| `totals --out` can reveal a balance. | It already refuses for rare assets. It cannot know of other statements. |
+| `backup --verify` with no cluster and no `--trust` uses the backup's own. | It then looks for damage only. `restore` always uses the cluster's. |
+| `--out` files, and `--scratch`. | Private and whole, and nameless. |
+| `monitor` and `monitor.listen` have no login. | Loopback, and off. They show no account, tag or balance. |
+| Members' certificates never expire. | The roster revokes, and a wrong clock must not split a cluster. |
+| One user can fill a proof server's limits. | Others are refused, never answered wrongly. |
+| A `stale` answer is still given. | It says so, and is right for its root. |
+| `--absent`, `--accept-damaged-log`, `--reveal-balances`, `--behind-proxy`, `--replace`, `--delete`, `unpin` | Each is off until it is typed. |
+| The witness rule, fences and the time in headers | Not part of this pass. See [the guarantees](../docs/guarantees.md#what-they-assume). |
