@@ -47,8 +47,9 @@ pub struct Mapping {
 impl Mapping {
     pub fn new(file: &fs::File) -> io::Result<Self> {
         PAGE_BYTES.get_or_init(install_handler);
-        // SAFETY: callers map only files that they never write again, `create` never reuses a
-        // file, and the folder's lock keeps other nodes out. Readers check what they take from it.
+        // SAFETY: callers map only files that they have finished, and write one again only once
+        // `open_unshared` finds no map of it. `create` never reuses a file, and the folder's lock
+        // keeps other nodes out. Readers check what they take from it.
         let map = unsafe { memmap2::Mmap::map(file) }?;
         let (_alone, mut guard) = (TAKING_A_GUARD.lock(), &FIRST_GUARD);
         while guard.start.load(SeqCst) != 0 {

@@ -65,12 +65,24 @@ impl Disk for FaultyDisk {
         Ok(Arc::new(self.wrap(name, self.real.open(name)?)?))
     }
 
+    fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let _names_stand_still = self.saboteur.unsynced.lock();
+        let Some(real) = self.real.open_unshared(name)? else { return Ok(None) };
+        Ok(Some(Arc::new(self.wrap(name, real)?)))
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         self.real.list()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.change_name(Some(from), to, |_| self.real.rename(from, to))?;
+        self.saboteur.maybe_fail()
+    }
+
+    /// It is undone as a rename is: the one file goes back, and the displaced one returns.
+    fn swap(&self, one: &str, other: &str) -> io::Result<()> {
+        self.change_name(Some(one), other, |_| self.real.swap(one, other))?;
         self.saboteur.maybe_fail()
     }
 
