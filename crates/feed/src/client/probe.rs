@@ -29,6 +29,8 @@ pub(super) struct Progress {
     pub(super) announced: u64,
     is_waiting: bool,
     has_waited: bool,
+    /// Slices that have arrived are being hashed, or are queued behind the node's own replay.
+    pub(super) is_checking: bool,
     pub(super) better: Option<Peer>,
 }
 
@@ -41,6 +43,7 @@ impl Progress {
             announced: 0,
             is_waiting: false,
             has_waited: false,
+            is_checking: false,
             better: None,
         }
     }
@@ -74,7 +77,7 @@ impl Record {
             *self = Self { connection: progress.connections, ..Self::default() };
         }
         let has_waited = std::mem::replace(&mut progress.has_waited, progress.is_waiting);
-        let is_late = progress.finished < self.elsewhere && !has_waited;
+        let is_late = progress.finished < self.elsewhere && !has_waited && !progress.is_checking;
         let gap = elsewhere.saturating_sub(progress.finished);
         self.slow_probes = if is_late && gap >= self.gap { self.slow_probes + 1 } else { 0 };
         (self.elsewhere, self.gap) = (elsewhere, gap);
@@ -162,4 +165,19 @@ async fn ask_heads(
         }
     }
     Ok(heads)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_is_not_blamed_while_our_own_threads_hold_up_its_slices() {
+        for is_checking in [false, true] {
+            let mut progress = Progress { announced: 6, is_checking, ..Progress::at(5) };
+            let mut record = Record::default();
+            let blamed = (10..30).any(|elsewhere| record.finds_lag(&mut progress, elsewhere));
+            assert_eq!(blamed, !is_checking);
+        }
+    }
 }

@@ -217,9 +217,11 @@ impl Reading {
             unchecked_bytes += bytes.len();
             unchecked.push((bytes, published.table[slice].digest(self.form)));
             if unchecked_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
-                let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await?;
+                self.progress.lock().is_checking = true;
+                let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await;
+                self.progress.lock().is_checking = false;
                 unchecked_bytes = 0;
-                self.pass_on(Part::Slices(checked)).await;
+                self.pass_on(Part::Slices(checked?)).await;
                 self.started = Some((published.signed, index + 1));
             }
         }
