@@ -15,6 +15,8 @@ use crate::{Catalog, Front, Rebuild};
 
 /// Time enough for a batch that has closed to be published, even across a change of leader.
 const PUBLISHING: Duration = Duration::from_secs(2);
+/// How far a header's time may be ahead of the caller's clock.
+const MOST_SKEW_MS: u64 = 60_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PastError {
@@ -24,6 +26,11 @@ pub enum PastError {
     /// Ask for another.
     #[error("no batch {0}")]
     NoSuchBatch(String),
+    /// Name the batch by its number or id, unless the caller's own clock is slow.
+    #[error(
+        "batch {batch} is dated in the future, so times cannot tell which batch came last: check this machine's clock, or name the batch"
+    )]
+    Misdated { batch: u64 },
     /// Final, unless a relay or proof server that is down holds more.
     #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
     Gone { batch: u64 },
@@ -115,7 +122,7 @@ impl Past {
     }
 
     /// The batch that was in force at an instant: the last that closed before it.
-    pub async fn before(&self, time_ms: u64) -> Result<Header, PastError> {
+    pub async fn before(&self, time_ms: u64, now_ms: u64) -> Result<Header, PastError> {
         let is_before = |header: &Header| header.time_ms < time_ms;
         let mut newest = self.newest().await?;
         // No later header shows this one to be the last, so another may still be on its way.
@@ -131,7 +138,16 @@ impl Past {
             }
         }
         let found = self.last_where(0, newest, is_before).await?;
-        found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))
+        let found =
+            found.ok_or_else(|| PastError::NoSuchBatch("closed before that time".into()))?;
+        // Only the next header's time shows that it came too late, so that must be a possible one.
+        let batch = found.batch + 1;
+        if batch <= newest.batch
+            && self.header(batch).await?.header.time_ms.saturating_sub(now_ms) > MOST_SKEW_MS
+        {
+            return Err(PastError::Misdated { batch });
+        }
+        Ok(found)
     }
 
     /// The last header from `first` to `last` that `holds`, which is true up to some batch only.

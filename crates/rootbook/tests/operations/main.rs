@@ -5,6 +5,7 @@
 mod shell;
 
 mod backup;
+mod dates;
 mod rotation;
 mod site;
 mod slow_reader;

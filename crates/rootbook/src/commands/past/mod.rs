@@ -91,8 +91,10 @@ impl BatchFlags {
             (Some(batch), ..) => past.header(batch).await?.header,
             (_, Some(id), _) => past.with_id(id).await?,
             (.., Some(at)) => {
-                ensure!(*at <= Timestamp::now(), "--at: {at} is still to come");
-                past.before(at.as_millisecond().max(0) as u64).await?
+                let now = Timestamp::now();
+                ensure!(*at <= now, "--at: {at} is still to come");
+                let [at_ms, now_ms] = [*at, now].map(|time| time.as_millisecond().max(0) as u64);
+                past.before(at_ms, now_ms).await?
             }
             _ => past.newest().await?,
         })
