@@ -86,7 +86,7 @@ paths:
         does not mean saved: only the body does. A refusal says that this attempt is in no log, and
         nothing about earlier ones.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time"]
       requestBody:
         required: true
         description: The request of `docs/ledger-api.md`.
@@ -379,6 +379,11 @@ components:
         that batch halts, and answers 503, where it would otherwise sign a second history. A value that
         the ledger did not sign is ignored.
       schema: {$ref: "#/components/schemas/SignedHeader"}
+    Time:
+      name: rootbook-time
+      in: header
+      description: Your clock, in milliseconds since 1970. It dates the batch if the ledger's clocks are over 5 s ahead of it.
+      schema: {type: integer, minimum: 0}
 
   responses:
     Answer:
@@ -524,7 +529,7 @@ components:
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
-        relayed: {type: boolean, description: Whether it knows that a relay has followed this ledger.}
+        relayed: {type: boolean, description: Whether it knows that a relay or a proof server has followed this ledger.}
         sent_bytes: {$ref: "#/components/schemas/Count", description: "To other members, since it started."}
         timings:
           type: array

@@ -70,6 +70,24 @@ kept the time, and a doubt about which came first was settled in the submit's fa
 node notes when a fence takes effect, a fence from a checkpoint counts as brand new, and a doubt rejects.
 `outcome` waits one round trip before it returns, so that an immediate fresh submit is not in doubt.
 
+### Dating a fence
+
+Erring low made [fresh submits `fenced`](outside-check.md#what-it-found) after a change of leader. There were four causes, and a
+test for each failed first:
+
+| Cause | Now |
+|---|---|
+| A plain rejection's fence had no time, so it was dated by the node's start, as if `outcome` had raised it. | A fence records whether `outcome` was asked. Only then has it an age. |
+| A node dated a fence when it saw the seal committed, which after a restart or a lost message is long after the answer. | It dates it when it reads the motion. That is after the question, and on a majority before the answer. A leader of a later term takes the earliest date that any peer has. |
+| Only 256 dates were kept, and losing one made the fence look new. | Dates go by log index, twice as many as there can be fences. |
+| A deposed leader could give a ticket older than a rejection that another process had got from its successor. | It first asks a majority, unless one has answered a heartbeat within the election time-out. |
+
+No verdict changed, so a rolling upgrade agrees throughout. A checkpoint that lacks the new fields is read as if everything was asked.
+
+Logging the fence's wall time would survive a restart of every node, but a clock that steps ahead would then let an ended submit
+through. So one case stays: `outcome` was asked for that id, and every node that saw it restarts while the next submit waits.
+Asking a majority for every ticket would have cost each batch a round trip.
+
 ## Whether the tests bite
 
 Four bugs were planted in turn. Sealing the first verdict heard failed 3 tests, ignoring fences 8, and keeping

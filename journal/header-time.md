@@ -23,7 +23,7 @@ None was timed. The chosen one costs each ledger node one small call a second to
 | Refuse batches while clocks disagree. | A broken time server would stop the exchange. |
 | Doubt a step against the monotonic clock, alone. | A node that starts during the jump believes it. |
 | The median of the ledger nodes' clocks, alone. | They often share a time server, and the test moved all five. |
-| **Both of the last two.** | Clocks that are all ahead for over 10 minutes, or at a start, still get through. |
+| **Both of the last two.** | Clocks that are all ahead for over 10 minutes, or at a start, still get through, until [others' clocks](#clocks-outside-the-ledger) were added. |
 
 ## What shaped it
 
@@ -32,3 +32,23 @@ next good reading. One that is too late stays. So every tie goes to the earlier 
 
 The first sketch kept to the monotonic clock whenever the wall clock was in doubt. That is worse than no guard for a node
 that starts during a jump ahead: it would distrust the correction, and stamp tomorrow for ten minutes.
+
+## Clocks outside the ledger
+
+No rule among the ledger nodes can help when all of them start a day ahead. So the exchange sends its clock with each submit, and
+each ledger node asks the relays and proof servers for theirs once a second. The leader takes the exchange's time, or the time that more
+than half of those followers have not passed, if it is over 5 s earlier than the ledger's. The followers cover clients that send no time.
+
+The slow laptop was the objection. A ledger that starts ahead and an exchange that is slow look the same, but for one thing: the
+previous header. A clock that shows a time before it is ignored. So a slow machine can misdate a batch by no more than the pause
+before it and 5 s, and under steady load not at all. One that drifts slowly is followed, and the leader logs that with each batch.
+
+| Set aside | Why |
+|---|---|
+| The median of ledger, exchange and followers | Followers probably share the ledger's time server, and would outvote a right exchange for good. Being early ends with the fault. |
+| Also give way to a later clock | One machine that is ahead would then freeze every header. |
+| Cap each header at the previous one plus a limit | An idle day is honest, and the next batches would be dated too early. |
+
+A header that is misdated all the same cannot be mended, since the released rules forbid the time to fall. `--at` trusted the next
+header's time to show that its answer was the last batch. It now refuses while that time is over a minute in the caller's future.
+Once the true time has passed it, nothing shows the error.

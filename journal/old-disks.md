@@ -74,3 +74,38 @@ and calls the roll. There is no separate repair code. The cost: with three voter
   the last id that the files speak of, and it is forgotten once the node has rejoined.
 - `raft-log.md` has a bug that made a roll call's answer too low for a moment.
 - With both fixed, seeds 0 to 2,999 pass: 60 faults and repairs each, half on three voters and half on five.
+
+## A majority of old disks
+
+The roll call cannot see these, so the ledger [waits for a witness](backup.md#rolled-back-disks). Any one would do, and that left
+four ways to a second header. Each test failed on 0.2.0.
+
+| Way | Now |
+|---|---|
+| An emptied relay joined at the old disks' newest header, and showed it back. | Until it is vouched for, a node gives followers no feed. A relay takes no header from a command. |
+| A lagging relay answered first, and a proof server or auditor with a later header had not spoken yet. | Proof servers are asked too. The node decides no sooner than a second after the last follower first answered, which is when auditors reach a relay. |
+| A lagging follower was the only one up. | It counts only once every relay and proof server has answered. |
+| A ledger node that was cut off stayed up, and vouched for the two that came back old. | It takes a majority of peers. A node that is not vouched for reports no verdicts, so the one that stayed up can lead but not seal. |
+
+| Set aside | Why |
+|---|---|
+| Wait for every follower, always | One dead machine, or one of 30 outside auditors, would hang every restart. |
+| Demand the very newest header | After a power cut nobody may have it: a seal can commit after the restart. The mark is the newest batch in the node's archive at its start, if that is within the four that can be in flight. |
+| Go on after some time without a witness | That is the old fault, later. |
+| Have each node remember whom it has taught | A relay learns from one node and shows another, or the same one after its next start. Showing nothing needs no memory. |
+| Check for a vouched majority once a term | A paused leader can keep its term while the others are rolled back into it. Verdicts are counted for every seal anyway. |
+
+Holding back verdicts made a new way to hang, found by reading. A client that shows its header only to the leader vouched for
+that node alone. So nodes pass on what witnesses have shown them since the asking node started.
+
+The cost: a restart of most ledger nodes takes a second or so of listening, which runs beside the election and the rebuilding of
+the tree. Followers that are behind get nothing from the ledger meanwhile. [What is left](../docs/guarantees.md#when-most-disks-are-old)
+cannot be told from an honest restart by anybody who can be reached.
+
+## A replacement with `genesis.json`
+
+A folder from `init --no-data` refused to start, so that a new cluster would not come up empty. On a replacement machine that
+[cost 241 s of roots](torture.md#on-separate-machines), and the advice was worse than the wait: `genesis` there makes the oldest
+possible disk, which unlike an empty one cannot be seen to be old. The node now asks its peers. If one is past batch 0, or a majority
+of the voters has data, it removes the file and starts empty. One peer at batch 0 is not enough, since two such nodes of three would
+then wait for an operator with no way left to make their genesis.

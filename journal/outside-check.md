@@ -57,5 +57,6 @@ side, and a new submit works, so [the manual](../docs/ledger-api.md#outcomes) wa
 Both runs were judged by the rule that forbids it, and passed. `FalseReason` now allows just that case: ticket 0, an
 earlier rejection of the id, and a term later than any that the client knew when it began. That also admits an
 election which ended before the submit began, since a client cannot see when one ends.
+[The ledger was fixed later](commit-protocol.md#dating-a-fence), and the rule now needs an earlier `outcome`.
 
 **A bug of the recorder's own.** It started a second submitter before the killed one had gone. The spool rightly refused.

@@ -108,7 +108,7 @@ seeds fixed beforehand. Old, empty and damaged ledger disks were confined to two
 It found one fault, in a message. The replacement ledger machine got its folder as `init --no-data` had written it, so it
 refused to start and told the operator to run `genesis`. Nobody was watching, and two minutes later the power was cut
 everywhere. The other four then waited for it, as the roll call must, and no root came for 241 s. Removing `genesis.json`
-by hand let it join empty, and the message now says so. That intervention is part of this run. It also showed the rule at
+by hand let it join empty. A node now [does that itself](old-disks.md#a-replacement-with-genesisjson). That intervention is part of this run. It also showed the rule at
 its limit: by then a second ledger disk had been wiped, and three good disks of five brought both back.
 
 A wrong guess: that proof servers catching up for half of the one-machine run meant a flaw in the design. With machines of
