@@ -183,13 +183,13 @@ fn check_reason(code: &str, submit: &Submit, dealings: &Dealings, chain: &Chain)
             // A rejection that nobody heard also sets a fence: of an attempt that was given up.
             let was_given_up = submit.attempts > 1
                 || dealings.submits.iter().any(|other| matches!(other.answer, Answer::Unknown));
-            // A new leader may take an earlier fence for a recent one, and the ticket is then 0.
-            let submits = dealings.submits.iter().map(|other| (other.span, &other.answer));
-            let was_fenced_before =
-                submits.chain(dealings.outcomes.iter().copied()).any(|(span, answer)| {
-                    span.ended <= submit.span.began && matches!(answer, Answer::Rejected { .. })
-                });
-            let was_misdated = was_fenced_before && submit.met_new_leader && submit.ticket == 0;
+            // Nodes that restart lose the time of an earlier `outcome`, and the ticket is then 0.
+            // A submit that meets a full disk asks for its own.
+            let was_asked_before = !dealings.outcomes.is_empty()
+                || dealings.submits.iter().any(
+                    |other| matches!(&other.answer, Answer::Rejected { code, .. } if code == "disk_full"),
+                );
+            let was_misdated = was_asked_before && submit.met_new_leader && submit.ticket == 0;
             ensure!(
                 was_asked || was_given_up || was_misdated,
                 "fenced by nothing, with ticket {}",

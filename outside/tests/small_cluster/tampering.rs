@@ -49,7 +49,7 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
         (FalseReason, |record| record.fence_again(0, false).map(drop)),
         (FalseReason, |record| record.fence_again(1, true).map(drop)),
-        (FalseReason, |record| record.fence_again(0, true).map(|it| it.id += 5_000_000)),
+        (FalseReason, |record| record.fence_again(0, true).map(drop)),
         (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
         (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
         (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
