@@ -85,9 +85,8 @@ a header, which it records on its disk, or [a peer says the same](assumptions.md
 
 ## What is left
 
-- The one witness may be behind too: a lagging or emptied relay, a `seen` restored with the same machine image, or a
-  lagging ledger node that stayed up while the others were rolled back.
-- A rollback to batch 0, or to before any relay had followed, looks like a first start. With no relay, nobody is awaited.
+- One witness was too few, and [the rule has changed](old-disks.md#a-majority-of-old-disks). Every witness within reach may still be old.
+- A rollback to batch 0, or to before any relay or proof server had followed, looks like a first start.
 - A header that only lost disks held gets a twin. Nobody outside saw the first.
 - An old ledger that reaches no relay, fed by an old copy of the exchange's key, can sign. No follower accepts it.
 - A seal that only lost disks voided is applied, though the exchange may have been told "rejected".

@@ -73,7 +73,7 @@ node notes when a fence takes effect, a fence from a checkpoint counts as brand 
 ### Dating a fence
 
 Erring low made [fresh submits `fenced`](outside-check.md#what-it-found) after a change of leader. There were four causes, and a
-test for each failed first:
+test for each fails without its fix:
 
 | Cause | Now |
 |---|---|

@@ -78,7 +78,7 @@ and calls the roll. There is no separate repair code. The cost: with three voter
 ## A majority of old disks
 
 The roll call cannot see these, so the ledger [waits for a witness](backup.md#rolled-back-disks). Any one would do, and that left
-four ways to a second header. Each test failed on 0.2.0.
+four ways to a second header. The tests of the first three fail on 0.2.0, and that of the last with its fix taken out.
 
 | Way | Now |
 |---|---|
