@@ -63,6 +63,6 @@ pub use members::make_auditor;
 pub use node::Node;
 pub use open_auditor::OpenAuditor;
 pub use plan::Plan;
-pub use process::{raise_file_limit, seal_if_undumpable, stop_signal};
+pub use process::{raise_file_limit, stop_signal};
 pub use supervisor::Supervisor;
 pub use vitals::plain_port;

@@ -54,16 +54,6 @@ pub fn raise_file_limit() {
     let _closed_at_once = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
-/// Where core dumps are forbidden, as by the systemd units, keeps other processes of the same user
-/// out of this one too. Through `/proc` they could read its memory, and the files that only it sees.
-pub fn seal_if_undumpable() {
-    #[cfg(target_os = "linux")]
-    if getrlimit(Resource::Core).maximum == Some(0) {
-        use rustix::process::{DumpableBehavior, set_dumpable_behavior};
-        let _best_effort = set_dumpable_behavior(DumpableBehavior::NotDumpable);
-    }
-}
-
 /// How many users may connect and still leave the node the descriptors that it needs.
 pub(crate) fn room_for_users() -> usize {
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

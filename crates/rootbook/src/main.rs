@@ -51,7 +51,6 @@ fn main() -> ExitCode {
     };
     privacy::forbid_core_dumps();
     rootbook_cluster::raise_file_limit();
-    rootbook_cluster::seal_if_undumpable();
     let output = Output { json };
     command.run(output).unwrap_or_else(|error| {
         output.fail(&error);

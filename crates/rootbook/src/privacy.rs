@@ -11,6 +11,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub fn forbid_core_dumps() {
     let limit = Rlimit { current: Some(0), ..getrlimit(Resource::Core) };
     setrlimit(Resource::Core, limit).expect("a limit can always be lowered");
+    // The systemd units allow none at all. Then other processes of the same user are shut out too,
+    // which could read this one's memory through /proc, and the files that only it sees.
+    #[cfg(target_os = "linux")]
+    if limit.maximum == Some(0) {
+        use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+        let _best_effort = set_dumpable_behavior(DumpableBehavior::NotDumpable);
+    }
 }
 
 /// Over plain HTTP, anyone on the way reads tags and balances, and can swap the page for one that
