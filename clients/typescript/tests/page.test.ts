@@ -20,6 +20,9 @@ const KIM = [
   ["ETH", "No balance"],
 ];
 
+const MANUAL = readFileSync(new URL("../../../../docs/users.md", import.meta.url), "utf8");
+const HAND_OVER = /```js\n(.*?)```/s.exec(MANUAL)?.[1] ?? "";
+
 const browser = await launchChromium();
 const cluster = new Cluster(
   [["kim", "BTC", "0.5"], ["kim", "USDT", "1250.75"], [HOSTILE, "W".repeat(20), LARGEST], ...MANY],
@@ -117,7 +120,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
 }
 
 // A browser records a link that it opens before any script runs. So the page advises pasting, which must then be safe.
-test("a pasted link's key is nowhere in the browser's profile", async () => {
+test("the key of a link that is pasted, or handed over by the exchange's site, is nowhere in the profile", async () => {
   const context = await chromium.launchPersistentContext(scratch("profile"), launchOptions());
   try {
     const page = await context.newPage();
@@ -126,6 +129,12 @@ test("a pasted link's key is nowhere in the browser's profile", async () => {
     await page.fill("#link", link);
     await page.press("#link", "Enter");
     await page.waitForSelector("#summary");
+
+    // Another origin, as the exchange's site is.
+    await page.goto(`${cluster.url.replace("127.0.0.1", "localhost")}healthz`);
+    const opened = page.waitForEvent("popup");
+    await page.evaluate(`showProof(${JSON.stringify(link)}); ${HAND_OVER}`);
+    await (await opened).waitForSelector("#summary");
   } finally {
     await context.close();
   }

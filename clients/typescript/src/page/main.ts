@@ -40,6 +40,19 @@ function takeLinkFromAddressBar(): void {
   else openLink(href);
 }
 
+/**
+ * A site that opens this page can hand it the link in a message, which no history records. It could as well have put
+ * any link in the address, so its origin is not checked. As there, only the fragment counts.
+ */
+function askOpenerForLink(): void {
+  const site = opener as Window | null;
+  if (home === null || site === null) return;
+  addEventListener("message", ({ source, data }) => {
+    if (source === site && typeof data === "string" && URL.canParse(data)) openLink(home.href + new URL(data).hash);
+  });
+  site.postMessage("rootbook: send the link", "*");
+}
+
 function onSubmit(id: string, act: () => void): void {
   byId(id, HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
@@ -91,4 +104,5 @@ addEventListener("drop", (event) => {
 byId("independence", HTMLElement).hidden = home === null;
 byId("provenance", HTMLElement).textContent = home ? `Served by ${home.host}` : "Your saved copy";
 addEventListener("hashchange", takeLinkFromAddressBar);
+if (location.hash === "") askOpenerForLink();
 takeLinkFromAddressBar();
