@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::stream;
 use rootbook_client::submit::Reason;
 use rootbook_client::submit::api::{
-    Answer, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+    Answer, KeyChange, NEXT_TICKET_HEADER, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_client::submit::request::Request;
 use rootbook_consensus::{Phase, Refused};
@@ -80,12 +80,16 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
         node.timings.reached_at(position, Stage::Arrived, arrived);
         node.timings.reached_at(position, Stage::Received, received);
     }
-    let node = node.clone();
+    let (node, position) = (node.clone(), ordered.position);
     let answer = async move {
         let answer = answer(&node, ordered.verdict().await).await;
         Ok(serde_json::to_vec(&answer)?.into())
     };
-    Ok(reply::typed(reply::JSON, Body::stream(stream::once(answer))))
+    let mut response = reply::typed(reply::JSON, Body::stream(stream::once(answer)));
+    if let Some(position) = position {
+        response.headers_mut().insert(NEXT_TICKET_HEADER, position.index.into());
+    }
+    Ok(response)
 }
 
 fn exchange_time(call: &wire::Request) -> Option<u64> {

@@ -9,6 +9,9 @@ pub const TICKET_PATH: &str = "/v1/ticket";
 pub const SUBMIT_PATH: &str = "/v1/submit";
 pub const OUTCOME_PATH: &str = "/v1/outcome";
 pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
+/// An HTTP header on a submit's answer: the ticket that will be issued once that request is decided,
+/// until another is.
+pub const NEXT_TICKET_HEADER: &str = "rootbook-next-ticket";
 /// An HTTP header with the newest signed header that the caller has seen, in hex.
 pub const SEEN_HEADER: &str = "rootbook-seen";
 /// An HTTP header on a submit, with the caller's clock in milliseconds since 1970.

@@ -5,6 +5,7 @@
 
 pub mod api;
 mod cutter;
+mod early;
 mod leader;
 mod outcome;
 pub mod request;

@@ -4,16 +4,18 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use parking_lot::Mutex;
 use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::{PublicKey, SignedHeader};
-use rootbook_wire::{Body, CallError, StatusCode, Transport};
+use rootbook_wire::{Body, Call, CallError, Peer, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::api::{Answer, KeyChange, OutcomeQuery};
 use super::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TIME_HEADER};
+use super::early::{EarlyUpload, Forecast};
 use super::leader::{Finder, Leader};
 use super::request::{After, Attempt, Request};
 use super::{Outcome, Reason, Rows};
@@ -64,6 +66,7 @@ struct Shared {
     settings: SubmitterSettings,
     clock: Arc<dyn Clock>,
     newest: Mutex<Option<Running>>,
+    forecast: Mutex<Option<Forecast>>,
 }
 
 /// A submit, as the one behind it in the pipeline sees it.
@@ -93,7 +96,8 @@ impl Submitter {
         clock: Arc<dyn Clock>,
     ) -> Self {
         let finder = Finder::new(transport, settings);
-        Self(Arc::new(Shared { finder, settings, clock, newest: Mutex::default() }))
+        let (newest, forecast) = Default::default();
+        Self(Arc::new(Shared { finder, settings, clock, newest, forecast }))
     }
 
     /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
@@ -199,7 +203,9 @@ struct Submit<'a> {
 impl Submit<'_> {
     async fn run(mut self, began: Instant) -> Outcome {
         let (shared, id) = (self.shared, self.batch.id);
-        let mut leader = shared.finder.find(id).await;
+        // In this order, so that the small call does not queue behind the large one.
+        let (mut leader, mut early) =
+            join(shared.finder.find(id), async { self.start_early() }).await;
         // Ticket 0 is older than every fence.
         let ticket =
             if self.was_overtaken(&leader, began).await { 0 } else { leader.ticket.ticket };
@@ -222,7 +228,7 @@ impl Submit<'_> {
                 }
             };
             let request = Request { id, attempt, after, rows: self.batch.rows.clone() };
-            match shared.settle(&leader, id, self.send(&leader, request)).await {
+            match shared.settle(&leader, id, self.send(&leader, request, early.take())).await {
                 Some(full @ Outcome::Rejected(Reason::DiskFull)) => match shared.fence(id).await {
                     // Saved since the leader looked. Next time it compares the rows.
                     Outcome::Saved { .. } => sleep(shared.settings.retry_pause).await,
@@ -233,6 +239,16 @@ impl Submit<'_> {
             }
             leader = shared.finder.find(id).await;
         }
+    }
+
+    /// Behind a predecessor the ticket cannot be foretold, and its round trip delays nothing.
+    fn start_early(&self) -> Option<EarlyUpload> {
+        let forecast = self.shared.forecast.lock().take();
+        let Forecast { peer, attempt } = forecast.filter(|_| self.predecessor.is_none())?;
+        let Batch { id, after, ref rows } = self.batch;
+        let after = after.map(|id| After { id, ticket: attempt.ticket });
+        let request = Request { id, attempt, after, rows: rows.clone() };
+        Some(EarlyUpload::start(&peer, &request, |body| self.call(&peer, body)))
     }
 
     /// Whether `outcome` may have said "rejected" for this id after `began`.
@@ -263,15 +279,31 @@ impl Submit<'_> {
         Turn::Now(Some(After { id: *id, ticket: ticket.unwrap_or(attempt.ticket) }))
     }
 
-    async fn send(&self, leader: &Leader, request: Request) -> Result<Answer, CallError> {
-        let call = leader.peer.post(SUBMIT_PATH, Body::joined(request.encode()));
+    fn call(&self, leader: &Peer, body: Body) -> Call {
+        let call = leader.post(SUBMIT_PATH, body);
         let call = call.header(TIME_HEADER, self.shared.clock.unix_ms().to_string());
+        call.timeout(self.shared.settings.attempt_timeout)
+    }
+
+    async fn send(
+        &self,
+        Leader { peer, .. }: &Leader,
+        request: Request,
+        early: Option<EarlyUpload>,
+    ) -> Result<Answer, CallError> {
         // The status line comes once the request is in the log, and the body once it is decided.
-        match call.timeout(self.shared.settings.attempt_timeout).send().await {
+        let sent = match early.and_then(|early| early.finish(peer, &request)) {
+            Some(finishing) => finishing.await,
+            None => self.call(peer, Body::joined(request.encode())).send().await,
+        };
+        match sent {
             Ok(reply) => {
-                self.progress
-                    .send_modify(|progress| progress.ordered_in = Some(request.attempt.term));
-                reply.json().await
+                let term = request.attempt.term;
+                self.progress.send_modify(|progress| progress.ordered_in = Some(term));
+                let forecast = Forecast::read(peer, term, &reply);
+                let answer = reply.json().await?;
+                *self.shared.forecast.lock() = forecast.filter(|_| answer != Answer::Retry);
+                Ok(answer)
             }
             Err(error) if error.status() == Some(StatusCode::INSUFFICIENT_STORAGE) => {
                 Ok(Answer::Rejected { reason: Reason::DiskFull })
