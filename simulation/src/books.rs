@@ -9,6 +9,7 @@ use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
 use rootbook_protocol::*;
 
 pub const SECRET: Secret = Secret([0x5E; 32]);
+const CHUNK_ROWS: usize = 512;
 const ACCOUNTS: usize = 12;
 const ASSETS: [&str; 4] = ["BTC", "ETH", "NEW", "NEWER"];
 /// Only the first two assets exist at genesis.
@@ -89,7 +90,11 @@ impl Batch {
             ([0, 1, 3, 10, 40][random.random_range(0..5)], random.random_bool(0.05));
         let row = |_| (random.random_range(1..ENTRIES.len()), random.random_range(amounts.clone()));
         let mut rows: Vec<_> = (0..count).map(row).collect();
-        if count > 0 {
+        // A second chunk, so that nodes can start on the first while the request is arriving.
+        if kind == Kind::Changes && random.random_bool(0.2) {
+            rows.resize(CHUNK_ROWS, (1, 0));
+        }
+        if !rows.is_empty() {
             rows.push((0, random.random_range(1..1 << 60)));
         }
         if kind == Kind::Balances {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use rootbook_host::{
-    Clock, Entropy, Host, Job, Lane, Listener, MemoryDisk, Network, Stream, Workers,
+    Clock, Entropy, Host, Job, Lane, Listener, MemoryDisk, Metrics, Network, Stream, Workers,
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use turmoil::net::{TcpListener, TcpStream};
@@ -32,6 +32,8 @@ pub struct Machine {
     pub clock_error_ms: AtomicI64,
     /// The most that a job waits before it runs. Raising it slows the disk and the processor.
     pub slowness_ms: AtomicU64,
+    /// Of each process that it has run.
+    metrics: Mutex<Vec<Metrics>>,
     random: Mutex<SmallRng>,
     record: SharedRecord,
 }
@@ -42,20 +44,30 @@ impl Machine {
             disk: Mutex::default(),
             clock_error_ms: AtomicI64::new(0),
             slowness_ms: AtomicU64::new(2),
+            metrics: Mutex::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             record,
         })
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
+        let metrics = Metrics::default();
+        self.metrics.lock().push(metrics.clone());
         Host {
             disk: Arc::new(self.disk.lock().clone()),
             network: self.clone(),
             clock: self.clone(),
             workers: self.clone(),
             entropy: self.clone(),
-            metrics: Default::default(),
+            metrics,
         }
+    }
+
+    /// A counter's total over all of its processes.
+    pub fn counted(&self, counter: &str) -> u64 {
+        let text = Metrics::encode(&Vec::from_iter(&*self.metrics.lock()));
+        let prefix = format!("rootbook_{counter}_total ");
+        text.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).sum()
     }
 
     pub fn swap_disk(&self, change: impl FnOnce(&MemoryDisk) -> MemoryDisk) {

@@ -85,6 +85,7 @@ fn search(first: u64, count: u64, jobs: NonZero<usize>, mode: Mode) -> ExitCode 
                     total.faults += tally.faults;
                     total.batches += tally.batches;
                     total.proofs += tally.proofs;
+                    total.chunks_tagged_early += tally.chunks_tagged_early;
                 }
                 Err(error) => {
                     failed.fetch_add(1, Relaxed);
@@ -94,8 +95,11 @@ fn search(first: u64, count: u64, jobs: NonZero<usize>, mode: Mode) -> ExitCode 
         }
     };
     thread::scope(|scope| (0..jobs.get()).for_each(|_| drop(scope.spawn(work))));
-    let (Tally { faults, batches, proofs, .. }, failed) = (total.into_inner(), failed.into_inner());
-    println!("{faults} faults, {batches} batches, {proofs} proofs");
+    let (Tally { faults, batches, proofs, chunks_tagged_early, .. }, failed) =
+        (total.into_inner(), failed.into_inner());
+    println!(
+        "{faults} faults, {batches} batches, {proofs} proofs, {chunks_tagged_early} chunks tagged early"
+    );
     println!("{} passed, {failed} failed", count - failed);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

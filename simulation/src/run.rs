@@ -18,6 +18,7 @@ pub struct Tally {
     pub faults: u64,
     pub batches: u64,
     pub proofs: u64,
+    pub chunks_tagged_early: u64,
     pub fingerprint: u64,
 }
 
@@ -55,5 +56,13 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
     ended.map_err(|error| anyhow!("{error}; {}", record.violations.join("; ")))?;
     check(&record, &cluster.genesis, cluster.shape.window)?;
     let (batches, proofs) = (record.head(), record.proofs.len() as u64);
-    Ok(Tally { faults: faults.count, batches, proofs, fingerprint: record.fingerprint() })
+    let chunks_tagged_early =
+        cluster.nodes.iter().map(|node| node.machine.counted("chunks_tagged_early")).sum();
+    Ok(Tally {
+        faults: faults.count,
+        batches,
+        proofs,
+        chunks_tagged_early,
+        fingerprint: record.fingerprint(),
+    })
 }
