@@ -11,4 +11,5 @@ mod disks;
 mod failover;
 mod fences;
 mod rules;
+mod uploads;
 mod wrong_nodes;

@@ -1,0 +1,80 @@
+//! Work that starts before a request is whole.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rootbook_client::submit::api::{Answer, SUBMIT_PATH};
+use rootbook_client::submit::request::Request;
+use rootbook_client::submit::{Outcome, Reason};
+use rootbook_wire::{Body, CallError};
+use tokio::time::sleep;
+
+use crate::books::{Line, changes};
+use crate::harness::Cluster;
+
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// Three chunks, which differ from one `variant` to another in the second and third.
+fn deposits(asset: &'static str, variant: i128) -> Vec<Line> {
+    (0..1100).map(|account| (account, asset, if account < 512 { 1 } else { variant })).collect()
+}
+
+/// Sends all but the last byte, and after a pause what `last` makes of that.
+async fn trickle(
+    cluster: &Cluster,
+    request: &Request,
+    last: fn(u8) -> Option<u8>,
+) -> Result<Answer, CallError> {
+    let mut front = request.encode().concat();
+    let last = Vec::from_iter(front.pop().and_then(last));
+    let after_a_pause = async {
+        sleep(PAUSE).await;
+        last
+    };
+    let parts = stream::iter([front]).chain(stream::once(after_a_pause));
+    let body = Body::stream(parts.map(|part| Ok(part.into())));
+    cluster.peer(cluster.leader().await).post(SUBMIT_PATH, body).json().await
+}
+
+async fn save_slowly(cluster: &mut Cluster, id: u64, lines: &[Line]) {
+    let request = cluster.request(id, changes(lines)).await;
+    let Ok(Answer::Saved { batch, root, .. }) = trickle(cluster, &request, Some).await else {
+        panic!("batch {id} is not saved")
+    };
+    assert_eq!(Outcome::Saved { batch, root }, cluster.book(id, lines));
+    cluster.expect_all_level().await;
+}
+
+fn tagged_early(cluster: &Cluster) -> Vec<u64> {
+    cluster.nodes().map(|node| cluster.counted(node, "chunks_tagged_early")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_tags_the_chunks_that_have_arrived() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.expect_all_level().await;
+    // The first lists a new asset, which the second must then know.
+    save_slowly(&mut cluster, 1, &deposits("ETH", 2)).await;
+    save_slowly(&mut cluster, 2, &deposits("ETH", 3)).await;
+    assert_eq!(tagged_early(&cluster), [4, 4, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_is_cut_short_or_garbled_leaves_no_trace() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.expect_all_level().await;
+    let request = cluster.request(1, changes(&deposits("BTC", 2))).await;
+    assert_eq!(trickle(&cluster, &request, |byte| Some(!byte)).await.unwrap(), Answer::Retry);
+    assert!(trickle(&cluster, &request, |_| None).await.is_err());
+    let _ = cluster.save(1, &deposits("BTC", 3)).await;
+    cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submit_that_guessed_its_ticket_meets_no_older_fence() {
+    let mut cluster = Cluster::start(3).await;
+    let _ = cluster.save(1, &deposits("BTC", 2)).await;
+    assert_eq!(cluster.desk().outcome(2).await, Outcome::Rejected(Reason::Fenced));
+    let _ = cluster.save(2, &deposits("BTC", 3)).await;
+    cluster.expect_all_level().await;
+}
