@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 use crate::addresses::parse_address;
+use crate::chain;
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
 use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
 use crate::files::{self, Readers};
@@ -189,11 +190,7 @@ impl Cluster {
 
 /// The operator may have put a certificate of their own under the same file name.
 fn has_issued(authority: &Authority, certificate_pem: &str) -> Result<bool> {
-    let issuer = |pem: &str| {
-        let (_, block) = x509_parser::pem::parse_x509_pem(pem.as_bytes())?;
-        anyhow::Ok(block.parse_x509()?.issuer().to_string())
-    };
-    Ok(issuer(certificate_pem)? == issuer(&authority.certificate_pem())?)
+    Ok(chain::first(certificate_pem)?.issuer == chain::first(&authority.certificate_pem())?.issuer)
 }
 
 fn hosts(member: &Member) -> Result<Vec<String>> {

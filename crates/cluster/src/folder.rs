@@ -10,8 +10,8 @@ use rootbook_host::Tcp;
 use rootbook_protocol::{Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
 
-use crate::fields;
 use crate::files::{self, Readers};
+use crate::{chain, fields};
 
 pub const CONFIG: &str = "node.toml";
 pub const ROSTER: &str = "roster.toml";
@@ -138,9 +138,7 @@ impl Folder {
 }
 
 fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {
-    x509_parser::pem::parse_x509_pem(certificate_pem.as_bytes()).is_ok_and(|(_, block)| {
-        block.parse_x509().is_ok_and(|it| *it.public_key().subject_public_key.data == key.public())
-    })
+    chain::first(certificate_pem).is_ok_and(|certificate| certificate.key == key.public())
 }
 
 fn signing_key_name(number: usize) -> String {

@@ -11,6 +11,7 @@
 
 // The folder's files.
 mod addresses;
+mod chain;
 mod cluster;
 mod config;
 mod fields;

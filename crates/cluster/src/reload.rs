@@ -8,12 +8,11 @@ use anyhow::{Context, Result, ensure};
 use rootbook_protocol::Trust;
 use rootbook_wire::{Exposure, NodeKey, Transport};
 use tokio::sync::watch;
-use x509_parser::pem::parse_x509_pem;
 
 use crate::cluster::EXCHANGE;
 use crate::config::Public;
 use crate::folder::{self, Folder};
-use crate::{Cluster, files};
+use crate::{Cluster, chain, files};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
 
@@ -32,9 +31,8 @@ pub async fn membership(folder: Folder, transport: Transport) {
     on_change(names.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
         let holder = |key_pem: &str| Some(roster.admit(&NodeKey::from_pem(key_pem).ok()?.public()));
-        let is_own = |key_pem: &str| {
-            holder(key_pem).flatten().is_some_and(|member| member.name == transport.name())
-        };
+        let is_own =
+            |key_pem: &str| holder(key_pem).flatten().is_some_and(|member| member.name == transport.name());
         // Credentials go first, so that whoever accepts a new key knows its authority too.
         let renewed = credentials.and_then(|new| {
             let old = in_force.as_ref().unwrap_or(&new);
@@ -98,8 +96,7 @@ pub fn public_certificate(
 
 /// Fails unless the first certificate is valid now, since every browser would refuse it.
 fn valid_until(chain_pem: &str) -> Result<String> {
-    let (_, first) = parse_x509_pem(chain_pem.as_bytes()).context("there is no certificate")?;
-    let validity = first.parse_x509()?.validity().clone();
+    let validity = chain::first(chain_pem)?.validity;
     let (from, until) = (validity.not_before, validity.not_after);
     ensure!(validity.is_valid(), "the certificate is valid only from {from} to {until}");
     Ok(until.to_string())

@@ -1,7 +1,7 @@
 //! What a node's process adds to its role's vitals: the machine's figures, and a port of their own.
 
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,12 +9,11 @@ use rootbook_host::{Clock, Counter, Gauge, Metrics, SystemClock, Tcp};
 use rootbook_wire::{Exposure, Limits, Probe, PublicServer, Refusal, Request, Vitals};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio_util::sync::CancellationToken;
-use x509_parser::pem::Pem;
 
-use crate::Cluster;
 use crate::addresses::{LOOPBACK, address, is_loopback, parse_address};
 use crate::config::{Config, Monitor};
 use crate::folder::{self, Folder};
+use crate::{Cluster, chain, files};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const CONNECTIONS: usize = 64;
@@ -117,15 +116,9 @@ impl Sampler {
             }
         }
         if let Some((path, gauge)) = &self.certificate {
-            gauge.set(expiry(path).unwrap_or(0) as f64);
+            let expiry = files::read(path).ok().and_then(|pem| chain::expiry(&pem));
+            gauge.set(expiry.unwrap_or(0) as f64);
         }
         self
     }
-}
-
-/// A chain is good until the first of its certificates runs out.
-fn expiry(chain: &Path) -> Option<i64> {
-    let text = std::fs::read(chain).ok()?;
-    let blocks = Pem::iter_from_buffer(&text).map_while(Result::ok);
-    blocks.filter_map(|pem| Some(pem.parse_x509().ok()?.validity().not_after.timestamp())).min()
 }

@@ -51,6 +51,7 @@ pub use request::{
 pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};
+pub use tls::certificates_in;
 pub use transport::Transport;
 pub use vitals::{Answering, Probe, Vitals};
 

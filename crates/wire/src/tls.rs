@@ -26,7 +26,7 @@ const SPKI_PREFIX: &[u8; 12] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x0
 pub(crate) fn mutual(
     credentials: &Credentials,
 ) -> Result<(TlsAcceptor, TlsConnector), CredentialError> {
-    let chain = certificates(&credentials.certificate_pem)?;
+    let chain = certificates_in(&credentials.certificate_pem)?;
     let key = private_key(&credentials.key_pem)?;
     let holder = KeyHolder(provider().signature_verification_algorithms);
     let mut server = server_builder()
@@ -46,7 +46,7 @@ pub(crate) fn mutual(
 pub(crate) fn public_server(chain: &str, key: &str) -> Result<TlsAcceptor, CredentialError> {
     let mut server = server_builder()
         .with_no_client_auth()
-        .with_single_cert(certificates(chain)?, private_key(key)?)
+        .with_single_cert(certificates_in(chain)?, private_key(key)?)
         .map_err(CredentialError::of("the certificate"))?;
     // Tickets cost every handshake, and in a crowd their sessions are forgotten in milliseconds.
     server.send_tls13_tickets = 0;
@@ -99,7 +99,8 @@ fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
-fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
+/// At least one, in the file's order. Keys and other text in it are passed over.
+pub fn certificates_in(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
     match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
         Ok(chain) if !chain.is_empty() => Ok(chain),
         _ => Err(CredentialError::of("a certificate file")("it holds no certificate in PEM")),
@@ -114,7 +115,7 @@ fn private_key(pem: &str) -> Result<PrivateKeyDer<'static>, CredentialError> {
 
 fn roots(pem: &str) -> Result<RootCertStore, CredentialError> {
     let mut roots = RootCertStore::empty();
-    for certificate in certificates(pem)? {
+    for certificate in certificates_in(pem)? {
         roots.add(certificate).map_err(CredentialError::of("the authority's certificate"))?;
     }
     Ok(roots)

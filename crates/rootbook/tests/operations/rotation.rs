@@ -88,14 +88,14 @@ fn a_member_whose_certificate_has_changed_and_whose_key_file_has_not_yet_still_w
 #[test]
 fn a_renewed_https_certificate_is_served_and_a_faulty_one_is_not() {
     let shell = Shell::with_cluster(SMALL);
-    let issue = |name: &str| {
+    let issue = |shell: &Shell, name: &str| {
         let authority = Authority::new(NodeKey::generate());
         let issued =
             authority.issue("proofs", &["127.0.0.1".into()], &NodeKey::generate()).unwrap();
         shell.write(&format!("{name}-ca.pem"), &issued.authority_pem);
         issued
     };
-    let (first, second) = (issue("first"), issue("second"));
+    let (first, second) = (issue(&shell, "first"), issue(&shell, "second"));
     shell.write("c/prover-1/chain.pem", first.certificate_pem);
     shell.write("c/prover-1/site-key.pem", first.key_pem);
     let with_https = "[public]\ncertificate = \"chain.pem\"\nkey = \"site-key.pem\"";
@@ -120,6 +120,14 @@ fn a_renewed_https_certificate_is_served_and_a_faulty_one_is_not() {
     shell.write("c/prover-1/site-key.pem", second.key_pem);
     eventually("the new certificate is served", || is_served("second"));
     assert!(!is_served("first"));
+
+    // Many renewal hooks write one file, with the key first. It was served at a start, and then
+    // refused as a renewal until the old certificate ran out.
+    let third = issue(shell, "third");
+    let both = format!("subject=CN = proofs\n{}{}", third.key_pem, third.certificate_pem);
+    shell.write("c/prover-1/chain.pem", &both);
+    shell.write("c/prover-1/site-key.pem", &both);
+    eventually("a certificate that follows its key is served", || is_served("third"));
 }
 
 #[test]
