@@ -30,9 +30,13 @@ pub async fn membership(folder: Folder, transport: Transport) {
     let mut in_force = folder.credentials().ok();
     on_change(names.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
+        // TOML that was cut short still parses. Ledger nodes are listed first, so a roster that
+        // reaches a proof server has all those whose majority it counts.
+        let (file, name) = (folder::ROSTER, transport.name());
+        ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
         let holder = |key_pem: &str| Some(roster.admit(&NodeKey::from_pem(key_pem).ok()?.public()));
         let is_own =
-            |key_pem: &str| holder(key_pem).flatten().is_some_and(|member| member.name == transport.name());
+            |key_pem: &str| holder(key_pem).flatten().is_some_and(|member| member.name == name);
         // Credentials go first, so that whoever accepts a new key knows its authority too.
         let renewed = credentials.and_then(|new| {
             let old = in_force.as_ref().unwrap_or(&new);

@@ -119,3 +119,21 @@ fn a_cluster_runs_on_files_with_a_byte_order_mark_and_crlf() {
     let verified = shell.run("verify receipt --trust c/trust.json --json").json(0);
     assert_eq!(verified["balance"], "0.75");
 }
+
+/// TOML has no closing mark, so half a copied roster is a valid, shorter one. A proof server that
+/// took it up counted one ledger node as a majority, and called its answers fresh.
+#[test]
+fn a_roster_that_was_cut_short_is_not_taken_up() {
+    let shell = Shell::with_cluster("--provers 1 --relays 0 --auditors 0");
+    let start = |name| shell.start(&format!("node c/{name}"));
+    let [_first, second, third, _prover] =
+        ["ledger-1", "ledger-2", "ledger-3", "prover-1"].map(start);
+    shell.wait_for_node("prover-1", "ready", Some(0));
+    let whole = shell.read("c/prover-1/roster.toml");
+    let (cut_at, _) = whole.match_indices("[[members]]").nth(1).unwrap();
+    shell.write("c/prover-1/roster.toml", &whole[..cut_at]);
+    // Files are looked at twice a second, and being ignored changes nothing to wait for.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    drop((second, third));
+    assert_eq!(shell.run("prove -c c 1001 BTC --json").json(0)["stale"], true);
+}
