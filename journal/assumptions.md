@@ -61,8 +61,51 @@ The rest were settled by reading.
 - **The public port causing unbounded reads.** Pinned proofs take one disk thread, behind their own gate.
 - **A leap hiding a bad batch from an auditor.** It leaps only over batches that it has accepted.
 
+## HTTP, TLS, mapped files and file formats
+
+A third reading, against the source of hyper 1.13.1, rustls 0.23.49, tokio-rustls 0.26.6, rcgen 0.14.12, x509-parser 0.18.1
+and `http`. There is no HTTP/2 in the build, and each call has a connection to itself, so none blocks another. Each bug
+was seen on real sockets or files before its fix, and has a test.
+
+| We assumed | In fact | Fix |
+|---|---|---|
+| A roster that parses is whole. | TOML has no closing mark. Given a copy cut after its first member, a proof server took one ledger node for a majority, and said `stale: false` with the other two dead. | A running node ignores a roster that does not list it, as a starting one does. Ledger nodes come first in the file. Demanding the exchange's entry, or as many ledger nodes as before, would have blocked a revocation by hand. |
+| `buffered` runs its futures side by side. | Only while it is polled. During each write of `rebuild --out -`, the other slices stood still until their calls timed out. With 2M entries in 32 slices and a reader that paused 11 s a slice, two runs in three failed. A single pause showed nothing, since a slice gets a second try. | Each slice is a task, and three runs in three pass. Totals, reconciling and pins share the code. |
+| Every PEM reader finds the certificate. | x509-parser takes the first block, whatever its label, and rustls skips to a certificate. A file with its key first was served at a start, and each renewal was then ignored. | rustls's reader splits every file, for all four uses. |
+| A connection that has answered can take another request. | hyper closes it if the request's body went unread, but finds that out only after writing the response. The next call then broke, with an unknown outcome. | A refusal yields once first, and hyper adds `Connection: close`. Closing after every refusal would have made an overloaded server shake hands for each. |
+| The TypeScript verifier read JSON as the other two do. | `JSON.parse` keeps the last of a repeated field, so a receipt could carry a first `balance` that nothing checked. | It counts colons against fields. |
+| A response that says nothing of caching is not cached. | A proxy may keep a 200, 404 or 410 as long as it likes, and so an old trust file or root. | `no-store` on every `GET` of the API. |
+| hyper answers `HEAD`. | It only drops the body. A health check by `HEAD` got 404. | Routed as `GET`. |
+| `Uri` refuses a bad port. | It reports no port, so `:71000` meant 80 or 443. | Refused. |
+| A URL is safe to show in an error. | A user's link, given as `--url`, has the proof key in its fragment. | The fragment is dropped first. |
+| A name's addresses can be tried in turn. | One that never answers takes the call's whole time. | The next is dialled after 100 ms. |
+| After `SIGBUS` the read is made again. | Not if no read caused it. The guard then stepped down, the runtime's handler let the signal pass, and the process ran on unguarded. | Such a signal ends the process. |
+| Any number is a usable setting. | Each of 98 settings was tried at 0 and at 2^63 - 1 on a running cluster. `canvass_ms = 0` spun a core, and a vast `retained_versions` overflowed. | Both have a range. |
+
+These held, by reading unless it says otherwise.
+
+| Suspicion | Why not |
+|---|---|
+| A submit silently sent twice | hyper never retries, and hands a request back only if it wrote none of it. Ours repeats only calls marked as harmless twice, and a submit is not. |
+| A cut body taken for whole | hyper fails a body that is short of its length or last chunk, also when its task is dropped. rustls reports a missing `close_notify`. A piece that ends cleanly but early, as at a halt, fails its count. |
+| The idle timer not starting after a slow handler | hyper polls for the next head whenever a header time-out is set. |
+| A one-way stream outliving its TLS key | rustls changes the key by itself, and its cap of 32 changes is reset by any data. |
+| Certificates running out | rcgen dates them 1975 to 4096. The public one is the operator's, and has an alert. |
+| A vanished peer holding a seat for ever, with no TCP keep-alive | The feed's streams carry heartbeats, which TCP gives up on. A Raft stream is ended by its successor. |
+| A name look-up holding up an exit | Commands and nodes leave their runtime without waiting for it. |
+| Timers firing in a burst after a pause | Every `interval` sets what a missed tick does. |
+| Mapped bytes reaching a system call, which gives `EFAULT` and no signal | What is sent or written is first read from the file. |
+| A fold writing over a file that is still mapped | The kernel grants the lease only when no mapping is left. |
+| Ids past 2^53 being rounded | The verifier and the status page both parse them exactly, and amounts are strings. |
+| Files as people save them | 272 variants of a dump in CSV and JSON Lines, a list of accounts, a receipt, the trust file, a key and `node.toml` were run. None crashed. Only two kinds changed a result unasked, both as specified: a decomposed accent is another account, and `BTC.` is another asset. |
+
 ## What is left
 
+- A caller that reads steadily but slowly is dropped as stalled, since Linux wakes a writer only when a third of the send
+  buffer is free. On loopback, 120 kB/s was cut and 200 kB/s was not. `TCP_NOTSENT_LOWAT` should lower that, and was not tried.
+- A cut `node.toml` loses its last settings without a word, and a roster cut below the node's own entry shuts out
+  the later members until it is whole. A CSV file cut inside its last amount is a valid file.
+- The client speaks only TLS 1.3, so it cannot reach a proxy that offers only 1.2.
 - An emptied relay or proof server still shows the old disks their own header.
 - `restore` reads a surviving disk's archive, not its log, which may be a moment ahead.
 - `backup --verify` and `restore` open a backup for writing, so one on read-only media must be copied first.
