@@ -1,7 +1,7 @@
 //! Finding the cosignatures that vouch for a past batch.
 //!
-//! Hubs keep cosignatures for a few minutes, and proof servers for each pinned batch. Any other
-//! batch is tied by the chain of headers to the next that has them.
+//! Hubs stream those of the last few minutes, and proof servers have them for each pinned batch. Any
+//! other batch is tied by the chain of headers to the next of those.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
