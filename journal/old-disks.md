@@ -98,6 +98,9 @@ four ways to a second header. The tests of the first three fail on 0.2.0, and th
 Holding back verdicts made a new way to hang, found by reading. A client that shows its header only to the leader vouched for
 that node alone. So nodes pass on what witnesses have shown them since the asking node started.
 
+The simulator found another, in 1 seed of 1,000 (386). Every follower had lost its disk and the exchange had no header, so an honest
+ledger waited for ever, and the followers for its feed. It now goes on once every auditor too has said that it has nothing.
+
 The cost: a restart of most ledger nodes takes a second or so of listening, which runs beside the election and the rebuilding of
 the tree. Followers that are behind get nothing from the ledger meanwhile. [What is left](../docs/guarantees.md#when-most-disks-are-old)
 cannot be told from an honest restart by anybody who can be reached.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
+use rootbook_client::status::status;
 use rootbook_feed::hub::newest_seen;
 use rootbook_feed::witness::followers;
 use rootbook_host::Lane;
@@ -30,11 +31,11 @@ pub async fn canvass(node: &Node) -> Infallible {
     node.witnesses.is_relayed.store(!matches!(mark, Ok(None)), SeqCst);
 
     let mut hearing = Hearing::new(node);
-    let mut status = node.log.status();
+    let mut log = node.log.status();
     tokio::select! {
         biased;
         // By then the roll call is over, and followers that start with the ledger are listening.
-        _ = status.wait_for(|status| status.leader.is_some()) => {}
+        _ = log.wait_for(|log| log.leader.is_some()) => {}
         never = hearing.keep_listening() => match never {},
     }
     tokio::select! {
@@ -137,11 +138,19 @@ impl<'a> Hearing<'a> {
         if !was_followed || newest == 0 || followers(&node.transport).is_empty() {
             return Ok(());
         }
-        // A witness that is behind says nothing of what came after, so it counts only if nobody is
-        // left to ask. One that is empty never does.
+        // A witness that is behind or empty says nothing of what came after. All that is left then is
+        // to make sure that nobody else has anything to say.
         let level = self.level(newest);
-        if furthest.is_none_or(|batch| batch < level && !round.silent.is_empty()) {
-            return Err(Some(doubt(level, &round.silent)));
+        let awaited = match furthest {
+            Some(batch) if batch >= level => Vec::new(),
+            None if round.silent.is_empty() => unheard_auditors(node, newest).await,
+            _ => round.silent,
+        };
+        if !awaited.is_empty() {
+            let awaited = awaited.join(" and ");
+            return Err(Some(format!(
+                "most ledger nodes have restarted, so it takes no batch until a follower or the exchange shows header {level}, or it hears from {awaited}"
+            )));
         }
         (began >= self.quiet_since + patience(node)).then_some(()).ok_or(None)
     }
@@ -192,14 +201,12 @@ async fn ask_peers(node: &Node) -> Vec<SignedHeader> {
     answers.into_iter().flatten().flatten().collect()
 }
 
-fn doubt(level: u64, silent: &[String]) -> String {
-    let awaited = if silent.is_empty() {
-        "a follower or the exchange shows a header".into()
-    } else {
-        let silent = silent.join(" and ");
-        format!("a follower or the exchange shows header {level}, or it hears from {silent}")
-    };
-    format!("most ledger nodes have restarted, so it takes no batch until {awaited}")
+/// Those that have not told a hub of late that they hold nothing after `newest`.
+async fn unheard_auditors(node: &Node, newest: u64) -> Vec<String> {
+    let members = status(&node.transport).await.nodes.into_iter();
+    let auditors = members.filter(|member| member.role.is_auditor());
+    let unheard = auditors.filter(|it| it.state == State::Down || it.batch > Some(newest));
+    unheard.map(|auditor| auditor.name).collect()
 }
 
 fn patience(node: &Node) -> Duration {

@@ -105,6 +105,21 @@ fn followers_that_are_behind_count_only_once_all_have_answered() {
     site.wait_until_level();
 }
 
+/// With nobody left who could show a header, the ledger once waited for ever.
+#[test]
+fn emptied_followers_are_awaited_to_the_last_auditor_and_no_further() {
+    let site = followed();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    FOLLOWERS.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
+    forget_seen(&site);
+    ["relay-1", "prover-1"].iter().for_each(|name| site.start(name));
+    start_at_batch_1(&site, &LEDGERS);
+    assert_signs_nothing(&site);
+
+    site.start("auditor-1");
+    site.assert_sound();
+}
+
 /// A backup read the old disks' newest header and showed it back, which once passed for a witness.
 #[test]
 fn a_command_that_reads_the_feed_is_no_witness() {
