@@ -107,8 +107,5 @@ These held, by reading unless it says otherwise.
   the later members until it is whole. A CSV file cut inside its last amount is a valid file.
 - The client speaks only TLS 1.3, so it cannot reach a proxy that offers only 1.2.
 - An emptied relay or proof server still shows the old disks their own header.
-- `restore` reads a surviving disk's archive, not its log, which may be a moment ahead.
-- `backup --verify` and `restore` open a backup for writing, so one on read-only media must be copied first.
 - In a file with tabs or bars whose every amount reads both ways, such as `1.250`, the mark is taken to be the point. That
   rule is released, and refusing would stop files that are right.
-- `pin --keep` replaces a longer order with a shorter one. It prints the new end, and there is no other way to shorten one.
