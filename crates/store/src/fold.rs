@@ -278,7 +278,9 @@ impl<R: Hashable> Fold<R> {
             return Err(self.damaged_overlay().into());
         }
         let (piece, file) = self.draft.finish()?;
-        let spare = file.swap_in()?;
+        // Random reads leave a cold file cached in small pages, which writing over it would keep,
+        // at the cost of more reads. And its freed pages are taken again at once.
+        let spare = if self.base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
         let segment = Arc::new(Segment::new(&self.shared.store, piece, self.index));
         self.shared.move_window(&mut self.shared.history.lock(), |window| {
             assert!(Arc::ptr_eq(&window.segment, &self.base), "a store has one folder");

@@ -91,6 +91,20 @@ fn a_spare_file_that_a_repair_swept_away_is_not_missed() {
     trial.assert_readable();
 }
 
+#[test]
+fn a_store_that_reads_from_disk_keeps_no_spare_file() {
+    for (memory_mib, files) in [(0, 2), (1, 1)] {
+        let (mut setup, disk) = (Setup::new(0, 4, 1), Arc::new(MemoryDisk::new()));
+        (setup.settings.memory_mib, setup.settings.fold_cycle_batches) = (memory_mib, 1);
+        let genesis = keys(&mut rng(1), 20_000).into_iter().map(|key| BlindRecord::new(key, 1));
+        let mut rig = Rig::on(disk.clone(), &setup, genesis);
+        rig.fold_step();
+        rig.commit([]);
+        rig.fold_step();
+        assert_eq!((rig.readers()[0].segment_batch(), disk.list().unwrap().len()), (1, files));
+    }
+}
+
 #[cfg(target_os = "linux")]
 mod on_real_files {
     use std::collections::BTreeSet;
