@@ -6,6 +6,7 @@
 //!
 //! Whatever grows with the dump or its differences lies in nameless files.
 
+mod by_line;
 mod compare;
 mod naming;
 mod source;
@@ -151,14 +152,10 @@ impl Reconciled {
 
         let assets = self.rebuild.assets().clone();
         let name = move || {
-            let findings = Findings::new(&self.scratch, assets).and_then(|mut findings| {
-                for (_, comparison) in compared {
-                    findings.add(comparison.finish()?)?;
-                }
-                Ok(findings)
-            });
-            let findings =
-                findings.with_context(|| format!("cannot write in {}", self.scratch.display()))?;
+            let mut findings = Findings::new(&self.scratch, assets);
+            (compared.into_iter())
+                .try_for_each(|(_, comparison)| findings.add(comparison.finish()?))
+                .with_context(|| format!("cannot write in {}", self.scratch.display()))?;
             let mut take = |difference| take(&mut state, difference);
             findings.name(&self.dump, other_accounts, &self.secret, &mut take)?;
             self.dump.check_unchanged().map(|()| state)

@@ -1,10 +1,8 @@
 //! From differences by tag to differences by account.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io;
 use std::ops::ControlFlow;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,12 +13,11 @@ use rootbook_client::submit::Row;
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Account, Amount, Asset, AssetList, OpenRecord, Secret};
 
+use super::by_line::ByLine;
 use super::compare::NO_LINE;
 use super::tape::{Recorder, Tape};
 use super::{Difference, DumpFile};
 
-/// A flag, then the ledger's amount.
-const SLOT_BYTES: usize = 1 + size_of::<u128>();
 /// Accounts are sought for this many entries, which bounds the memory.
 const MOST_SOUGHT: usize = 1_000_000;
 /// And in this many assets. Every account is tried with each, so this bounds the time.
@@ -30,10 +27,7 @@ const TAGS_AT_ONCE: usize = 1024;
 type Take<'a> = &'a mut dyn FnMut(Difference) -> Result<()>;
 
 pub struct Findings {
-    /// A sparse file with a slot for each line, which puts any number of differences in the dump's
-    /// order without a sort.
-    by_line: File,
-    lined: u64,
+    by_line: ByLine,
     sought: HashMap<rootbook_protocol::Path, OpenRecord>,
     sought_assets: BTreeSet<Asset>,
     /// Missing from the dump, and past the limits of the search.
@@ -42,25 +36,21 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub fn new(scratch: &Path, assets: Arc<AssetList>) -> io::Result<Self> {
-        Ok(Self {
-            by_line: tempfile::tempfile_in(scratch)?,
-            lined: 0,
+    pub fn new(scratch: &Path, assets: Arc<AssetList>) -> Self {
+        Self {
+            by_line: ByLine::new(scratch),
             sought: HashMap::new(),
             sought_assets: BTreeSet::new(),
             unsought: Recorder::new(scratch),
             assets,
-        })
+        }
     }
 
     pub fn add(&mut self, found: Tape) -> io::Result<()> {
         let mut found = found.play();
         while let Some(entry) = found.next()? {
             if entry.line != NO_LINE {
-                let mut slot = [1; SLOT_BYTES];
-                slot[1..].copy_from_slice(&entry.record.amount.0.to_le_bytes());
-                self.by_line.write_all_at(&slot, entry.line * SLOT_BYTES as u64)?;
-                self.lined += 1;
+                self.by_line.push(entry)?;
             } else if !self.seek(entry.record) {
                 self.unsought.push(entry)?;
             }
@@ -105,27 +95,21 @@ impl Findings {
         Ok(())
     }
 
-    fn name_by_line(&self, dump: &DumpFile, take: Take) -> Result<()> {
-        let (mut slots, mut next_line, mut left) = (BufReader::new(&self.by_line), 0, self.lined);
+    fn name_by_line(&mut self, dump: &DumpFile, take: Take) -> Result<()> {
+        if self.by_line.is_empty() {
+            return Ok(());
+        }
         // Says whether any are left.
         let mut name = |line: u64, row: Row| {
-            let mut slot = [0; SLOT_BYTES];
-            slots.seek_relative((line - next_line) as i64 * SLOT_BYTES as i64)?;
-            slots.read_exact(&mut slot)?;
-            next_line = line + 1;
-            if let [1, amount @ ..] = slot {
+            if let Some(ledger) = self.by_line.take(line)? {
                 let (account, asset, dump) = (row.account.parse()?, row.asset, Amount(row.amount));
-                take(match Amount(u128::from_le_bytes(amount)) {
+                take(match ledger {
                     Amount::ZERO => Difference::MissingFromLedger { line, account, asset, dump },
                     ledger => Difference::WrongBalance { line, account, asset, dump, ledger },
                 })?;
-                left -= 1;
             }
-            anyhow::Ok(left > 0)
+            anyhow::Ok(!self.by_line.is_empty())
         };
-        if self.lined == 0 {
-            return Ok(());
-        }
         let ended = scan(dump.read()?, |line, row| match name(line, row) {
             Ok(true) => ControlFlow::Continue(()),
             ended => ControlFlow::Break(ended.map(drop)),
