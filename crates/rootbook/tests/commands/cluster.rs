@@ -190,4 +190,12 @@ fn a_batch_as_a_spreadsheet_saves_it_is_the_same_batch() {
                  eth;new;kim;1E-8\r\n;;;\r\nUSDT;;1001;(1.200,25)\r\n";
     // A saved id is `saved` again only with the very same rows.
     assert_eq!(shell.pipe(saved, "submit -c c - --id 1 --json").json(0), clean);
+    let lines = r#"{"account": "1001", "asset": "USDT", "change": "-1200.25"}
+                   {"change": "1E-8", "asset": "eth", "account": "kim"}"#;
+    shell.write("batch.jsonl", lines);
+    assert_eq!(shell.run("submit -c c batch.jsonl --id 1 --json").json(0), clean);
+    assert_eq!(shell.pipe(lines, "submit -c c - --id 1 --json").json(0), clean);
+    let ambiguous =
+        shell.pipe("account;asset;change\nkim;ETH;1,200\n", "submit -c c - --id 2 --json");
+    assert!(ambiguous.json(1)["reason"].as_str().unwrap().contains("line 2"));
 }

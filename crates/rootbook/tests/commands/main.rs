@@ -13,6 +13,7 @@ mod past;
 mod ranges;
 mod reconcile;
 mod released;
+mod retention;
 mod rollback;
 mod shell;
 mod signing_key;
