@@ -101,8 +101,9 @@ that node alone. So nodes pass on what witnesses have shown them since the askin
 The simulator found another, in 1 seed of 1,000 (386). Every follower had lost its disk and the exchange had no header, so an honest
 ledger waited for ever, and the followers for its feed. It now goes on once every auditor too has said that it has nothing.
 
-The cost: a restart of most ledger nodes takes a second or so of listening, which runs beside the election and the rebuilding of
-the tree. Followers that are behind get nothing from the ledger meanwhile. [What is left](../docs/guarantees.md#when-most-disks-are-old)
+The cost is the listening. From `up` on a ledger of one entry to its next saved batch took 0.29 to 0.35 s with 0.2.0, and 1.3 to 1.6 s
+with this rule in a development build: five restarts each, on a shared 32-core machine at a load average of 80. The listening runs
+beside the election and the rebuilding of the tree. Followers that are behind get nothing from the ledger meanwhile. [What is left](../docs/guarantees.md#when-most-disks-are-old)
 cannot be told from an honest restart by anybody who can be reached.
 
 ## A replacement with `genesis.json`
