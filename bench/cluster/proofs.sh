@@ -8,7 +8,7 @@
 . "$(dirname "$0")/rig.sh"
 
 seconds=${SECONDS_EACH:-8}
-[ $# -gt 0 ] || set -- "--proof-rate 20000" "--flat-out --connections 1024" \
+[ $# -gt 0 ] || set -- "--proof-rate 20000" "--flat-out --connections 2400" \
     "--flat-out --connections 12000"
 
 found --provers 1 --relays 1 --auditors 1

@@ -24,10 +24,24 @@ impl Network for TcpOnLoops {
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
         Box::pin(async move {
             let listener = bind(address).await?;
+            limit_unsent(&listener)?;
             let loops = (0..self.0.max(1)).map(|_| Loop::start()).collect::<io::Result<_>>()?;
             Ok(Box::new(Dealer { listener, loops }) as Box<dyn Listener>)
         })
     }
+}
+
+/// The kernel takes megabytes for a caller who reads nothing, and keeps them for minutes after we
+/// have closed the connection and stopped counting it. Accepted sockets inherit this limit.
+#[cfg(target_os = "linux")]
+fn limit_unsent(listener: &TcpListener) -> io::Result<()> {
+    const UNSENT_BYTES: u32 = 32 * 1024;
+    socket2::SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn limit_unsent(_: &TcpListener) -> io::Result<()> {
+    Ok(())
 }
 
 /// Its thread ends when this is dropped, and every task on it.
@@ -99,5 +113,20 @@ mod tests {
             let (byte, thread) = served.await.unwrap();
             assert!(byte == 7 && threads.insert(thread));
         }
+    }
+
+    /// Each caller who stopped reading once left 2 MB in the kernel for five minutes.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn the_kernel_takes_little_for_a_caller_who_reads_nothing() {
+        let listener = TcpOnLoops(1).listen("127.0.0.1:0").await.unwrap();
+        let _deaf = Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
+        let (mut stream, _) = listener.accept_placed().await.unwrap();
+        let (chunk, pause) = ([0; 4096], std::time::Duration::from_millis(200));
+        let mut taken = stream.write(&chunk).await.unwrap();
+        while let Ok(written) = tokio::time::timeout(pause, stream.write(&chunk)).await {
+            taken += written.unwrap();
+        }
+        assert!(taken < 1 << 20, "{taken}");
     }
 }
