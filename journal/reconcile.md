@@ -26,8 +26,10 @@ to a file.
 
 Differences come out in path order and are wanted in line order. Holding them in memory fails in just the case that
 matters, a dump of the wrong batch or with the wrong scale, where nearly every row differs. A second external sort
-would do, but a sparse file with a 17-byte slot for each line does the same in a few lines, and costs nothing for
-lines that agree.
+would do. We first used a sparse file with a 17-byte slot for each line, which was shorter, but cost a system call for
+each difference: 9.5 s for 5 million, against 0.4 s for a dump that agrees. Now differences are dealt into spans of
+2 million lines, and each span is sorted in memory as the dump reaches it. That took 5.6 s (one run of each, on a
+shared machine). The rows are still named and printed on one core.
 
 An entry that the dump lacks has no line. Its asset is known, though, so trying each of the dump's accounts with each
 such asset finds it whenever the account has any other row. That covers a dropped row and a balance wrongly dumped as

@@ -27,7 +27,7 @@ The spec's rules on encodings, small order and `S` need no curve arithmetic: a p
 its `y` is one of five numbers. They are settled on the bytes, for both runners. Only the equation goes to the
 browser, and the page first tries two vectors on it, one of them true only with the cofactor. A browser that
 accepts that one is told that it cannot check. Chromium 156 agrees with all 301 signature, proof and receipt
-vectors. No other browser was run.
+vectors, and Firefox ESR 153 with all 302 that there were by then.
 
 ## The key
 
@@ -36,6 +36,10 @@ passed. Then we searched a real profile folder for the key. It was in `History`,
 database, because the browser records an address before any script runs. A page cannot delete that. A link pasted
 into the page is in no file of the profile, which a test now checks. The page and the manual say both things. A link
 whose key expires would close the gap, but a proof key is for ever.
+
+Firefox keeps the opened link too, in `places.sqlite`. So the key must not be in an address at all. The exchange's site
+can now open the bare page and post it the link. In both browsers the key was then in no file of the profile. The
+Chromium test runs the manual's own snippet. A link in an email still has the gap.
 
 Links often name assets that the user does not hold. A receipt for the whole answer would then nearly always carry
 the proof key, and users would learn to ignore the warning. So "Save receipt" cuts the checked proof down to the
@@ -50,6 +54,13 @@ once the batch left the window, 50 s later.
 - `stale` is unsigned, so a server could replay an old cosigned batch as current. The signed time is held against the
   device's clock too.
 - The server's wait for cosigners knows nothing of groups, so the page asks again until its own rules are met.
+
+## Firefox
+
+Firefox ESR 153 was driven once, over WebDriver BiDi, on a running cluster: links with 1 to 1,000 assets, the longest
+account and amount, a link cut short, all three downloads, and the saved page with a trust file, a receipt and a pasted
+link. Screenshots at 320, 390 and 1,200 pixels, light and dark, showed nothing to mend. Playwright cannot drive a stock
+Firefox, so the committed tests stay with Chromium.
 
 ## Found on the way
 
