@@ -77,7 +77,7 @@ batches of 1,000 rows in 20 s, all published. One run each, on 16 threads at a l
 Proofs cost a ledger node about 0.02 of a core more here, and a paused auditor nothing. Memory rose as much with no trouble as
 with any. But starved servers hold few rounds, so this is a floor: [freshness](freshness.md) has the cost on a
 quieter machine. The two rows with no trouble differ by as much as any trouble does, so the times show only that roots went
-on. Whether a flood delays one by a few milliseconds needs quiet machines, and is still not measured.
+on. Whether a flood delays one by a few milliseconds needs quiet machines, and was [measured later](proof-speed.md#a-true-overload).
 
 ## Fuzzing
 

@@ -75,7 +75,7 @@ slow ones and 32.3 with no proofs, while a ledger node used 0.74, 0.59 and 0.49 
 **200,000 a second is missed,** at 145,000. I expected a runtime for each core to be the cure. But a saturated server with one
 thread spent 57 µs a proof and one with three 63 (on a busy Zen 5), so it was not built. The kernel has 30%, the
 allocator 7%, hashing about 11% and the walk 6%. A new TLS connection costs about 390 µs in all; session tickets were turned
-off, with no gain measured.
+off, with no gain measured. A loop for each core [paid later](proof-speed.md), together with answering requests in groups.
 
 ## The whole path to a far cosignature
 

@@ -1,0 +1,102 @@
+# Proofs a second
+
+One server of 8 cores should answer 200,000 a second. It now answers about 165,000 on Zen 3, up from 123,000 by the same
+method. **The target is still missed.**
+
+## A generator that can saturate
+
+An open loop past the server's limit measures mostly its own backlog. `--flat-out` has each connection ask again when it has
+its answer, so the rate is the server's. Every answer is still checked, through the client library, and a proof costs the
+generator about as much as the server. I did not write a leaner client. It takes many connections: with 1,024, the server's
+cores were idle 7 to 9% of the time, and with 2,400 about 1%.
+
+## Where the time went
+
+The profile was flat, as [before](tails.md#what-a-proof-server-spends). The clue was that a proof cost 48 µs on one core, 55 on
+four and 63 on six. So before building anything, I ran six servers of one core against one server of six, in turn: 134,000,
+133,000 and 143,000 a second against 116,000, 110,000 and 117,000. An earlier look, at one thread against three, had made a
+runtime for each core seem not worth building.
+
+| Change | Why |
+|---|---|
+| An event loop for each core, on the users' port (`host/src/loops.rs`) | A connection, its socket and its allocations stay in one cache. Replay no longer queues behind users. |
+| Parties (`prover/src/party.rs`) | The requests that a thread reads together share one wait for a round, so the round wakes one task there. |
+| Scouting (`store/src/scout.rs`) | A party's walks take their steps in turn, so their cache misses overlap. |
+| Climbing (`prover/src/climb.rs`) | The check before sending is a chain of some 25 hashes. A party's chains share the lanes. |
+| `rounds.busy_per_s` | Rounds no longer wait behind users, so at saturation they ran more often than anybody gained by. |
+
+The check is still the user's verifier on the encoded proof. It borrows a hash only when both children are the bytes that it has
+just read, so a wrong climb cannot pass a wrong proof. Checking the walk alone would be cheaper, but would no longer check what is sent.
+
+One build had a switch for each. These are microseconds a proof in two runs of 2 s, on 5 cores of a Zen 5 whose other cores were busy:
+
+| Variant | µs |
+|---|---|
+| Neither loops nor parties | 50, 49 |
+| Parties alone | 49, 59 |
+| Loops alone | 48, 50 |
+| Both | 45, 40 |
+| Both, without scouting | 41, 36 |
+| **Both, at 1,000 rounds a second** | 40, 29 |
+| That, with the loops pinned | 37, 30 |
+| That, with the kernel's usual turns | 35, 32 |
+
+The noise is as large as most of the differences. It shows that neither loops nor parties pay alone, and no more. **Scouting is not
+shown to pay end to end.** It stays because the walk's share of the profile fell from 5.4% to 3.2% at 10 million entries, and larger trees miss
+more. Pinning the loops gave 166,000, 167,000 and 188,000 on the quiet machine, against 173,000, 163,000 and 162,000 just before. That
+is within the spread, and a pinned loop cannot leave a core that hashing has taken, so they are not pinned.
+
+## On a quiet machine
+
+`bench/cluster/proofs.sh`, on 32 Zen 3 cores, with 20 million entries and 50,000 changes every 500 ms. Old (`f93fc0f`) and new ran in turn,
+6 s for each load, with one generator for both. New is `6c53f6a`, or `1efd710` in rows marked *. No answer was wrong, stale or failed.
+
+| | Old | New |
+|---|---|---|
+| Thousands a second, 2,400 connections | 121, 131, 123 | 150, 164, 171 |
+| µs a proof, with replay and rounds | 64, 59, 63 | 52, 48, 46 |
+| Thousands a second, 1,024 connections * | 133, 120, 120 | 156, 146, 152 |
+| At 20,000 a second, p99 in ms | 5.9, 4.3, 5.4 | 3.9, 4.6, 3.8 |
+| The same * | 4.0, 4.4, 4.1 | 3.6, **7.3**, 4.0 |
+| µs a proof at that rate | 132, 119, 126 | **165, 152, 165** |
+| Thousands of new TLS connections a second, at most | 20, 23, 21 | 22, 22, 23 |
+| At 5,000 of them a second, p99 in ms | 62, 35, 103 | 122, 81, 46 |
+
+**A lightly loaded server costs more than it did:** 3.2 cores at 20,000 a second, up from 2.5. I take that to be the threads that each round
+now wakes, and did not profile it. The 145,000 measured earlier came from an open loop, and is not comparable with the first row.
+
+Of the saturated server's time, the kernel has about 35%. Some 9 of those points are in the unlock that follows a wake-up, which I take to be
+the cost of waking the generator's idle cores over loopback. Hashing has 8%, freshness rounds and the feed 4%, and no other function over
+2.5%. So 200,000 on this processor needs many small gains, or several requests in each system call, which HTTP/1.1 without
+pipelining does not allow. Servers that hold a key range use the loops but no parties, and were not timed.
+
+## A true overload
+
+12,000 connections, each asking again at once, are more than the 8,192 requests that a server admits. From the runs marked *:
+
+| | Old | New |
+|---|---|---|
+| Thousands answered a second | 70, 76, 76 | 115, 131, 128 |
+| Thousands refused in 6 s | 330, 364, 368 | 97, 73, 80 |
+| A root, p50 in ms, at 20,000 proofs a second | 54, 51, 52 | 52, 54, 54 |
+| A root in the overload | 60, 54, 54 | 59, 55, 56 |
+| Close to a cosigned proof, p50, at 20,000 a second | 110, 104, 103 | 99, 101, 103 |
+| The same in the overload | **1,207, 1,145, 1,224** | 236, 246, 237 |
+
+Ledger nodes had 4 cores each. Their roots moved by 1 to 7 ms. But the old server's follower and the requests for roots stood in one queue with
+every user, so a cosigned proof came over a second late. That figure includes the probe's own wait as a user, in both columns, so it bounds
+the delay to replay from above. Folding has a low priority, and how far it falls behind in an overload of minutes was not measured.
+
+## A reader who stops
+
+400 connections to a plain port sent requests and read nothing: 300 with many small ones, and 100 with 1,000 tags.
+
+| | Before | With `TCP_NOTSENT_LOWAT` at 32 KiB |
+|---|---|---|
+| The most unsent in the kernel | 1,006 MiB | 12 MiB |
+| The server had dropped them all by | 45 s | 15 s |
+| Left in the kernel after that | 203 MiB, for over 4 minutes | Nothing |
+
+The server kept its promise, and the kernel did not: a closed socket goes on offering its megabytes to a caller who still acknowledges
+probes, and no limit of ours counts it. I had expected to find the fault in the process. That grew by 190 to 250 MB, and in the longer run gave
+most of it back after the allocator's five minutes.
