@@ -105,5 +105,5 @@ reported. These are the connections over 15 ms in 25 s, with four folds of 250 M
 | 3 | 81, 67, 66, 80, 24, 32, 39, 34 | 49, 25, 24, 15 |
 
 The stalls are shorter, but nearly as many, and the worst of all was with the change. It also holds another slice of disk. So it is
-in `experiments/`. Writing the next segment over the last one's file would free nothing at all, and is the thing to try next. It needs
-proof that nobody still reads that file, a copy made by the operator included. Smaller slices, from a higher `--slice-bits`, should help too.
+in `experiments/`. Writing the next segment over the last one's file frees nothing at all, and
+[that ended the stalls](folding.md).
