@@ -42,7 +42,7 @@ One build had a switch for each. These are microseconds a proof in two runs of 2
 | That, with the kernel's usual turns | 35, 32 |
 
 The noise is as large as most of the differences. It shows that neither loops nor parties pay alone, and no more. **Scouting is not
-shown to pay end to end.** It stays because the walk's share of the profile fell from 5.4% to 3.2% at 10 million entries, and larger trees miss
+shown to pay end to end.** It stays because the walk's share of the profile fell from 5.3% to 3.2% at 10 million entries (with the other changes made too), and larger trees miss
 more. Pinning the loops gave 166,000, 167,000 and 188,000 on the quiet machine, against 173,000, 163,000 and 162,000 just before. That
 is within the spread, and a pinned loop cannot leave a core that hashing has taken, so they are not pinned.
 
