@@ -84,7 +84,8 @@ paths:
       description: |
         The status line comes once the request is in the log, and the body once it is decided. So 200
         does not mean saved: only the body does. A refusal says that this attempt is in no log, and
-        nothing about earlier ones.
+        nothing about earlier ones. With 200 comes the header `rootbook-next-ticket`, which lets the next
+        upload start before its ticket is known, as `docs/ledger-api.md` says.
       security: [exchange: []]
       parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time"]
       requestBody:

@@ -101,5 +101,4 @@ showed two causes.
   steps now start just after a batch. The same run then gave 33.2 and 61, and the next 30 s gave 33.0 and 45. Other changes
   landed between the two, so the gain is not isolated.
 
-Tagging during the upload was not built. It could save 3 ms of 33, and every follower would need the bytes that are sent ahead
-to be visible above the log. The tree's 23 ms is what is left.
+Tagging during the upload [came later](upload-overlap.md). The tree's 23 ms is what is left.
