@@ -80,11 +80,14 @@ impl Prover {
         }
     }
 
-    /// Opens the server once it holds a full window that ends at the feed's head. The feed decides,
-    /// not the ledger nodes, so that a server can start while they are down and answer `stale`.
+    /// Opens the server once it has reached the feed's head. The feed decides, not the ledger nodes,
+    /// so that a server can start while they are down and answer `stale`.
+    ///
+    /// Its window is full by then, unless its segments were folded by a node that was short of
+    /// memory. Only new batches can fill it, and they may never come.
     pub async fn catch_up(&self, feed: &FeedClient) {
         loop {
-            if self.reader.holds_full_window()
+            if self.reader.window().is_some()
                 && let Ok(head) = feed.head().await
                 && let Some(held) = self.reader.window()
                 && head.batch().saturating_sub(*held.end()) <= ALLOWED_LAG

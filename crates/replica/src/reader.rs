@@ -103,10 +103,15 @@ impl<R: Kept> Reader<R> {
         })
     }
 
-    /// For the operator, while the window is cut short.
+    /// For the operator, while it holds fewer versions than the settings ask for.
     pub fn shortage(&self) -> Option<String> {
-        let held = self.0.view.load().as_ref().filter(|view| view.is_cut_short)?.editions.len();
-        Some(format!("short of memory, so it holds only the latest {held} roots"))
+        let view = self.0.view.load_full()?;
+        let holds = format!("it holds only the latest {} roots", view.editions.len());
+        if view.is_cut_short {
+            Some(format!("short of memory, so {holds}"))
+        } else {
+            (!self.holds_full_window()).then(|| format!("{holds}, until more batches come"))
+        }
     }
 
     /// The newest published batch.

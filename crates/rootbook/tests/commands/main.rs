@@ -16,5 +16,6 @@ mod released;
 mod retention;
 mod rollback;
 mod shell;
+mod short_of_memory;
 mod signing_key;
 mod spool;

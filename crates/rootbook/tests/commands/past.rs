@@ -28,7 +28,7 @@ const FOLDS_AT_ONCE: &str =
 const SEGMENTS: &str = "c/ledger-1/data/segments";
 
 /// Lays `settings` over the node's `node.toml`.
-fn configure(shell: &Shell, node: &str, settings: &str) {
+pub fn configure(shell: &Shell, node: &str, settings: &str) {
     fn overlay(base: &mut toml::Table, changes: toml::Table) {
         for (key, change) in changes {
             match (base.get_mut(&key), change) {
@@ -52,7 +52,7 @@ fn cluster(provers: usize, flags: &str) -> Shell {
     shell
 }
 
-fn start(shell: &Shell, node: &str) -> Running {
+pub fn start(shell: &Shell, node: &str) -> Running {
     let running = shell.start(&format!("node c/{node}"));
     shell.wait_for_node(node, "ready", None);
     running
@@ -76,7 +76,7 @@ fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
 
 /// A held asset and an absent one, verified offline.
 #[track_caller]
-fn assert_proves(shell: &Shell, batch: u64, server: &str) {
+pub fn assert_proves(shell: &Shell, batch: u64, server: &str) {
     let receipt =
         shell.run(&format!("prove -c c 1001 BTC USDT ETH --batch {batch} --from {server}"));
     let shown = shell.pipe(&receipt.succeeds(), "verify - --trust c/trust.json --json").json(0);
@@ -474,21 +474,4 @@ fn the_only_server_that_has_a_pin_is_not_removed() {
     let _second = start(&shell, "prover-2");
     eventually("the pins are copied", || shell.run("prover remove -c c prover-1").code == Some(0));
     assert_proves(&shell, 1, "prover-2");
-}
-
-#[test]
-fn a_server_short_of_memory_proves_fewer_roots_and_calls_none_of_the_latest_too_old() {
-    let shell =
-        Shell::with_cluster("--ledgers 1 --relays 0 --slice-bits 2 --provers 1 --auditors 0");
-    for node in ["ledger-1", "prover-1"] {
-        configure(&shell, node, "settings.replica.store.memory_mib = 1");
-    }
-    let _nodes = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
-    let crowd: String = (0..2000).map(|it| format!("u{it},BTC,1\n")).collect();
-    (1..=12).for_each(|id| drop(shell.submit(id, &format!("{crowd}1001,BTC,1")).json(0)));
-    shell.wait_for_node("prover-1", "ready", Some(12));
-    assert_proves(&shell, 12, "prover-1");
-    assert_proves(&shell, 9, "prover-1");
-    shell.run("prove -c c 1001 BTC --batch 2").fails_with("short of memory");
-    assert!(shell.run("status -c c").succeeds().contains("short of memory"));
 }
