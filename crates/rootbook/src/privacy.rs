@@ -23,6 +23,8 @@ pub fn forbid_core_dumps() {
 /// Over plain HTTP, anyone on the way reads tags and balances, and can swap the page for one that
 /// takes the proof key.
 pub fn require_private(url: &str) -> Result<()> {
+    // Errors show it, and a user's link has their proof key after the `#`.
+    let url = url.split_once('#').map_or(url, |(server, _)| server);
     let uri: Uri = url.parse().with_context(|| format!("{url:?} is not a URL"))?;
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
     let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
@@ -46,6 +48,13 @@ mod tests {
         }
         for url in ["http://a.example", "HTTP://a.example", "http://localhost@a.example"] {
             assert!(require_private(url).unwrap_err().to_string().contains("plain HTTP"));
+        }
+    }
+
+    #[test]
+    fn a_refused_link_is_named_without_its_proof_key() {
+        for url in ["http://a.example/#account=1&key=5242", "http://a example/#key=5242"] {
+            assert!(!format!("{:#}", require_private(url).unwrap_err()).contains("5242"));
         }
     }
 }
