@@ -185,10 +185,12 @@ fn check_reason(code: &str, submit: &Submit, dealings: &Dealings, chain: &Chain)
                 || dealings.submits.iter().any(|other| matches!(other.answer, Answer::Unknown));
             // Nodes that restart lose the time of an earlier `outcome`, and the ticket is then 0.
             // A submit that meets a full disk asks for its own.
-            let was_asked_before = !dealings.outcomes.is_empty()
-                || dealings.submits.iter().any(
-                    |other| matches!(&other.answer, Answer::Rejected { code, .. } if code == "disk_full"),
-                );
+            let met_full_disk = |other: &&Submit| {
+                other.span.began < submit.span.ended
+                    && matches!(&other.answer, Answer::Rejected { code, .. } if code == "disk_full")
+            };
+            let was_asked_before =
+                !dealings.outcomes.is_empty() || dealings.submits.iter().any(met_full_disk);
             let was_misdated = was_asked_before && submit.met_new_leader && submit.ticket == 0;
             ensure!(
                 was_asked || was_given_up || was_misdated,
