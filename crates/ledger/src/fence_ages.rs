@@ -30,12 +30,12 @@ struct Sighting {
     term: u64,
     time: Instant,
     /// How old a peer knew it to be by then.
-    head_start: Duration,
+    age_then: Duration,
 }
 
 impl Sighting {
     fn age(&self) -> Duration {
-        self.time.elapsed().saturating_add(self.head_start)
+        self.time.elapsed().saturating_add(self.age_then)
     }
 }
 
@@ -43,7 +43,7 @@ impl FenceAges {
     /// `position` is a fence that has taken effect, or the end of a checkpoint that may hold some.
     pub fn note(&self, position: LogId, time: Instant) {
         let mut sightings = self.0.lock();
-        let sighting = Sighting { term: position.term, time, head_start: Duration::ZERO };
+        let sighting = Sighting { term: position.term, time, age_then: Duration::ZERO };
         sightings.entry(position.index).or_insert(sighting);
         if sightings.len() > 2 * MAX_FENCES {
             sightings.pop_first();
@@ -57,9 +57,7 @@ impl FenceAges {
 
     fn learn(&self, index: u64, age: Duration) {
         if age > self.age(index) {
-            self.0
-                .lock()
-                .insert(index, Sighting { term: 0, time: Instant::now(), head_start: age });
+            self.0.lock().insert(index, Sighting { term: 0, time: Instant::now(), age_then: age });
         }
     }
 }
