@@ -45,6 +45,8 @@ pub enum Event {
         span: Span,
         answer: Answer,
     },
+    Garbled(Garbled),
+    Poll(Poll),
     /// A hub's newest signed header, when it changed.
     Head {
         hub: String,
@@ -82,9 +84,13 @@ pub struct Submit {
     pub after: u64,
     /// It was pipelined behind a submit of `after` that was rejected.
     pub follows_rejected: bool,
+    /// It breaks a rule on purpose.
+    pub is_faulty: bool,
     pub rows: Rows,
     pub ticket: u64,
-    /// Its ticket came from a leader of a later term than any known when it began.
+    /// That of the leader which gave the ticket.
+    pub term: u64,
+    /// That term is later than any that was known when it began.
     pub met_new_leader: bool,
     pub attempts: u32,
     pub span: Span,
@@ -96,6 +102,30 @@ pub enum Answer {
     Saved { batch: u64, root: String, header: String },
     Rejected { code: String, row: Option<u64> },
     Unknown,
+}
+
+/// A request that went out with one bit flipped, and what came back.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Garbled {
+    pub id: u64,
+    /// The bit was in a chunk of rows, and not in the head or the table.
+    pub is_in_rows: bool,
+    pub status: u16,
+    pub body: Vec<u8>,
+}
+
+/// What every ledger node said of itself, when all were asked at once.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Poll {
+    pub span: Span,
+    pub nodes: Vec<Standing>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its term, if it said that it was `ready`.
+    pub ready_in: Option<u64>,
+    pub seal: Option<u64>,
 }
 
 /// A published batch, with its asset list and both forms of one slice of its delta.
@@ -122,13 +152,24 @@ pub struct Command {
 pub enum Purpose {
     Status,
     Prove(Entry),
-    Drain { last_id: u64 },
+    ProvePinned(Entry, u64),
+    Drain {
+        last_id: u64,
+    },
     Pin(u64),
+    /// Pins for a day a batch that is already pinned for years.
+    PinAgain(u64),
+    RebuildAt {
+        time_ms: u64,
+    },
     Totals(u64),
     VerifyTotals(u64),
     Backup,
     VerifyBackup,
-    Reconcile { id: u64, falsified: Entry },
+    Reconcile {
+        id: u64,
+        falsified: Entry,
+    },
 }
 
 /// One request for a proof.

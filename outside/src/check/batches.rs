@@ -4,10 +4,10 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
 
-use super::{Report, Rule, chain::Chain, model::Model};
+use super::{Report, Rule, chain::Chain, model::Model, polls};
 use crate::{
     books::ASSETS,
-    event::{Answer, Event, Rows, Setup, Span, Submit, Time},
+    event::{Answer, Event, Poll, Rows, Setup, Span, Submit, Time},
     spec::Header,
 };
 
@@ -50,6 +50,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
     let mut by_id: HashMap<u64, Dealings> = HashMap::new();
     let mut overdrafts: HashMap<u64, Vec<&Submit>> = HashMap::new();
     let mut samples = HashMap::new();
+    let mut polls = Vec::new();
     for event in story {
         match event {
             Event::Submit(submit) => {
@@ -61,6 +62,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
             Event::Outcome { id, span, answer } => {
                 by_id.entry(*id).or_default().outcomes.push((*span, answer));
             }
+            Event::Poll(poll) => polls.push(poll),
             Event::Sample(sample) => drop(samples.insert(sample.batch, sample)),
             _ => {}
         }
@@ -95,7 +97,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
         });
     }
     for (id, dealings) in &by_id {
-        check_answers(*id, dealings, chain, report);
+        check_answers(*id, dealings, chain, &polls, report);
     }
     replayed
 }
@@ -115,7 +117,13 @@ fn apply(model: &mut Model, dealings: &Dealings, last: &Header, what: &str, repo
     }
 }
 
-fn check_answers(id: u64, dealings: &Dealings, chain: &Chain, report: &mut Report) {
+fn check_answers(
+    id: u64,
+    dealings: &Dealings,
+    chain: &Chain,
+    polls: &[&Poll],
+    report: &mut Report,
+) {
     let header = chain.header_of_id(id);
     let was_saved_by = |time| header.is_some_and(|header| chain.known_at(time) >= header.batch);
     let answers = dealings.submits.iter().map(|submit| &submit.answer);
@@ -139,6 +147,9 @@ fn check_answers(id: u64, dealings: &Dealings, chain: &Chain, report: &mut Repor
     }
     for submit in &dealings.submits {
         let what = || format!("id {id}, at {:?}", submit.span);
+        if submit.ticket == 0 && submit.attempts > 0 {
+            report.count("submits with ticket 0", 1);
+        }
         let is_repeat = was_saved_by(submit.span.began);
         let has_saved_rows = || dealings.applied().is_some_and(|it| same(&it.rows, &submit.rows));
         match &submit.answer {
@@ -159,7 +170,7 @@ fn check_answers(id: u64, dealings: &Dealings, chain: &Chain, report: &mut Repor
                 report.require(
                     Rule::FalseReason,
                     what,
-                    check_reason(code, submit, dealings, chain),
+                    check_reason(code, submit, dealings, chain, polls),
                 );
             }
             _ => {}
@@ -168,7 +179,13 @@ fn check_answers(id: u64, dealings: &Dealings, chain: &Chain, report: &mut Repor
 }
 
 /// The exchange waits for each id before it sends the next, so few reasons can be true.
-fn check_reason(code: &str, submit: &Submit, dealings: &Dealings, chain: &Chain) -> Result<()> {
+fn check_reason(
+    code: &str,
+    submit: &Submit,
+    dealings: &Dealings,
+    chain: &Chain,
+    polls: &[&Poll],
+) -> Result<()> {
     let is_after_saved = chain.header_of_id(submit.after).is_some();
     match code {
         // Replay has checked the row.
@@ -177,32 +194,40 @@ fn check_reason(code: &str, submit: &Submit, dealings: &Dealings, chain: &Chain)
         "after_rejected" => {
             ensure!(submit.follows_rejected, "it follows nothing that was rejected")
         }
-        "fenced" => {
-            let was_asked =
-                dealings.outcomes.iter().any(|(span, _)| span.ended > submit.span.began);
-            // A rejection that nobody heard also sets a fence: of an attempt that was given up.
-            let was_given_up = submit.attempts > 1
-                || dealings.submits.iter().any(|other| matches!(other.answer, Answer::Unknown));
-            // Nodes that restart lose the time of an earlier `outcome`, and the ticket is then 0.
-            // A submit that meets a full disk asks for its own.
-            let met_full_disk = |other: &&Submit| {
-                other.span.began < submit.span.ended
-                    && matches!(&other.answer, Answer::Rejected { code, .. } if code == "disk_full")
-            };
-            let was_asked_before =
-                !dealings.outcomes.is_empty() || dealings.submits.iter().any(met_full_disk);
-            let was_misdated = was_asked_before && submit.met_new_leader && submit.ticket == 0;
-            ensure!(
-                was_asked || was_given_up || was_misdated,
-                "fenced by nothing, with ticket {}",
-                submit.ticket
-            );
-        }
+        "fenced" => ensure!(
+            may_be_fenced(submit, dealings, polls),
+            "fenced by nothing, with ticket {}",
+            submit.ticket
+        ),
         // The client's own word for a 507, which nothing outside can confirm.
         "disk_full" => {}
         _ => bail!("rejected as {code}"),
     }
     Ok(())
+}
+
+/// An `outcome` or a rejection for the id must have come after the submit began, or seem to have.
+fn may_be_fenced(submit: &Submit, dealings: &Dealings, polls: &[&Poll]) -> bool {
+    let Span { began, ended } = submit.span;
+    let mut questions = dealings.outcomes.iter().filter(|(span, _)| span.began < ended);
+    if questions.clone().any(|(span, _)| span.ended > began) {
+        return true;
+    }
+    let last_asked = questions.next_back().map(|(span, _)| span.began);
+    // A rejection that nobody heard also sets a fence. A ticket of 0 was due to no attempt of ours.
+    let may_be_rejected = |it: &Submit| it.is_faulty || last_asked.is_some();
+    let was_retried = submit.ticket != 0 && submit.attempts > 1 && submit.is_faulty;
+    let was_given_up = dealings.submits.iter().any(|other| {
+        other.span.began < began
+            && matches!(other.answer, Answer::Unknown)
+            && may_be_rejected(other)
+    });
+    // A majority saw the question, and its time is lost only if all of those restart or are cut off.
+    let was_misdated = submit.ticket == 0
+        && submit.met_new_leader
+        && last_asked
+            .is_some_and(|began| !polls::most_stayed(polls, Span { began, ended }, submit.term));
+    was_retried || was_given_up || was_misdated
 }
 
 fn same(one: &Rows, other: &Rows) -> bool {

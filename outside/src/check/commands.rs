@@ -14,15 +14,19 @@ use crate::{
     spec::{self, Claim, Hash, Header, Reader, sha256},
 };
 
+/// A pin is for seven years, and this leaves room for a server's clock to be wrong.
+const LEAST_PIN_MS: u64 = 6 * 365 * 86_400_000;
+
 pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
     let Command { purpose, span, exit, output } = command;
     let what = || format!("{purpose:?} at {span:?}");
     let json: Value = serde_json::from_str(output).unwrap_or_default();
     let (name, rule) = match purpose {
         Purpose::Status => return check_status(&json, &what(), facts, report),
-        Purpose::Prove(_) => ("receipts", Rule::WrongReceipt),
+        Purpose::Prove(_) | Purpose::ProvePinned(..) => ("receipts", Rule::WrongReceipt),
         Purpose::Drain { .. } => ("spools drained", Rule::SpoolBroken),
-        Purpose::Pin(_) => ("pins", Rule::WrongPin),
+        Purpose::Pin(_) | Purpose::PinAgain(_) => ("pins", Rule::WrongPin),
+        Purpose::RebuildAt { .. } => ("batches found by time", Rule::WrongTime),
         Purpose::Totals(_) | Purpose::VerifyTotals(_) => ("statements", Rule::WrongTotals),
         Purpose::Backup | Purpose::VerifyBackup => ("backups", Rule::WrongBackup),
         Purpose::Reconcile { .. } => ("reconciliations", Rule::WrongReconciliation),
@@ -50,12 +54,30 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
     let stated = || stated_header(json, facts);
     match command.purpose {
         Purpose::Status => {}
-        Purpose::Prove(entry) => check_receipt(json, entry, stated()?, command, facts)?,
+        Purpose::Prove(entry) => {
+            let known = facts.chain.known_at(command.span.began);
+            ensure!(json["stale"] == true || stated()?.batch + 2 >= known, "old, and called fresh");
+            check_receipt(json, entry, stated()?, facts)?;
+        }
+        Purpose::ProvePinned(entry, batch) => {
+            ensure!(stated()?.batch == batch, "another batch");
+            check_receipt(json, entry, stated()?, facts)?;
+        }
         Purpose::Drain { last_id } => {
             ensure!(facts.chain.header_of_id(last_id).is_some(), "id {last_id} was not saved");
             ensure!(json["saved"] == 0 || stated()?.id == last_id, "it ended on another id");
         }
-        Purpose::Pin(batch) => ensure!(stated()?.batch == batch, "another batch"),
+        Purpose::Pin(batch) | Purpose::PinAgain(batch) => {
+            ensure!(stated()?.batch == batch, "another batch");
+            let until_ms = json["until_ms"].as_u64().context("no end")?;
+            ensure!(until_ms > facts.setup.began_ms + LEAST_PIN_MS, "it ends at {until_ms}");
+        }
+        Purpose::RebuildAt { time_ms } => {
+            let batch = stated()?.batch as usize;
+            let earlier = facts.chain.headers.partition_point(|header| header.time_ms < time_ms);
+            ensure!(batch + 1 == earlier, "batch {batch} is not the last before {time_ms}");
+            ensure!(json["entries"] == facts.replayed[batch].entries, "another count");
+        }
         Purpose::Totals(batch) | Purpose::VerifyTotals(batch) => {
             ensure!(stated()?.batch == batch, "another batch");
             let owed = facts.replayed[batch as usize].totals.iter().enumerate();
@@ -113,19 +135,11 @@ fn check_status(status: &Value, what: &str, facts: &Facts, report: &mut Report) 
     }
 }
 
-fn check_receipt(
-    receipt: &Value,
-    entry: Entry,
-    header: &Header,
-    command: &Command,
-    facts: &Facts,
-) -> Result<()> {
+fn check_receipt(receipt: &Value, entry: Entry, header: &Header, facts: &Facts) -> Result<()> {
     let bytes = |field: &str| Ok::<_, anyhow::Error>(hex::decode(text(receipt, field)?)?);
     ensure!(names(receipt, entry), "for another entry");
     let cosigners = facts.chain.cosigners(header.batch, &Attested::deserialize(receipt)?)?;
     ensure!(facts.chain.are_enough(&cosigners), "too few cosigners");
-    let known = facts.chain.known_at(command.span.began);
-    ensure!(receipt["stale"] == true || header.batch + 2 >= known, "old, and called fresh");
 
     let proof_key = spec::proof_key(&facts.setup.secret, &entry.account());
     ensure!(bytes("nonce")? == spec::nonce(&proof_key, &entry.asset()), "another nonce");

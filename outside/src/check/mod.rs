@@ -4,6 +4,7 @@ mod batches;
 mod chain;
 mod commands;
 mod model;
+mod polls;
 mod proofs;
 mod recovery;
 mod tree;
@@ -12,13 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
+use serde_json::Value;
 
 use self::{batches::Replayed, chain::Chain};
-use crate::event::{Ask, Command, Event, Purpose, Setup, Time};
+use crate::event::{Ask, Command, Event, Garbled, Purpose, Setup, Time};
 
 const EXAMPLES: usize = 5;
-/// The user's page warns of a batch that is further than this from the device's clock.
-const MOST_SKEW_MS: u64 = 600_000;
+/// The ledger takes clocks that are this close to agree.
+const MOST_SKEW_MS: u64 = 5000;
 
 /// `README.md` gives the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -30,6 +32,7 @@ pub enum Rule {
     SavedIdCalledRejected,
     SavedWithOtherRows,
     FalseReason,
+    DamagedRequestTaken,
     WrongRoot,
     UntrustedHeader,
     BrokenLink,
@@ -44,6 +47,7 @@ pub enum Rule {
     PinnedBatchCalledTooOld,
     GoodRequestRefused,
     OldAnswerCalledFresh,
+    SealBehind,
     NoRecovery,
     WrongReceipt,
     SpoolBroken,
@@ -93,8 +97,11 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     check_times(&facts, &mut report);
     proofs::check(asks, &facts, &mut report)?;
     for event in story {
-        if let Event::Command(command) = event {
-            commands::check(command, &facts, &mut report);
+        match event {
+            Event::Command(command) => commands::check(command, &facts, &mut report),
+            Event::Garbled(garbled) => check_garbled(garbled, &mut report),
+            Event::Poll(poll) => polls::check_seals(poll, &facts.chain, &mut report),
+            _ => {}
         }
     }
     let cosigned = check_cosignatures(story, &facts.chain, &mut report);
@@ -102,20 +109,35 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     Ok(report)
 }
 
-/// Regulators name a batch by its time, so that must be about when it was published.
+/// Regulators name a batch by its time, so that must lie between its first sending and its publication.
 fn check_times(facts: &Facts, report: &mut Report) {
-    let Facts { setup, chain, .. } = facts;
+    let Facts { setup, chain, replayed, .. } = facts;
+    let by_our_clock = |time: Time| setup.began_ms + time / 1000;
     let mut worst = 0;
-    for (header, &seen_at) in chain.headers.iter().zip(&chain.seen_at).skip(1) {
-        let seen_ms = setup.began_ms + seen_at / 1000;
-        let skew = header.time_ms.abs_diff(seen_ms);
+    for (batch, header) in chain.headers.iter().enumerate().skip(1) {
+        let sent_ms = by_our_clock(replayed[batch].first_sent);
+        let (time_ms, seen_ms) = (header.time_ms, by_our_clock(chain.seen_at[batch]));
+        let skew = sent_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(seen_ms));
         if skew > MOST_SKEW_MS {
-            let (batch, time_ms) = (header.batch, header.time_ms);
-            report.breach(Rule::WrongTime, format!("batch {batch}: {time_ms}, seen at {seen_ms}"));
+            let example = format!("batch {batch}: {time_ms}, sent at {sent_ms}, seen at {seen_ms}");
+            report.breach(Rule::WrongTime, example);
         }
         worst = worst.max(skew);
     }
     report.count("furthest header time from ours, ms", worst);
+}
+
+/// A request's rows are logged before they are checked, so damage to them may get `retry`.
+fn check_garbled(garbled: &Garbled, report: &mut Report) {
+    let Garbled { id, is_in_rows, status, body } = garbled;
+    let part = if *is_in_rows { "rows" } else { "head or table" };
+    report.count(&format!("garbled {part}: {status}"), 1);
+    let answer: Value = serde_json::from_slice(body).unwrap_or_default();
+    // The other refusals are those that a sound request can get.
+    let is_refused = matches!(status, 400 | 408 | 429 | 503 | 507);
+    if !(is_refused || *is_in_rows && answer["outcome"] == "retry") {
+        report.breach(Rule::DamagedRequestTaken, format!("id {id}, {part}: {status} {answer}"));
+    }
 }
 
 fn pins(story: &[Event]) -> Vec<(u64, Time)> {

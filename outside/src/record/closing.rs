@@ -11,7 +11,7 @@ use super::{
     http::Server,
     pause,
     users::{self, Question},
-    watch,
+    wall_clock_ms, watch,
 };
 use crate::{
     books::{self, Entry},
@@ -37,7 +37,7 @@ pub async fn inspect(run: &Run, exchange: Exchange) -> Result<()> {
             attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
         };
         until(run, async || watch::attested(run, prover, newest).await.is_some_and(is_whole)).await;
-        for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain([0, run.pinned()]) {
+        for batch in (newest.saturating_sub(WINDOW - 1)..=newest).chain(run.pins()) {
             until(run, async || {
                 let entries = (0..64).map(|_| Entry(fastrand::u32(..run.entry_count))).collect();
                 let question = Question { entries, batch: Some(batch), catch_up: false };
@@ -69,7 +69,7 @@ async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
     }
 }
 
-/// Reconciles a dump with one false balance, states the pinned batch's totals, and backs up.
+/// Reconciles a dump with one false balance, asks about the past, and backs up.
 async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
     let Exchange { mut balances, last_id, .. } = exchange;
     let falsified = balances.iter().position(|balance| *balance > 0).unwrap_or(0);
@@ -81,11 +81,23 @@ async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
             commands::run(run, purpose).await;
         }
     };
-    let totals = [Purpose::Totals(run.pinned()), Purpose::VerifyTotals(run.pinned())];
+    let pins = run.pins();
+    let pinned = pins.get(1).copied().unwrap_or(0);
+    let totals = [Purpose::Totals(pinned), Purpose::VerifyTotals(pinned)];
+    let mut past = vec![Purpose::RebuildAt { time_ms: late_in_the_load(run) }];
+    for &batch in &pins[1..] {
+        let entry = Entry(fastrand::u32(..run.entry_count));
+        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(entry, batch)]);
+    }
     tokio::join!(
         commands::run(run, reconcile),
         in_turn(&totals),
+        in_turn(&past),
         in_turn(&[Purpose::Backup, Purpose::VerifyBackup]),
     );
     Ok(())
+}
+
+fn late_in_the_load(run: &Run) -> u64 {
+    wall_clock_ms() - run.now() / 1000 + run.options.seconds * 990
 }

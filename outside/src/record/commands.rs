@@ -3,8 +3,8 @@
 use std::{
     path::PathBuf,
     process::Stdio,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -61,8 +61,20 @@ fn command_line(run: &Run, purpose: Purpose) -> process::Command {
     match purpose {
         Purpose::Status => command.arg("status"),
         Purpose::Prove(entry) => command.args(["prove", &entry.account(), &entry.asset()]),
+        Purpose::ProvePinned(entry, batch) => {
+            command.args(["prove", &entry.account(), &entry.asset(), "--batch", &batch.to_string()])
+        }
         Purpose::Drain { .. } => command.args(["spool", "drain", "--delete"]).arg(file("spool")),
-        Purpose::Pin(batch) => command.args(["pin", "--batch", &batch.to_string()]),
+        Purpose::Pin(batch) => {
+            command.args(["pin", "--keep=7years", "--batch", &batch.to_string()])
+        }
+        Purpose::PinAgain(batch) => {
+            command.args(["pin", "--keep=1day", "--batch", &batch.to_string()])
+        }
+        Purpose::RebuildAt { time_ms } => {
+            let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_millis(time_ms));
+            command.args(["rebuild", "--at", &time.to_string()])
+        }
         Purpose::Totals(batch) => command
             .args(["totals", "--reveal-balances", "--batch", &batch.to_string(), "--out"])
             .arg(file("totals.json")),
@@ -97,14 +109,20 @@ pub async fn receipts(run: Arc<Run>) {
 /// Begins early in the run, so that faults fall on the pin and the backup while they are written.
 pub async fn pin_and_back_up(run: Arc<Run>) {
     pause(run.options.seconds * 1000 / 5).await;
-    let batch = run.newest();
-    let pin = async {
-        while run.is_patient() {
-            if self::run(&run, Purpose::Pin(batch)).await.is_some() {
-                return run.pinned_batch.store(batch, Ordering::Relaxed);
-            }
-            pause(1000).await;
+    tokio::join!(pin(&run, run.newest()), self::run(&run, Purpose::Backup));
+}
+
+/// Pins a batch that has long left the window, so that the archive must give it and its cosignatures.
+pub async fn pin_late(run: Arc<Run>) {
+    pause(run.options.seconds * 1000 / 2).await;
+    pin(&run, run.newest() * 3 / 5).await;
+}
+
+async fn pin(run: &Run, batch: u64) {
+    while run.is_patient() {
+        if self::run(run, Purpose::Pin(batch)).await.is_some() {
+            return run.pinned_batches.lock().expect("no holder panics").push(batch);
         }
-    };
-    tokio::join!(pin, self::run(&run, Purpose::Backup));
+        pause(1000).await;
+    }
 }

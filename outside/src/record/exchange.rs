@@ -20,6 +20,8 @@ const ROWS_IN_A_SMALL_BATCH: u32 = 50;
 const BATCHES_IN_A_SPOOL: u32 = 10;
 /// A race is worth running only for about as long as a submit takes.
 const RACE_MS: u64 = 100;
+/// Far above any id that is saved.
+const FIRST_PROBING_ID: u64 = 1 << 40;
 
 pub struct Exchange {
     run: Arc<Run>,
@@ -36,12 +38,14 @@ enum Manner {
     Hasty,
     /// Asks for the outcome while the submit is running.
     Doubting,
+    /// Sends a damaged copy first, of which the ledger must keep nothing.
+    Garbling,
 }
 
 impl Exchange {
-    pub fn new(run: Arc<Run>, balances: Vec<u128>) -> Self {
+    pub fn new(run: Arc<Run>, ledger: Ledger, balances: Vec<u128>) -> Self {
         let random = Rng::with_seed(run.options.seed);
-        Self { ledger: Ledger::new(run.clone()), run, random, balances, last_id: 0 }
+        Self { run, ledger, random, balances, last_id: 0 }
     }
 
     /// Ticks that an outage held up are made good afterwards, as a backlog.
@@ -54,6 +58,7 @@ impl Exchange {
             }
             let manner = match tick % 8 {
                 1 => Manner::Hasty,
+                3 => Manner::Garbling,
                 5 => Manner::Doubting,
                 _ => Manner::Patient,
             };
@@ -83,6 +88,10 @@ impl Exchange {
             let mut answer = match manner {
                 Manner::Patient => self.ledger.submit(&batch, PATIENCE_MS).await.0,
                 Manner::Hasty => self.ledger.submit(&batch, delay_ms).await.0,
+                Manner::Garbling => {
+                    self.ledger.garble(&batch, self.random.bool(), self.random.usize(..)).await;
+                    self.ledger.submit(&batch, PATIENCE_MS).await.0
+                }
                 Manner::Doubting => {
                     let doubt = async {
                         pause(delay_ms / 4 + 1).await;
@@ -111,7 +120,7 @@ impl Exchange {
 
     /// Overdraws, saves that id with other rows, and sends what had been pipelined behind the first.
     async fn overdraw(&mut self) {
-        let mut batch = self.draw(ROWS_IN_A_SMALL_BATCH, false);
+        let mut batch = Batch { is_faulty: true, ..self.draw(ROWS_IN_A_SMALL_BATCH, false) };
         let row = self.random.usize(..batch.rows.rows.len());
         let entry = batch.rows.rows[row].0;
         batch.rows.rows[row].1 -= self.balances[entry.index()] as i128 + (1 << 100);
@@ -119,7 +128,8 @@ impl Exchange {
         let saved = self.save(ROWS_IN_A_SMALL_BATCH, false, Manner::Patient).await;
         if matches!(answer, Answer::Rejected { .. }) && saved.id == batch.id {
             let orphan = self.draw(ROWS_IN_A_SMALL_BATCH, false);
-            self.ledger.submit(&Batch { behind: Some(effort.ticket), ..orphan }, PATIENCE_MS).await;
+            let orphan = Batch { behind: Some(effort.ticket), is_faulty: true, ..orphan };
+            self.ledger.submit(&orphan, PATIENCE_MS).await;
         }
     }
 
@@ -128,14 +138,13 @@ impl Exchange {
         batch.rows.rows.reverse();
         self.ledger.submit(&batch, PATIENCE_MS).await;
         batch.rows.rows[0].1 += 1;
+        batch.is_faulty = true;
         self.ledger.submit(&batch, PATIENCE_MS).await;
     }
 
-    /// Sends a batch that must follow one which was never sent.
     async fn skip_a_batch(&mut self) {
         let batch = self.draw(ROWS_IN_A_SMALL_BATCH, false);
-        let batch = Batch { id: batch.id + 1_000_000, after: batch.id + 999_999, ..batch };
-        self.ledger.submit(&batch, PATIENCE_MS).await;
+        self.ledger.submit(&out_of_turn(batch.id + 1_000_000, batch.rows), PATIENCE_MS).await;
     }
 
     async fn ask_about_the_past(&mut self) {
@@ -146,8 +155,11 @@ impl Exchange {
     async fn spool(&mut self) -> Result<()> {
         let spool = self.run.options.record.join("spool");
         fs::create_dir_all(&spool)?;
-        for _ in 0..BATCHES_IN_A_SPOOL {
-            let batch = self.draw(ROWS_IN_A_SMALL_BATCH, false);
+        for place in 0..BATCHES_IN_A_SPOOL {
+            // One is of full size, since the product's own client uploads that while it waits for a ticket.
+            let row_count =
+                if place == 0 { self.run.options.changes } else { ROWS_IN_A_SMALL_BATCH };
+            let batch = self.draw(row_count, false);
             let mut csv = String::from("account,asset,change\n");
             for (entry, change) in &batch.rows.rows {
                 let sign = if *change < 0 { "-" } else { "" };
@@ -165,8 +177,10 @@ impl Exchange {
                 id: batch.id,
                 after: batch.after,
                 follows_rejected: false,
+                is_faulty: false,
                 rows: batch.rows,
                 ticket: 0,
+                term: 0,
                 met_new_leader: false,
                 attempts: 0,
                 span: self.run.since(self.run.now()),
@@ -203,7 +217,13 @@ impl Exchange {
             *self.run.touched.lock().expect("no holder panics") = touched;
         }
         let id = self.last_id + if self.random.u8(..10) == 0 { 2 } else { 1 };
-        Batch { id, after: self.last_id, behind: None, rows: Rows { are_balances, rows } }
+        Batch {
+            id,
+            after: self.last_id,
+            behind: None,
+            is_faulty: false,
+            rows: Rows { are_balances, rows },
+        }
     }
 
     fn book(&mut self, batch: &Batch) {
@@ -214,4 +234,27 @@ impl Exchange {
         }
         self.last_id = batch.id;
     }
+}
+
+/// Asks for an outcome, waits, and submits that id, so that most changes of leader fall in between.
+pub async fn probe_fences(run: Arc<Run>, ledger: Ledger) {
+    let mut id = FIRST_PROBING_ID;
+    while run.is_loading() {
+        if matches!(ledger.outcome(id).await, Answer::Unknown) {
+            id += 2;
+            continue;
+        }
+        pause(200).await;
+        let batch = out_of_turn(id, Rows { are_balances: false, rows: Vec::new() });
+        let (answer, effort) = ledger.submit(&batch, PATIENCE_MS).await;
+        // A call that may yet arrive would excuse every later `fenced` for this id.
+        if effort.attempts > 1 || matches!(answer, Answer::Unknown) {
+            id += 2;
+        }
+    }
+}
+
+/// A batch that must follow one which was never sent.
+fn out_of_turn(id: u64, rows: Rows) -> Batch {
+    Batch { id, after: id - 1, behind: None, is_faulty: true, rows }
 }

@@ -25,6 +25,8 @@ use tokio_rustls::{
     },
 };
 
+use super::roster::Roster;
+
 pub const JSON: &str = "application/json";
 pub const BINARY: &str = "application/octet-stream";
 
@@ -32,15 +34,14 @@ type Connection = http1::SendRequest<Full<Bytes>>;
 
 pub struct Server {
     pub name: String,
-    address: String,
-    security: Security,
+    route: Route,
     idle: Mutex<Vec<Connection>>,
 }
 
-enum Security {
-    Plain,
-    Public(ServerName<'static>, Arc<ClientConfig>),
-    /// The folder is read for each new connection, since certificates can change.
+enum Route {
+    Plain(String),
+    Public(String, ServerName<'static>, Arc<ClientConfig>),
+    /// The folder is read for each new connection, since nodes move and certificates change.
     Member(ServerName<'static>, PathBuf),
 }
 
@@ -50,24 +51,24 @@ pub struct Reply {
 }
 
 impl Server {
-    pub fn member(name: &str, address: &str, keys: &Path) -> Result<Self> {
-        Ok(Self::new(name, address, Security::Member(name.to_owned().try_into()?, keys.into())))
+    pub fn member(name: &str, keys: &Path) -> Result<Self> {
+        Ok(Self::new(name, Route::Member(name.to_owned().try_into()?, keys.into())))
     }
 
     pub fn public(name: &str, url: &str, keys: &Path) -> Result<Self> {
         let url: Uri = url.parse()?;
         let address = url.authority().context("a URL has no host")?;
-        let security = if url.scheme_str() == Some("https") {
+        let route = if url.scheme_str() == Some("https") {
             let config = trusting_the_authority(keys)?.with_no_client_auth();
-            Security::Public(address.host().to_owned().try_into()?, config.into())
+            Route::Public(address.to_string(), address.host().to_owned().try_into()?, config.into())
         } else {
-            Security::Plain
+            Route::Plain(address.to_string())
         };
-        Ok(Self::new(name, address.as_str(), security))
+        Ok(Self::new(name, route))
     }
 
-    fn new(name: &str, address: &str, security: Security) -> Self {
-        Self { name: name.into(), address: address.into(), security, idle: Mutex::default() }
+    fn new(name: &str, route: Route) -> Self {
+        Self { name: name.into(), route, idle: Mutex::default() }
     }
 
     pub async fn get(&self, path: &str, limit_ms: u64) -> Result<Bytes> {
@@ -82,7 +83,7 @@ impl Server {
         body: Bytes,
         limit_ms: u64,
     ) -> Result<Reply> {
-        let request = request.header("host", &self.address).body(Full::new(body))?;
+        let request = request.header("host", &self.name).body(Full::new(body))?;
         timeout(Duration::from_millis(limit_ms), async {
             let mut connection = self.connection().await?;
             let response = connection.send_request(request).await?;
@@ -101,21 +102,26 @@ impl Server {
                 return Ok(connection);
             }
         }
-        let stream = TcpStream::connect(&self.address).await?;
-        stream.set_nodelay(true)?;
-        let (name, config) = match &self.security {
-            Security::Plain => return speak_http(stream).await,
-            Security::Public(name, config) => (name, config.clone()),
-            Security::Member(name, keys) => {
+        let (stream, name, config) = match &self.route {
+            Route::Plain(address) => return speak_http(dial(address).await?).await,
+            Route::Public(address, name, config) => (dial(address).await?, name, config.clone()),
+            Route::Member(name, keys) => {
+                let stream = dial(&Roster::read(keys)?.address_of(&self.name)?).await?;
                 let config = trusting_the_authority(keys)?.with_client_auth_cert(
                     vec![CertificateDer::from_pem_file(keys.join("cert.pem"))?],
                     PrivateKeyDer::from_pem_file(keys.join("key.pem"))?,
                 )?;
-                (name, config.into())
+                (stream, name, config.into())
             }
         };
         speak_http(TlsConnector::from(config).connect(name.clone(), stream).await?).await
     }
+}
+
+async fn dial(address: &str) -> Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
 }
 
 fn trusting_the_authority(keys: &Path) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {

@@ -17,10 +17,10 @@ use tokio::{sync::mpsc, time::timeout};
 use super::{
     Run,
     http::{BINARY, JSON, Reply},
-    pause,
+    pause, wall_clock_ms,
 };
 use crate::{
-    event::{Answer, Event, Rows, Submit},
+    event::{Answer, Event, Garbled, Rows, Submit},
     spec::sha256,
 };
 
@@ -41,6 +41,7 @@ pub struct Batch {
     pub after: u64,
     /// The ticket of a rejected submit of `after`, behind which this one is pipelined.
     pub behind: Option<u64>,
+    pub is_faulty: bool,
     pub rows: Rows,
 }
 
@@ -54,8 +55,9 @@ struct Ticket {
 #[derive(Default)]
 pub struct Effort {
     pub ticket: u64,
+    term: u64,
     met_new_leader: bool,
-    attempts: u32,
+    pub attempts: u32,
 }
 
 impl Ledger {
@@ -74,8 +76,10 @@ impl Ledger {
             id: batch.id,
             after: batch.after,
             follows_rejected: batch.behind.is_some(),
+            is_faulty: batch.is_faulty,
             rows: batch.rows.clone(),
             ticket: effort.ticket,
+            term: effort.term,
             met_new_leader: effort.met_new_leader,
             attempts: effort.attempts,
             span,
@@ -83,6 +87,24 @@ impl Ledger {
         }));
         self.heed(&answer, span.ended - began).await;
         (answer, effort)
+    }
+
+    /// Sends the request once, with a bit flipped in its rows or before them, where `draw` says.
+    pub async fn garble(&self, batch: &Batch, is_in_rows: bool, draw: usize) {
+        let id = batch.id;
+        let sending = async {
+            let (leader, Ticket { ticket, term, .. }) = self.find_leader(id, 0).await;
+            let mut parts = encode(batch, ticket, term);
+            let part = &mut parts[usize::from(is_in_rows)];
+            let place = draw % part.len();
+            part[place] ^= 1;
+            self.post_to_leader(leader, term, id, "/v1/submit", BINARY, parts.concat().into()).await
+        };
+        if let Ok(Some(Reply { status, body })) =
+            timeout(Duration::from_millis(PATIENCE_MS), sending).await
+        {
+            self.run.tell(Event::Garbled(Garbled { id, is_in_rows, status, body: body.into() }));
+        }
     }
 
     pub async fn outcome(&self, id: u64) -> Answer {
@@ -130,21 +152,25 @@ impl Ledger {
         if may_be_ended(&ticket) {
             (leader, ticket) = self.find_leader(batch.id, 0).await;
         }
+        effort.term = ticket.term;
         effort.met_new_leader = ticket.term > known_term;
         effort.ticket = if may_be_ended(&ticket) { 0 } else { ticket.ticket };
         loop {
             effort.attempts += 1;
-            let body = encode(batch, effort.ticket, ticket.term).into();
+            let body = encode(batch, effort.ticket, ticket.term).concat().into();
             let reply = self
                 .post_to_leader(leader, ticket.term, batch.id, "/v1/submit", BINARY, body)
                 .await;
             if let Some(answer) = reply.as_ref().and_then(read_answer) {
                 return answer;
             }
-            if reply.is_some_and(|reply| reply.status == 507)
-                && matches!(self.outcome(batch.id).await, Answer::Rejected { .. })
-            {
-                return Answer::Rejected { code: "disk_full".into(), row: None };
+            if reply.is_some_and(|reply| reply.status == 507) {
+                // A task of its own, so that the question is recorded even if we hang up.
+                let (ledger, id) = (self.clone(), batch.id);
+                let asking = tokio::spawn(async move { ledger.outcome(id).await });
+                if matches!(asking.await, Ok(Answer::Rejected { .. })) {
+                    return Answer::Rejected { code: "disk_full".into(), row: None };
+                }
             }
             pause(20).await;
             (leader, ticket) = self.find_leader(batch.id, 0).await;
@@ -201,7 +227,9 @@ impl Ledger {
         body: Bytes,
         limit_ms: u64,
     ) -> Result<Reply> {
-        let mut request = Request::post(path).header("content-type", content_type);
+        let mut request = Request::post(path)
+            .header("content-type", content_type)
+            .header("rootbook-time", wall_clock_ms());
         if let (1.., header) = &*self.seen.lock().expect("no holder panics") {
             request = request.header("rootbook-seen", header);
         }
@@ -227,7 +255,8 @@ fn read_answer(reply: &Reply) -> Option<Answer> {
     }
 }
 
-fn encode(batch: &Batch, ticket: u64, term: u64) -> Vec<u8> {
+/// Gives the head and the table, and then the chunks.
+fn encode(batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>; 2] {
     let Rows { are_balances, rows } = &batch.rows;
     let mut table = vec![if *are_balances { 2 } else { 1 }];
     table.extend((rows.len() as u32).to_be_bytes());
@@ -253,5 +282,5 @@ fn encode(batch: &Batch, ticket: u64, term: u64) -> Vec<u8> {
     request.extend([batch.after, batch.behind.unwrap_or(ticket)].map(u64::to_be_bytes).concat());
     request.extend(sha256(&[&table]));
     request.extend(crc32fast::hash(&request).to_be_bytes());
-    [request, table, chunks].concat()
+    [[request, table].concat(), chunks]
 }

@@ -5,6 +5,7 @@ mod commands;
 mod exchange;
 mod http;
 mod ledger;
+mod roster;
 mod users;
 mod watch;
 
@@ -22,10 +23,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use hex::FromHex;
-use serde::Deserialize;
 use tokio::{runtime::Runtime, task::JoinSet};
 
-use self::{exchange::Exchange, http::Server};
+use self::{exchange::Exchange, http::Server, ledger::Ledger, roster::Roster};
 use crate::{
     books::{self, Entry},
     event::{self, Ask, Event, Setup, Span, Time},
@@ -83,16 +83,24 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     for hub in 0..run.hubs.len() {
         watchers.spawn(watch::heads(run.clone(), hub));
     }
+    watchers.spawn(watch::polls(run.clone()));
     watchers.spawn(watch::samples(run.clone()));
     watchers.spawn(watch::cosignatures(run.clone()));
     watchers.spawn(commands::statuses(run.clone()));
     watchers.spawn(commands::receipts(run.clone()));
     let users = tokio::spawn(users::load(run.clone()));
     let keeper = tokio::spawn(commands::pin_and_back_up(run.clone()));
+    let latecomer = tokio::spawn(commands::pin_late(run.clone()));
+    let ledger = Ledger::new(run.clone());
+    let prober = tokio::spawn(exchange::probe_fences(run.clone(), ledger.clone()));
 
-    let mut exchange = Exchange::new(run.clone(), balances);
+    let mut exchange = Exchange::new(run.clone(), ledger, balances);
     exchange.trade().await?;
     users.await?;
+    prober.await?;
+    // Full disks may have cost that batch its deltas or its cosignatures, so it is not waited for.
+    latecomer.abort();
+    let _ = latecomer.await;
     run.tell(Event::Closing { at: run.now() });
     exchange.close().await;
     keeper.await?;
@@ -110,24 +118,11 @@ struct Run {
     provers: Vec<Server>,
     began: Instant,
     newest_batch: AtomicU64,
-    pinned_batch: AtomicU64,
+    pinned_batches: Mutex<Vec<u64>>,
     /// Some entries of the latest submit, which users ask about more than others.
     touched: Mutex<Vec<Entry>>,
     story: mpsc::Sender<Event>,
     asks: mpsc::Sender<Ask>,
-}
-
-#[derive(Deserialize)]
-struct Roster {
-    members: Vec<Member>,
-}
-
-#[derive(Deserialize)]
-struct Member {
-    name: String,
-    role: String,
-    address: Option<String>,
-    public_url: Option<String>,
 }
 
 impl Run {
@@ -138,11 +133,10 @@ impl Run {
         asks: mpsc::Sender<Ask>,
     ) -> Result<Self> {
         let keys = options.cluster.join("exchange");
-        let roster: Roster = toml::from_str(&fs::read_to_string(keys.join("roster.toml"))?)?;
+        let roster = Roster::read(&keys)?;
         let in_role = |role| roster.members.iter().filter(move |member| member.role == role);
-        let hubs = in_role("ledger").chain(in_role("relay")).map(|hub| {
-            Server::member(&hub.name, hub.address.as_deref().context("no address")?, &keys)
-        });
+        let hubs =
+            in_role("ledger").chain(in_role("relay")).map(|hub| Server::member(&hub.name, &keys));
         let provers = in_role("prover").map(|prover| {
             Server::public(&prover.name, prover.public_url.as_deref().context("no URL")?, &keys)
         });
@@ -154,7 +148,7 @@ impl Run {
             provers: provers.collect::<Result<_>>()?,
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
-            pinned_batch: AtomicU64::new(0),
+            pinned_batches: Mutex::new(vec![0]),
             touched: Mutex::new(vec![Entry(0)]),
             story,
             asks,
@@ -162,7 +156,7 @@ impl Run {
         };
         let names = |servers: &[Server]| servers.iter().map(|server| server.name.clone()).collect();
         run.tell(Event::Setup(Setup {
-            began_ms: UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
+            began_ms: wall_clock_ms(),
             entries: run.options.entries,
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
@@ -189,8 +183,9 @@ impl Run {
         self.newest_batch.load(Ordering::Relaxed)
     }
 
-    fn pinned(&self) -> u64 {
-        self.pinned_batch.load(Ordering::Relaxed)
+    /// Genesis, and then each batch that `pin` has promised to keep.
+    fn pins(&self) -> Vec<u64> {
+        self.pinned_batches.lock().expect("no holder panics").clone()
     }
 
     fn is_loading(&self) -> bool {
@@ -200,6 +195,10 @@ impl Run {
     fn is_patient(&self) -> bool {
         self.began.elapsed().as_secs() < self.options.seconds + self.options.recovery_seconds
     }
+}
+
+fn wall_clock_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 async fn pause(ms: u64) {

@@ -88,8 +88,7 @@ fn draw(run: &Run, random: &mut Rng) -> Question {
     };
     let entries = (0..count).map(entry).collect();
     let (batch, catch_up) = match random.u32(..1000) {
-        0 => (Some(0), false),
-        1 => (Some(run.pinned()), false),
+        0..2 => (random.choice(run.pins()), false),
         2..20 => (Some(run.newest().saturating_sub(random.u64(WINDOW - 3..WINDOW + 2))), false),
         20..250 => (Some(run.newest().saturating_sub(random.u64(..WINDOW))), false),
         250..270 => (None, true),

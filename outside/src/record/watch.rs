@@ -3,14 +3,17 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use anyhow::Result;
+use serde_json::Value;
+use tokio::task::JoinSet;
 
 use super::{Run, http::Server, pause};
 use crate::{
-    event::{Event, Sample},
-    spec::Header,
+    event::{Event, Poll, Sample, Standing},
+    spec::{Header, Reader},
 };
 
 const LIMIT_MS: u64 = 2000;
+const POLL_LIMIT_MS: u64 = 500;
 
 /// Keeps each header that one hub calls its newest, so that a second one for a batch would show.
 pub async fn heads(run: Arc<Run>, hub: usize) {
@@ -26,6 +29,33 @@ pub async fn heads(run: Arc<Run>, hub: usize) {
             run.newest_batch.fetch_max(head.batch, Ordering::Relaxed);
         }
         pause(50).await;
+    }
+}
+
+pub async fn polls(run: Arc<Run>) {
+    loop {
+        let began = run.now();
+        let asking: JoinSet<_> = (0..run.ledger_count)
+            .map(|node| {
+                let run = run.clone();
+                async move { (node, standing(&run.hubs[node]).await) }
+            })
+            .collect();
+        let mut answers = asking.join_all().await;
+        answers.sort_by_key(|(node, _)| *node);
+        let nodes = answers.into_iter().map(|(_, standing)| standing).collect();
+        run.tell(Event::Poll(Poll { span: run.since(began), nodes }));
+        pause(100).await;
+    }
+}
+
+async fn standing(node: &Server) -> Standing {
+    let (status, seal) =
+        tokio::join!(node.get("/v1/status", POLL_LIMIT_MS), node.get("/v1/seal", POLL_LIMIT_MS));
+    let status: Value = serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default();
+    Standing {
+        ready_in: status["term"].as_u64().filter(|_| status["state"] == "ready"),
+        seal: seal.and_then(|bytes| Reader(&bytes).u64()).ok(),
     }
 }
 
@@ -68,7 +98,7 @@ pub async fn cosignatures(run: Arc<Run>) {
     }
 }
 
-pub async fn attested(run: &Run, prover: &Server, batch: u64) -> Option<serde_json::Value> {
+pub async fn attested(run: &Run, prover: &Server, batch: u64) -> Option<Value> {
     let body = prover.get(&format!("/v1/roots/{batch}"), LIMIT_MS).await.ok()?;
     let json = String::from_utf8_lossy(&body).into();
     run.tell(Event::Attested { prover: prover.name.clone(), batch, json });

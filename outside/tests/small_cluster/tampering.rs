@@ -2,7 +2,7 @@
 
 use outside::{
     check::Rule::{self, *},
-    event::{Answer, Ask, Command, Event, Purpose, Span, Submit},
+    event::{Answer, Ask, Command, Event, Garbled, Poll, Purpose, Setup, Span, Submit},
 };
 use serde_json::{Value, json};
 
@@ -47,9 +47,28 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (FalseReason, |record| record.rejected("overdraft").map(|it| it.rows.rows.clear())),
         (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
-        (FalseReason, |record| record.fence_again(0, false).map(drop)),
-        (FalseReason, |record| record.fence_again(1, true).map(drop)),
-        (FalseReason, |record| record.fence_again(0, true).map(drop)),
+        (FalseReason, |record| record.fence(0, 1).map(drop)),
+        (FalseReason, |record| record.fence(1, 1).map(drop)),
+        (FalseReason, |record| record.fence(1, 2).map(|submit| submit.is_faulty = false)),
+        (FalseReason, |record| {
+            let Submit { id, span, term, .. } = *record.fence(0, 1)?;
+            let span = Span { began: span.began - 2, ended: span.began - 1 };
+            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            // Only the leader is lost.
+            record.polls().for_each(|poll| {
+                poll.nodes.iter_mut().for_each(|node| node.ready_in = Some(term));
+                poll.nodes[0].ready_in = None;
+            });
+            Some(())
+        }),
+        (DamagedRequestTaken, |record| record.answer_garbled(true, "rejected")),
+        (DamagedRequestTaken, |record| record.answer_garbled(false, "retry")),
+        (SealBehind, |record| {
+            record
+                .polls()
+                .last()
+                .map(|poll| poll.nodes[1..].iter_mut().for_each(|node| node.seal = Some(1)))
+        }),
         (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
         (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
         (UntrustedHeader, |record| record.forge_genesis(SIGNATURE)),
@@ -60,11 +79,12 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.story.push(Event::Head { hub: "relay-1".into(), at: 0, header });
             Some(())
         }),
-        (WrongTime, |record| match record.story.first_mut()? {
-            Event::Setup(setup) => {
-                setup.began_ms.checked_sub(86_400_000).map(|ms| setup.began_ms = ms)
-            }
-            _ => None,
+        (WrongTime, |record| record.setup().map(|setup| setup.began_ms -= 6000)),
+        (WrongTime, |record| record.setup().map(|setup| setup.began_ms += 6000)),
+        (WrongTime, |record| {
+            let rebuild = record.command(|it| matches!(it, Purpose::RebuildAt { .. }))?;
+            rebuild.purpose = Purpose::RebuildAt { time_ms: u64::MAX };
+            Some(())
         }),
         (WrongDelta, |record| {
             record.story.iter_mut().find_map(|event| match event {
@@ -110,6 +130,12 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             Some(())
         }),
         (WrongPin, |record| record.print(|it| matches!(it, Purpose::Pin(_)), "/root", json!(""))),
+        (WrongPin, |record| {
+            record.print(|it| matches!(it, Purpose::PinAgain(_)), "/until_ms", json!(1))
+        }),
+        (WrongReceipt, |record| {
+            record.print(|it| matches!(it, Purpose::ProvePinned(..)), "/cosignatures", json!([]))
+        }),
         (WrongTotals, |record| {
             record.print(|it| matches!(it, Purpose::Totals(_)), "/totals/0/total", json!("1"))
         }),
@@ -148,12 +174,42 @@ impl Record {
         self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
     }
 
-    /// Follows a rejection with a submit of that id which is fenced at once.
-    fn fence_again(&mut self, ticket: u64, met_new_leader: bool) -> Option<&mut Submit> {
-        let first = self.rejected("not_after")?.clone();
-        let span = Span { began: first.span.ended + 1, ended: first.span.ended + 2 };
-        let answer = rejected("fenced");
-        let again = Submit { ticket, met_new_leader, attempts: 1, span, answer, ..first };
+    fn setup(&mut self) -> Option<&mut Setup> {
+        match self.story.first_mut()? {
+            Event::Setup(setup) => Some(setup),
+            _ => None,
+        }
+    }
+
+    fn answer_garbled(&mut self, is_in_rows: bool, outcome: &str) -> Option<()> {
+        let body = json!({ "outcome": outcome }).to_string().into();
+        self.story
+            .iter_mut()
+            .find_map(|event| match event {
+                Event::Garbled(garbled) => Some(garbled),
+                _ => None,
+            })
+            .map(|garbled| *garbled = Garbled { id: garbled.id, is_in_rows, status: 200, body })
+    }
+
+    fn polls(&mut self) -> impl Iterator<Item = &mut Poll> {
+        self.story.iter_mut().filter_map(|event| match event {
+            Event::Poll(poll) => Some(poll),
+            _ => None,
+        })
+    }
+
+    /// Adds a submit that is fenced, of an id that nothing else names.
+    fn fence(&mut self, ticket: u64, attempts: u32) -> Option<&mut Submit> {
+        let like = self.rejected("not_after")?.clone();
+        let again = Submit {
+            id: 5_000_000,
+            ticket,
+            met_new_leader: true,
+            attempts,
+            answer: rejected("fenced"),
+            ..like
+        };
         match self.story.push_mut(Event::Submit(again)) {
             Event::Submit(again) => Some(again),
             _ => None,

@@ -1,0 +1,32 @@
+//! What the ledger nodes said of themselves.
+
+use super::{Report, Rule, chain::Chain};
+use crate::event::{Poll, Span, Time};
+
+/// How long after an election a node that is in reach has to learn the new term.
+const SETTLING_US: Time = 1_000_000;
+
+/// Freshness rests on this: every majority has a seal for every published batch, old disks or not.
+pub fn check_seals(poll: &Poll, chain: &Chain, report: &mut Report) {
+    let mut seals: Vec<_> = poll.nodes.iter().filter_map(|node| node.seal).collect();
+    seals.sort_unstable();
+    let Some(&best_of_worst_majority) = seals.get(poll.nodes.len() / 2) else { return };
+    report.count("polls of a majority", 1);
+    let known = chain.known_at(poll.span.began);
+    if best_of_worst_majority < known {
+        report.breach(Rule::SealBehind, format!("{seals:?} after {known}, at {:?}", poll.span));
+    }
+}
+
+/// Whether most ledger nodes were `ready` all through `span`, and came to hear of `term`.
+pub fn most_stayed(polls: &[&Poll], span: Span, term: u64) -> bool {
+    let first = polls.partition_point(|poll| poll.span.ended < span.began);
+    let end = polls.partition_point(|poll| poll.span.began < span.ended + SETTLING_US);
+    let polls = &polls[first..end];
+    let Some(last) = polls.last() else { return false };
+    let stayed = (0..last.nodes.len()).filter(|&node| {
+        polls.iter().all(|poll| poll.nodes[node].ready_in.is_some())
+            && last.nodes[node].ready_in >= Some(term)
+    });
+    stayed.count() > last.nodes.len() / 2
+}
