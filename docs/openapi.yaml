@@ -393,7 +393,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Answer"}
     Malformed:
-      description: The same request will never work. From `submit`, also a bad checksum or a ticket that was never issued.
+      description: The same request will never work. From `submit`, also a head or table that fails its checksum, or a ticket that was never issued.
       content: *refusal
     NotTheExchange:
       description: The caller's certificate is not the exchange's.
@@ -493,7 +493,7 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
     Retry:
       type: object
-      description: This attempt decided nothing. Find the leader, and send it again with the same ticket.
+      description: This attempt decided nothing. Find the leader, and send it again with the same ticket. A chunk that fails its hash also gives this.
       required: [outcome]
       properties:
         outcome: {type: string, const: retry}
