@@ -20,6 +20,8 @@ use crate::node::Node;
 
 /// Gives another ledger node [`tell`].
 pub const FENCE_AGE_PATH: &str = "/v1/fence-age";
+/// A ticket waits this long for a silent peer, and clients wait two seconds for a ticket.
+const MOST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// By the index of a committed entry.
 #[derive(Default)]
@@ -84,7 +86,7 @@ pub async fn tell(node: &Node, index: u64) -> Duration {
 }
 
 fn patience(node: &Node) -> Duration {
-    Duration::from_millis(node.settings.consensus.election_max_ms)
+    Duration::from_millis(node.settings.consensus.election_max_ms).min(MOST_PATIENCE)
 }
 
 #[cfg(test)]

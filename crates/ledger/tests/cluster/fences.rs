@@ -250,3 +250,19 @@ async fn a_leader_that_may_have_been_deposed_gives_no_ticket() {
     let asked = cluster.peer(old).post_json(TICKET_PATH, &TicketQuery { id: 1, term });
     assert!(asked.json::<Ticket>().await.is_err());
 }
+
+/// The new leader once waited a whole election for the silent node to date the fence. With slow
+/// elections that was longer than the client waits, so that id never got a ticket.
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_does_not_keep_a_fenced_id_from_its_ticket() {
+    let mut cluster = Cluster::found(3);
+    for machine in &mut cluster.machines {
+        let consensus = &mut machine.settings.consensus;
+        (consensus.election_min_ms, consensus.election_max_ms) = (1500, 3000);
+    }
+    cluster.start_all().await;
+    assert_eq!(cluster.submitter.outcome(1).await, FENCED);
+    sleep(Duration::from_secs(1)).await;
+    cluster.cut_off(cluster.leader().await);
+    cluster.save(1, DEPOSIT).await;
+}
