@@ -298,16 +298,22 @@ async fn a_trust_file_from_before_a_change_of_key_still_gets_receipts() {
     }
 }
 
-#[tokio::test]
-async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
-    let mut ledger = Ledger::start().await;
-    ledger.publish(3).await;
+/// With no server around it.
+fn bare_follower(ledger: &Ledger) -> rootbook_replica::Reader {
     let host = Host::inline(MemoryDisk::new());
     let (transport, trust) = (transport(&ledger.network, "prover-1"), ledger.trust.clone());
     let feed = FeedClient::new(&host, transport, trust, Sources::Ledgers, Default::default());
     let follower = Follower::new(host, feed, Default::default());
     let reader = follower.reader();
     tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
+    reader
+}
+
+#[tokio::test]
+async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(3).await;
+    let reader = bare_follower(&ledger);
     let tags = request(None, 0..ACCOUNTS).tags;
     let sweep = |reader: &rootbook_replica::Reader| {
         let pinned = reader.pin(3).ok()?;

@@ -28,12 +28,7 @@ async fn a_mixed_crowd_is_answered_as_each_would_be_alone() {
 async fn a_flipped_bit_spoils_only_the_proofs_that_it_would_spoil_alone() {
     let mut ledger = Ledger::start().await;
     ledger.publish(3).await;
-    let host = Host::inline(MemoryDisk::new());
-    let (transport, trust) = (transport(&ledger.network, "prover-1"), ledger.trust.clone());
-    let feed = FeedClient::new(&host, transport, trust, Sources::Ledgers, Default::default());
-    let follower = Follower::new(host, feed, Default::default());
-    let reader = follower.reader();
-    tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
+    let reader = bare_follower(&ledger);
     let pinned = eventually(async || reader.pin(3).ok()).await;
 
     reader.flip_bit(&tag(7).path(), 1, 77);
