@@ -37,6 +37,27 @@ The review left these open. [A stolen retired key](stolen-keys.md) has its own p
 | Up to four spent Raft files, and the unwritten part of a recycled one, kept account names. | A spent file is deleted at once, or renamed and then filled with zeros to be the next. | Wiping before the rename: a crash half-way would look like damage. |
 | The scrub read every header before any delta, so its pass grew by 46 minutes a year (by arithmetic). | Headers have their own round, of 1 GiB an hour. | |
 
+## After the second release
+
+This reading covered all changes since 0.2.0.
+
+| Bug | Why no test saw it | Fix |
+|---|---|---|
+| A proof server that was short of memory folded up to a few batches from its head. Restarted, it waited for 100 roots that it could not rebuild, and on a quiet ledger refused every proof for ever. | The test of a short window never restarted the server. | It opens once it has reached the head, and proves the roots that it has. It is `ready` only when its window is full, or cut short again. |
+| With `election_max_ms` of 2,000 or more and one ledger node silent, an id that `outcome` had fenced in an earlier term never got a ticket. The leader waited a whole election for that node to date the fence, and clients give up after 2 s. | Tests of fences had quick elections or no silent node. | It waits for 500 ms at most. |
+| The refusal of a plain HTTP `--url` printed a user's whole link, proof key included. Found by reading, and tested after the fix. | The check was added in front of the code that drops the fragment. | It drops the fragment too. |
+
+These held, by reading.
+
+- **Freshness in a party.** It closes before it asks for a round, so the round begins after its last request arrived. Each
+  answer at the newest root is judged again by the batch that it names.
+- **A fold writing over a file that is read.** The kernel's lease shows any handle or map, in any process, and the swap is synced
+  before the file counts as spare.
+- **Slices replayed under one header and accepted under another.** A second header for a batch that has begun is evidence of a
+  fork, and a restore discards what is staged.
+- **An auditor filling a hub's disk by posting again.** The window refuses a batch older than all that it holds, so no cosignature
+  is filed twice that way.
+
 ## Suspicions that did not hold
 
 One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
@@ -62,9 +83,11 @@ The rest were settled by reading.
 
 ## What is left
 
-- If most ledger disks are rolled back and [the first witness is behind too](backup.md#what-is-left), a second
-  header can be signed. Followers that saw the first then halt with both as evidence.
+- If most ledger disks are rolled back and [no witness that is ahead can be reached](../docs/guarantees.md#when-most-disks-are-old), a second
+  header can sometimes be signed. Followers that saw the first then halt with both as evidence.
 - After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
   cosignatures say so.
-- A sector that goes bad under a running node still ends the process once.
+- If the exchange's clock alone is slow, and by less than one pause between batches, [headers follow it](header-time.md#clocks-outside-the-ledger)
+  for as long as it stays slow.
+- Nodes that share a machine each keep to their `memory_share`, so a window can be cut short while the machine has room.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.
