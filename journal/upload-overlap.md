@@ -66,6 +66,10 @@ The stage fell from 2.7 ms to 1.0. A node that is busy with another batch does n
 The leader names the likely next ticket in a header. A wrong guess costs a connection. An older leader sends no such header, and
 an older client ignores it. The Python client does not use it.
 
+With both changes, 1,500 simulator seeds passed, in which 3,649 chunks were tagged early and used. A cluster was also moved from
+0.2.0 a node at a time, with 24 batches at each step and none wrong. That build also had the patches below, and the last step
+had 0.2.0's client.
+
 ## Hashing during the upload: built, and left out
 
 If rows come sorted by path, a node can hash each slice as soon as the rows have passed it. The judge keeps a slice only if just
