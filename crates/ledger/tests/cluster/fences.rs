@@ -264,5 +264,5 @@ async fn a_silent_node_does_not_keep_a_fenced_id_from_its_ticket() {
     assert_eq!(cluster.submitter.outcome(1).await, FENCED);
     sleep(Duration::from_secs(1)).await;
     cluster.cut_off(cluster.leader().await);
-    cluster.save(1, DEPOSIT).await;
+    assert_eq!(cluster.submit(1, changes(DEPOSIT)).await, cluster.book(1, DEPOSIT));
 }
