@@ -49,6 +49,15 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (FalseReason, |record| record.rejected("not_after").map(|submit| submit.after = 0)),
         (FalseReason, |record| record.fence(0, 1).map(drop)),
         (FalseReason, |record| record.fence(1, 1).map(drop)),
+        (FalseReason, |record| {
+            // A rejection that the exchange heard excuses no later fence.
+            let Submit { id, span, .. } = *record.rejected("not_after")?;
+            let span = Span { began: span.ended + 1, ended: span.ended + 2 };
+            record
+                .story
+                .retain(|event| !matches!(event, Event::Outcome { id: asked, .. } if *asked == id));
+            record.fence(0, 1).map(|submit| (submit.id, submit.span) = (id, span))
+        }),
         (FalseReason, |record| record.fence(1, 2).map(|submit| submit.is_faulty = false)),
         (FalseReason, |record| {
             let Submit { id, span, term, .. } = *record.fence(0, 1)?;
