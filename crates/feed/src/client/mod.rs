@@ -77,7 +77,7 @@ struct Shared {
     trust: LiveTrust,
     sources: Sources,
     settings: ClientSettings,
-    /// When each source last let us down.
+    /// Until when each source that let us down is tried last.
     failed: Mutex<BTreeMap<String, Instant>>,
     seen: Mutex<Seen>,
 }
@@ -205,17 +205,24 @@ impl FeedClient {
 
     /// Every source, the best first. Those that failed of late come last, the latest very last.
     fn order(&self) -> Vec<Peer> {
-        let shun = Duration::from_millis(self.0.settings.shun_ms);
         let mut names = self.tiers().concat();
         let mut failed = self.0.failed.lock();
-        failed.retain(|_, when| when.elapsed() < shun);
+        failed.retain(|_, until| Instant::now() < *until);
         names.sort_by_key(|name| failed.get(name).copied());
         names.iter().map(|name| self.0.transport.peer(name)).collect()
     }
 
     /// Says whether the source was in good standing until now.
     fn shun(&self, source: &Peer) -> bool {
-        self.0.failed.lock().insert(source.name().into(), Instant::now()).is_none()
+        self.shun_for(source, 1)
+    }
+
+    fn shun_for(&self, source: &Peer, periods: u32) -> bool {
+        let period = Duration::from_millis(self.0.settings.shun_ms);
+        let mut failed = self.0.failed.lock();
+        let until = Instant::now() + period * periods;
+        let until = failed.get(source.name()).map_or(until, |earlier| until.max(*earlier));
+        failed.insert(source.name().into(), until).is_none()
     }
 
     fn get(&self, source: &Peer, path: &str) -> Call {

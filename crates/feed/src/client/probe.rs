@@ -3,6 +3,8 @@
 //! A relay that is cut off from the ledger looks just like one whose ledger is idle, so a follower
 //! has to ask others. Their answers are signed heads, which also brings forks to light.
 
+use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,6 +21,18 @@ const ASKED: usize = 2;
 /// Probes in a row without gaining ground before a source that does send counts as too slow. A new
 /// connection over a long round trip is slow at first, so moving any sooner would never settle.
 const SLOW_PROBES: u32 = 10;
+/// The same, for a connection that kept up and now sends less than it did then.
+const SLOWED_PROBES: u32 = 2;
+/// A source that lags again is shunned twice as long as the last time, up to this many times.
+const MOST_DOUBLINGS: u32 = 4;
+/// Probes in a row at which a source must have kept up before its past is forgotten.
+const REDEEMING_PROBES: u32 = 20;
+
+pub(super) struct Advice {
+    pub(super) better: Peer,
+    /// Whether to move without waiting for the rest of a batch.
+    pub(super) is_urgent: bool,
+}
 
 pub(super) struct Progress {
     pub(super) source: Option<Peer>,
@@ -27,11 +41,13 @@ pub(super) struct Progress {
     pub(super) finished: u64,
     /// The newest batch that the source has shown or claimed.
     pub(super) announced: u64,
+    /// In slices, since the last probe.
+    pub(super) received_bytes: u64,
     is_waiting: bool,
     has_waited: bool,
     /// Slices that have arrived are being hashed, or are queued behind the node's own replay.
     pub(super) is_checking: bool,
-    pub(super) better: Option<Peer>,
+    pub(super) advice: Option<Advice>,
 }
 
 impl Progress {
@@ -41,10 +57,11 @@ impl Progress {
             connections: 0,
             finished,
             announced: 0,
+            received_bytes: 0,
             is_waiting: false,
             has_waited: false,
             is_checking: false,
-            better: None,
+            advice: None,
         }
     }
 
@@ -60,30 +77,58 @@ impl Progress {
     }
 }
 
+#[derive(Debug, PartialEq, Eq)]
+enum Lag {
+    /// It has nothing to send, or has never sent quickly enough.
+    Behind,
+    /// It used to keep up. Only a connection that did can earn this, so a follower that drops half
+    /// a batch for it still gets somewhere.
+    Slowed,
+}
+
 /// What the probes of one connection have found.
 #[derive(Default)]
 struct Record {
     connection: u64,
     /// The newest head elsewhere at the last probe, and how far behind it we were.
-    elsewhere: u64,
+    elsewhere: Option<u64>,
     gap: u64,
+    /// A running mean of what arrived between probes while the source kept up.
+    usual_bytes: u64,
+    level_probes: u32,
     slow_probes: u32,
+    slowed_probes: u32,
 }
 
 impl Record {
     /// Whether the source has kept us from a batch that others had a whole probe ago.
-    fn finds_lag(&mut self, progress: &mut Progress, elsewhere: u64) -> bool {
+    fn find_lag(&mut self, progress: &mut Progress, elsewhere: u64, has_past: bool) -> Option<Lag> {
         if self.connection != progress.connections {
-            *self = Self { connection: progress.connections, ..Self::default() };
+            // Back at a source that has lagged, we expect what the one that we left was giving.
+            let usual_bytes = if has_past && self.level_probes > 0 { self.usual_bytes } else { 0 };
+            *self = Self { connection: progress.connections, usual_bytes, ..Self::default() };
         }
-        let has_waited = std::mem::replace(&mut progress.has_waited, progress.is_waiting);
-        let is_late = progress.finished < self.elsewhere && !has_waited && !progress.is_checking;
+        let in_a_row = |count: u32, holds: bool| if holds { count.saturating_add(1) } else { 0 };
+        let bytes = mem::take(&mut progress.received_bytes);
+        let has_waited = mem::replace(&mut progress.has_waited, progress.is_waiting);
+        let is_level = self.elsewhere.is_some_and(|head| progress.finished >= head);
+        let is_late = self.elsewhere.is_some() && !is_level && !has_waited && !progress.is_checking;
         let gap = elsewhere.saturating_sub(progress.finished);
-        self.slow_probes = if is_late && gap >= self.gap { self.slow_probes + 1 } else { 0 };
-        (self.elsewhere, self.gap) = (elsewhere, gap);
+        self.level_probes = in_a_row(self.level_probes, is_level);
+        self.slow_probes = in_a_row(self.slow_probes, is_late && gap >= self.gap);
+        // A very large batch makes any source late, but its bytes do not come more slowly.
+        self.slowed_probes = in_a_row(self.slowed_probes, is_late && bytes < self.usual_bytes);
+        if is_level {
+            self.usual_bytes = (3 * self.usual_bytes + bytes) / 4;
+        }
+        (self.elsewhere, self.gap) = (Some(elsewhere), gap);
 
+        if self.slowed_probes >= SLOWED_PROBES {
+            return Some(Lag::Slowed);
+        }
         let has_nothing = progress.announced <= progress.finished;
-        (is_late && has_nothing && self.slow_probes > 0) || self.slow_probes >= SLOW_PROBES
+        let patience = if has_nothing { 1 } else { SLOW_PROBES };
+        (self.slow_probes >= patience).then_some(Lag::Behind)
     }
 }
 
@@ -97,6 +142,8 @@ pub(super) async fn run(
     let mut ticks = interval(period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut record = Record::default();
+    // How many connections to each source have lagged, and the last of them.
+    let mut lags = BTreeMap::<String, (u32, u64)>::new();
     loop {
         ticks.tick().await;
         let (Some(current), reached) = ({
@@ -124,8 +171,14 @@ pub(super) async fn run(
         if progress.source.as_ref().map(Peer::name) != Some(current.name()) {
             continue;
         }
-        let better = if record.finds_lag(&mut progress, elsewhere) {
-            client.shun(&current);
+        let lag = record.find_lag(&mut progress, elsewhere, lags.contains_key(current.name()));
+        if record.level_probes == REDEEMING_PROBES {
+            lags.remove(current.name());
+        }
+        let better = if lag.is_some() {
+            let (times, connection) = lags.entry(current.name().into()).or_default();
+            *times += u32::from(mem::replace(connection, record.connection) != record.connection);
+            client.shun_for(&current, 1 << times.saturating_sub(1).min(MOST_DOUBLINGS));
             tracing::info!(source = current.name(), "a source of the feed lags");
             heads.iter().find(|(_, head)| *head == elsewhere)
         } else {
@@ -135,7 +188,8 @@ pub(super) async fn run(
             heads.iter().find(|(source, head)| Some(source.name()) == home && is_ready(*head))
         };
         if let Some((source, _)) = better {
-            progress.better = Some(source.clone());
+            let is_urgent = lag == Some(Lag::Slowed);
+            progress.advice = Some(Advice { better: source.clone(), is_urgent });
             advised.notify_one();
         }
     }
@@ -176,8 +230,26 @@ mod tests {
         for is_checking in [false, true] {
             let mut progress = Progress { announced: 6, is_checking, ..Progress::at(5) };
             let mut record = Record::default();
-            let blamed = (10..30).any(|elsewhere| record.finds_lag(&mut progress, elsewhere));
+            let blamed = (10..30).any(|head| record.find_lag(&mut progress, head, false).is_some());
             assert_eq!(blamed, !is_checking);
         }
+    }
+
+    /// The probe at which a source is blamed that sends this much and finishes no batch.
+    fn blamed_at(level_probes: u64, bytes: u64) -> (u64, Lag) {
+        let mut record = Record::default();
+        let mut probe = |finished, elsewhere, received_bytes| {
+            let mut progress = Progress { announced: 99, received_bytes, ..Progress::at(finished) };
+            record.find_lag(&mut progress, elsewhere, false)
+        };
+        assert!((1..=level_probes).all(|batch| probe(batch, batch, 1000).is_none()));
+        (1..).find_map(|at| Some((at, probe(level_probes, level_probes + at, bytes)?))).unwrap()
+    }
+
+    #[test]
+    fn only_a_source_that_kept_up_and_now_sends_less_is_left_in_a_hurry() {
+        assert_eq!(blamed_at(10, 300), (3, Lag::Slowed));
+        assert_eq!(blamed_at(0, 300), (11, Lag::Behind), "a new connection");
+        assert_eq!(blamed_at(10, 20_000), (11, Lag::Behind), "a very large batch");
     }
 }

@@ -12,7 +12,7 @@ use rootbook_wire::{CallError, Peer};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
-use super::probe::{self, Progress};
+use super::probe::{self, Advice, Progress};
 use super::{FeedClient, FeedError, Miss, Round, expect};
 use crate::Batch;
 use crate::frames::{Frames, malformed};
@@ -114,11 +114,11 @@ impl Reading {
 
         let mut assets = None;
         loop {
-            // Moving only between batches wastes no bytes, so even a follower that moves at every
+            // Moving between batches wastes no bytes, so even a follower that moves at every such
             // chance gets somewhere.
             let (kind, payload) = tokio::select! {
                 biased;
-                better = self.advice() => return Ok(better),
+                better = self.advice(|_| true) => return Ok(better),
                 frame = frames.next() => frame?,
             };
             match kind {
@@ -129,17 +129,19 @@ impl Reading {
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
                     self.start(source, &mut frames, &published, &mut assets).await?;
-                    self.read_slices(&mut frames, &published).await?;
+                    if let Some(better) = self.read_slices(&mut frames, &published).await? {
+                        return Ok(better);
+                    }
                 }
                 _ => return Err(malformed("a frame is out of place").into()),
             }
         }
     }
 
-    async fn advice(&self) -> Peer {
+    async fn advice(&self, is_heeded: impl Fn(&Advice) -> bool) -> Peer {
         loop {
-            if let Some(better) = self.progress.lock().better.take() {
-                return better;
+            if let Some(advice) = self.progress.lock().advice.take_if(|it| is_heeded(it)) {
+                return advice.better;
             }
             self.advised.notified().await;
         }
@@ -202,15 +204,21 @@ impl Reading {
         }
     }
 
+    /// Gives a better source if the batch is to be finished there.
     async fn read_slices(
         &mut self,
         frames: &mut Frames,
         published: &Published,
-    ) -> Result<(), Miss> {
+    ) -> Result<Option<Peer>, Miss> {
         let passed_on = self.started.map_or(0, |(_, passed_on)| passed_on);
         let (mut unchecked, mut unchecked_bytes) = (Vec::new(), 0);
         for (index, slice) in self.range.slices().enumerate() {
-            let bytes = next_of_kind(frames, FrameKind::Slice).await?;
+            let bytes = tokio::select! {
+                biased;
+                better = self.advice(|advice| advice.is_urgent) => return Ok(Some(better)),
+                bytes = next_of_kind(frames, FrameKind::Slice) => bytes?,
+            };
+            self.progress.lock().received_bytes += bytes.len() as u64;
             if index < passed_on {
                 continue;
             }
@@ -227,7 +235,7 @@ impl Reading {
         }
         (self.last, self.started) = (published.signed, None);
         self.progress.lock().finished = published.batch();
-        Ok(())
+        Ok(None)
     }
 
     async fn pass_on(&self, part: Part) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rootbook_feed::*;
 use rootbook_protocol::*;
+use tokio::time::{Instant, sleep_until};
 
 use crate::support::*;
 
@@ -250,4 +251,69 @@ async fn sources_that_lag_do_not_hide_that_a_batch_is_gone() {
         cluster.hub("ledger-4", &chain, 7..=9).await,
     ];
     assert!(matches!(soon(follow(&cluster, &chain, 2).next()).await, Err(FeedError::Gone)));
+}
+
+/// Publishes `batches` on both hubs, two a second, and gives the longest that one took to arrive.
+async fn worst_delay(
+    hubs: [&Hub; 2],
+    follower: &mut Follower,
+    chain: &Chain,
+    batches: std::ops::RangeInclusive<u64>,
+) -> Duration {
+    let start = Instant::now();
+    let due = |batch: u64| start + Duration::from_millis(500 * (batch - batches.start()));
+    let publish = async {
+        for batch in batches.clone() {
+            for hub in hubs {
+                hub.kept.add(chain, batch..=batch).await;
+            }
+            sleep_until(due(batch + 1)).await;
+        }
+    };
+    let consume = async {
+        let mut worst = Duration::ZERO;
+        for batch in batches.clone() {
+            expect_batches(follower, chain, batch..=batch).await;
+            worst = worst.max(due(batch).elapsed());
+        }
+        worst
+    };
+    tokio::join!(biased; publish, consume).1
+}
+
+/// A relay's link was throttled. Its followers gave it the ten probes that a new connection gets,
+/// waited out the batch in hand, and did it all again each time that they went home.
+#[tokio::test(start_paused = true)]
+async fn a_source_that_turns_slow_is_left_soon_and_tried_again_ever_more_rarely() {
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(330));
+    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let mut follower = follow(&cluster, &chain, 0);
+    worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
+
+    home.conduct.lock().delay_per_chunk = Duration::from_millis(300);
+    let worst = worst_delay([&home, &other], &mut follower, &chain, 11..=200).await;
+    assert!(worst <= Duration::from_secs(2), "a batch took {worst:?}");
+    assert_eq!(home.calls_to("stream"), 4, "it goes home after 10, 20 and 40 s");
+
+    home.conduct.lock().delay_per_chunk = Duration::ZERO;
+    worst_delay([&home, &other], &mut follower, &chain, 201..=330).await;
+    assert_eq!(follower.source().unwrap(), "ledger-1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_finds_every_source_slow_hurries_only_once() {
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(20));
+    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let mut follower = follow(&cluster, &chain, 0);
+    worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
+
+    for hub in [&home, &other] {
+        hub.conduct.lock().delay_per_chunk = Duration::from_millis(100);
+    }
+    let began = Instant::now();
+    worst_delay([&home, &other], &mut follower, &chain, 11..=20).await;
+    let moves = home.calls_to("stream") + other.calls_to("stream") - 1;
+    assert!(moves as u64 <= 1 + began.elapsed().as_secs() / 5, "it moved {moves} times");
 }
