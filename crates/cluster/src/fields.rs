@@ -11,11 +11,12 @@ use toml::{Table, Value};
 const DAY_MS: i64 = 86_400_000;
 
 /// Settings that cannot work outside a range, by the end of their path.
-const RANGES: [(&str, RangeInclusive<i64>); 21] = [
+const RANGES: [(&str, RangeInclusive<i64>); 23] = [
     (".consensus.heartbeat_ms", 1..=DAY_MS),
     (".election_min_ms", 1..=DAY_MS),
     (".election_max_ms", 1..=DAY_MS),
     (".stall_ms", 1..=DAY_MS),
+    (".slow_disk_ms", 1..=DAY_MS),
     (".request_ms", 1..=DAY_MS),
     (".timeout_ms", 1..=DAY_MS),
     (".handshake_timeout_ms", 1..=DAY_MS),
@@ -24,6 +25,7 @@ const RANGES: [(&str, RangeInclusive<i64>); 21] = [
     (".queue_wait_ms", 1..=DAY_MS),
     (".canvass_ms", 1..=DAY_MS),
     (".probe_ms", 1..=DAY_MS),
+    (".shun_ms", 0..=DAY_MS),
     (".server.heartbeat_ms", 1..=DAY_MS),
     (".retained_versions", 0..=1_000_000),
     (".connections", 1..=i64::MAX),

@@ -7,6 +7,7 @@
 mod events;
 mod log;
 mod node;
+mod pace;
 mod proposals;
 mod raft;
 mod rejoin;
@@ -30,6 +31,7 @@ pub use self::events::Events;
 use self::log::{Kind, Manifest};
 pub use self::log::{Remains, bootstrap, check};
 use self::node::Node;
+pub use self::pace::DiskWait;
 use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;
 pub use self::rpc::ahead::{Arrivals, Forwarder, Part};
@@ -161,6 +163,12 @@ impl Consensus {
     /// start, and every [`Event::Restore`] turns it off again.
     pub fn set_may_lead(&self, may_lead: bool) {
         self.node.set_may_lead(may_lead);
+    }
+
+    /// Counts against this node's disk while it is held. A leader that waits for
+    /// [`Settings::slow_disk_ms`] hands over, if the others' disks are quicker.
+    pub fn waiting_for_disk(&self, what: &'static str) -> DiskWait<'_> {
+        self.node.pace.waiting_for(what)
     }
 
     /// Stops voting and replicating until the process is restarted. Roll calls are still answered.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::log::{Failure, Kind, Log};
+use crate::pace::{self, Pace};
 use crate::proposals::{Proposal, propose_all};
 use crate::raft::{self, Data, Raft};
 use crate::rejoin::rejoin;
@@ -25,6 +26,7 @@ pub struct Node {
     pub entropy: Arc<dyn Entropy>,
     pub settings: Settings,
     pub log: Arc<Log>,
+    pub pace: Pace,
     pub status: watch::Sender<Status>,
     pub orders: watch::Sender<Orders>,
     pub arriving: watch::Sender<Arriving>,
@@ -55,6 +57,7 @@ impl Node {
             entropy: host.entropy.clone(),
             settings,
             log,
+            pace: Pace::new(),
             status: watch::Sender::new(status),
             orders: watch::Sender::default(),
             arriving: watch::Sender::default(),
@@ -71,6 +74,7 @@ impl Node {
             () = self.stopping.cancelled() => {}
             () = propose_all(self, proposals) => {}
             reason = self.take_part_while_possible() => self.halt(&reason),
+            never = pace::watch(self) => match never {},
         }
         self.stop("it was shut down");
         if let Ok(raft) = self.raft() {
@@ -166,7 +170,15 @@ impl Node {
 
     /// Always a round of heartbeats, never a lease: a restarted voter forgets the one it granted.
     pub async fn read_index(&self) -> Result<LogId, Refusal> {
-        let confirmed = self.raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
+        let (raft, mut status) = (self.raft()?, self.status.subscribe());
+        let confirmed = tokio::select! {
+            biased;
+            confirmed = raft.get_read_linearizer(ReadPolicy::ReadIndex) => confirmed,
+            // A deposed leader's Raft answers nothing until its disk holds the new term.
+            _ = status.wait_for(|status| !status.leading) => {
+                return Err(Refusal::unavailable("this node does not lead"));
+            }
+        };
         Ok((*confirmed.map_err(Refusal::unavailable)?.read_log_id().log_id()).into())
     }
 

@@ -56,6 +56,7 @@ async fn admit(node: &Node, Command { head, body, flagged }: &Command) -> Result
     node.log
         .until(|it| (it.unsynced_bytes() <= window || it.failure.is_some()).then_some(()))
         .await;
+    let _waiting = node.pace.waiting_for("a count of its free bytes");
     if node.log.has_room(body.len() as u64).await { Ok(()) } else { Err(Refused::DiskFull) }
 }
 

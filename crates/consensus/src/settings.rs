@@ -13,6 +13,8 @@ pub struct Settings {
     pub election_max_ms: u64,
     /// How long a peer may make no progress on a call before its connection is dropped.
     pub stall_ms: u64,
+    /// A leader that has waited this long for its disk hands over, if the others' are quicker.
+    pub slow_disk_ms: u64,
     /// The size at which a log file is closed and the next begun.
     pub file_bytes: u64,
     /// How much of the newest entries is also kept in memory.
@@ -38,6 +40,7 @@ impl Default for Settings {
             election_min_ms: 180,
             election_max_ms: 320,
             stall_ms: 3000,
+            slow_disk_ms: 1000,
             file_bytes: 32 << 20,
             cache_bytes: 64 << 20,
             message_bytes: 4 << 20,
@@ -56,6 +59,10 @@ impl Settings {
 
     pub(crate) fn election(&self) -> Duration {
         Duration::from_millis(self.election_max_ms)
+    }
+
+    pub(crate) fn slow_disk(&self) -> Duration {
+        Duration::from_millis(self.slow_disk_ms)
     }
 
     pub(crate) fn stall(&self) -> Duration {

@@ -1,7 +1,8 @@
 //! Keeps a running Raft in line with what the state machine has asked for.
 
 use std::cmp::Reverse;
-use std::io;
+use std::pin::pin;
+use std::{io, mem};
 
 use futures::future::join_all;
 use openraft::Instant as _;
@@ -12,7 +13,7 @@ use crate::node::{Node, Orders};
 use crate::raft::{Metrics, Raft};
 use crate::rpc::ask;
 use crate::rpc::messages::MayLead;
-use crate::{Phase, Status};
+use crate::{Phase, Status, pace};
 
 /// Returns when this node leads and should not, and fails if Raft has.
 pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()> {
@@ -21,10 +22,13 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
     let mut ticks = interval(node.settings.heartbeat());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut silence = Silence::default();
+    let mut stalemate = Stalemate::new(node);
+    let mut outpaced = pin!(pace::until_outpaced(node, raft, voters));
     loop {
         let Orders { may_lead, purge_index } = *orders.borrow_and_update();
-        if raft.runtime_config().is_elect_enabled() != may_lead {
-            raft.runtime_config().elect(may_lead);
+        let may_campaign = !stalemate.holds_back(node, &metrics.borrow_watched()) && may_lead;
+        if raft.runtime_config().is_elect_enabled() != may_campaign {
+            raft.runtime_config().elect(may_campaign);
         }
         let mut status = status(&metrics.borrow_and_update(), voters)?;
         let leading = status.leading;
@@ -47,6 +51,12 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
                     return Ok(());
                 }
                 trim(node, raft, &now, purge_index).await?;
+            }
+            heir = &mut outpaced => {
+                // Raft itself will say so only once the slow disk holds the heir's term.
+                node.publish(|status| (status.leading, status.leader) = (false, None));
+                pass_to(node, raft, heir).await;
+                return Ok(());
             }
             _ = orders.changed() => {}
             changed = metrics.changed() => changed.map_err(io::Error::other)?,
@@ -88,6 +98,38 @@ impl Silence {
     }
 }
 
+/// Terms in a row that have had no leader. Where a sync takes longer than the spread of the
+/// election time-outs, two candidates would otherwise split the vote for ever.
+struct Stalemate {
+    term: u64,
+    rounds: u32,
+    quiet_until: Instant,
+}
+
+impl Stalemate {
+    /// A node waits for up to this many of its own syncs before it campaigns again.
+    const MOST_SYNCS: u32 = 8;
+
+    fn new(node: &Node) -> Self {
+        Self { term: node.log.look(|state| state.term), rounds: 0, quiet_until: Instant::now() }
+    }
+
+    fn holds_back(&mut self, node: &Node, metrics: &Metrics) -> bool {
+        // The log has a term before it is synced, and the metrics only afterwards.
+        let term = node.log.look(|state| state.term);
+        if metrics.current_leader.is_some() && metrics.current_term == term {
+            *self = Self::new(node);
+        } else if mem::replace(&mut self.term, term) != term {
+            // A disk that has recovered still remembers a long wait, so this grows only by rounds.
+            let sync = node.pace.longest_of_late().min(node.settings.election() * self.rounds);
+            let syncs = 1 + node.entropy.next_u64() as u32 % Self::MOST_SYNCS;
+            self.quiet_until = Instant::now() + sync * syncs;
+            self.rounds = self.rounds.saturating_add(1);
+        }
+        Instant::now() < self.quiet_until
+    }
+}
+
 /// Tells openraft of a new checkpoint, and once it knows, purges.
 async fn trim(node: &Node, raft: &Raft, metrics: &Metrics, purge_index: u64) -> io::Result<()> {
     let checkpoint = node.log.look(|state| state.applied()).map(Into::into);
@@ -116,9 +158,12 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
         ask(&peer, MayLead, patience / 2).await.unwrap_or(false).then_some(id)
     }));
     let Some(heir) = willing.await.into_iter().flatten().next() else { return false };
+    pass_to(node, raft, heir).await
+}
 
-    // This node stays until the heir has won, because the heir may need its vote.
+/// This node stays until the heir has won, because the heir may need its vote.
+async fn pass_to(node: &Node, raft: &Raft, heir: u64) -> bool {
     let succeeded = |now: &Metrics| now.current_leader.is_some_and(|leader| leader != now.id);
     raft.trigger().transfer_leader(heir).await.is_ok()
-        && raft.wait(Some(patience)).metrics(succeeded, "hand-over").await.is_ok()
+        && raft.wait(Some(node.settings.election())).metrics(succeeded, "hand-over").await.is_ok()
 }

@@ -88,6 +88,11 @@ impl History {
         *self.archive.durable().borrow()
     }
 
+    /// How many of the batches up to `newest` it can.
+    pub fn unarchived(&self, newest: u64) -> u64 {
+        newest.saturating_sub(self.durable().unwrap_or(0))
+    }
+
     pub async fn until_durable(&self, batch: u64) {
         let mut durable = self.archive.durable();
         drop(

@@ -127,7 +127,7 @@ fn admit(request: &Request, reign: &Reign, view: &View) -> Result<(), Refusal> {
 /// The log is trimmed only behind the archive, so a stuck archive must stop new batches.
 fn check_archive(node: &Node, view: &View) -> Result<(), Refusal> {
     let archive = &node.history.archive;
-    let unarchived = view.state.batch.saturating_sub(node.history.durable().unwrap_or(0));
+    let unarchived = node.history.unarchived(view.state.batch);
     if unarchived <= node.settings.max_unarchived && !archive.is_full() {
         return Ok(());
     }

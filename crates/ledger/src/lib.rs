@@ -19,6 +19,7 @@ mod judge;
 mod net;
 
 // Every node.
+mod arrears;
 mod checkpoints;
 mod dating;
 mod fence_ages;
@@ -193,6 +194,7 @@ async fn take_part(
         },
         () = reign::lead(&node) => {}
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
+        never = arrears::watch(&node) => match never {},
         never = witness::canvass(&node) => match never {},
         never = node.dating.listen_to_peers(&node.transport) => match never {},
         never = node.history.mend() => match never {},

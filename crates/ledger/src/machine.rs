@@ -175,11 +175,15 @@ impl Machine {
                 .judge(&motion)
         };
         let mut judging = pin!(self.node.host.workers.run(Lane::Compute, job));
+        let log = self.node.log.clone();
         let (judged, restore) = loop {
             // In a backlog the seal of the batch before commits meanwhile, and must not wait.
             while let Some((position, sealed)) = self.decided_draft() {
                 self.enact(position, sealed).await?;
             }
+            // A majority has finished this batch, so what keeps this node is its own machine.
+            let _waiting = (self.docket.decided())
+                .map(|_| log.waiting_for_disk("its tree to take a batch that is sealed already"));
             tokio::select! {
                 biased;
                 judged = &mut judging => break (judged, None),
@@ -292,6 +296,7 @@ impl Machine {
         if id >= self.view.newest.header.id {
             return self.headers().find(|header| header.id == id).copied();
         }
+        let _waiting = self.node.log.waiting_for_disk("an old header to be read");
         self.node.history.header_with_id(id).await.map(|signed| signed.header)
     }
 

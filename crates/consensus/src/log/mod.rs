@@ -237,6 +237,16 @@ impl Log {
         synced.await
     }
 
+    /// Writes the term again and syncs it, to show how quick the disk is now.
+    pub async fn try_the_disk(self: &Arc<Self>) -> io::Result<()> {
+        let synced = {
+            let mut state = self.state.lock();
+            state.writer.queued.new_term = true;
+            self.once_synced(state)
+        };
+        synced.await
+    }
+
     /// Looks at the log now, and hands over what was seen once all of it is durable.
     pub async fn look_durably<T>(
         self: &Arc<Self>,

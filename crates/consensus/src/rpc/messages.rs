@@ -1,6 +1,8 @@
 //! What voters say to each other. These are our own types, so that the bytes do not change with
 //! the Raft library.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,7 @@ routes! {
     "vote": Canvass => Ballot,
     "snapshot": Snapshot => Vote,
     "may-lead": MayLead => bool,
+    "how-slow": HowSlow => Slowness,
     "hand-over": HandOver => (),
     "barrier": Barrier => LogId,
     "roll": RollCall => Presence,
@@ -97,6 +100,18 @@ pub struct Snapshot {
 
 #[derive(Serialize, Deserialize)]
 pub struct MayLead;
+
+/// Answered only after a fresh sync: a disk that has had nothing to do may be slow and not know.
+#[derive(Serialize, Deserialize)]
+pub struct HowSlow;
+
+/// How long a voter waits for its disk.
+#[derive(Serialize, Deserialize)]
+pub struct Slowness {
+    /// The longest recent wait, ended or not.
+    pub of_late: Duration,
+    pub may_lead: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct HandOver {

@@ -19,15 +19,14 @@ use tokio_util::sync::CancellationToken;
 
 use super::ahead::Received;
 use super::messages::{
-    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, MayLead, Question,
+    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowSlow, MayLead, Question,
     REPLICATE_ROUTE, RollCall, Snapshot, Streamed, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
-use crate::Checkpoint;
 use crate::log::Logged;
 use crate::node::Node;
 use crate::raft::{Raft, convert};
-use crate::rejoin;
+use crate::{Checkpoint, pace, rejoin};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
 
@@ -49,6 +48,7 @@ impl Node {
             Snapshot::ROUTE => answer(body, |it| self.install(it)).await,
             HandOver::ROUTE => answer(body, |it| self.take_over(it)).await,
             MayLead::ROUTE => answer(body, |MayLead| async { Ok(self.may_lead()) }).await,
+            HowSlow::ROUTE => answer(body, |HowSlow| pace::slowness(self)).await,
             Barrier::ROUTE => answer(body, |Barrier| self.read_index()).await,
             Vouch::ROUTE => answer(body, |Vouch| self.commit_filler()).await,
             RollCall::ROUTE => {

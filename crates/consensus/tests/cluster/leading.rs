@@ -248,3 +248,39 @@ async fn only_ledger_nodes_are_answered_and_only_in_the_right_form() {
     let refused = peer.post(&path, "nonsense").bytes(100).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::BAD_REQUEST));
 }
+
+/// Followers committed without a leader's throttled disk until its unsynced entries filled the
+/// window. Then it took no more commands, and went on leading.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_sync_hangs_does_not_keep_the_lead_with_its_window_full() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.commit(3).await;
+    let hung = cluster.leader().await;
+    pause(100).await;
+    // Only the job that writes the next entry hangs.
+    cluster.nodes[hung].disk_delay_ms.store(1_000_000, Relaxed);
+    cluster.commit(1).await;
+    cluster.nodes[hung].disk_delay_ms.store(2, Relaxed);
+
+    let began = tokio::time::Instant::now();
+    cluster.commit(40).await;
+    assert!(began.elapsed().as_millis() < 1500, "it took {:?}", began.elapsed());
+    assert_ne!(cluster.leader().await, hung);
+    cluster.cut_power(hung);
+    cluster.start(hung).await;
+    cluster.assert_nothing_lost().await;
+}
+
+/// With seed 1 both survivors campaign at once. Each then timed out during its own sync, so they
+/// campaigned at once again, term after term.
+#[tokio::test(start_paused = true)]
+async fn slow_disks_do_not_split_the_vote_for_ever() {
+    for (seed, delay_ms) in [(0, 600), (1, 600), (1, 2000)] {
+        let mut cluster = Cluster::new(3, seed).await;
+        cluster.commit(3).await;
+        cluster.nodes.iter().for_each(|node| node.disk_delay_ms.store(delay_ms, Relaxed));
+        let old = cluster.leader().await;
+        cluster.kill(old);
+        cluster.commit(1).await;
+    }
+}

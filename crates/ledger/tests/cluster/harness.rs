@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::books::{Books, Line, SECRET, asset, changes, tag, traffic};
 use crate::network::Wires;
-use crate::slow_hashing::SlowHashing;
+use crate::slow_workers::{DiskTime, SlowWorkers};
 use crate::stuck_disk::StuckDisk;
 
 pub const MAX_ROWS: u32 = 70_000;
@@ -44,6 +44,7 @@ impl Clock for SetClock {
 pub struct Machine {
     pub name: String,
     pub disk: MemoryDisk,
+    pub disk_time: DiskTime,
     pub keys: Keys,
     pub settings: Settings,
     /// In place of the cluster's.
@@ -107,6 +108,7 @@ impl Cluster {
         let machine = |name: &String| Machine {
             name: name.clone(),
             disk: genesis(&names),
+            disk_time: DiskTime::default(),
             keys: Keys { secret: SECRET, signing: vec![key(1)] },
             settings: small_settings(),
             clock: None,
@@ -157,7 +159,8 @@ impl Cluster {
         let network = self.wires.host(&machine.name, killed.clone());
         let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
-        let workers = Arc::new(SlowHashing(self.hashing_time));
+        let (hashing_time, disk_time) = (self.hashing_time, machine.disk_time.clone());
+        let workers = Arc::new(SlowWorkers { hashing_time, disk_time });
         let clock = machine.clock.clone().unwrap_or_else(|| self.clock.clone());
         let host = Host { network, workers, clock, ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;

@@ -3,7 +3,7 @@
 mod books;
 mod harness;
 mod network;
-mod slow_hashing;
+mod slow_workers;
 mod stuck_disk;
 
 mod clocks;
@@ -11,5 +11,6 @@ mod disks;
 mod failover;
 mod fences;
 mod rules;
+mod slow_disks;
 mod uploads;
 mod wrong_nodes;

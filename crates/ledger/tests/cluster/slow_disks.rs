@@ -1,0 +1,110 @@
+//! Disks that crawl or hang, and report no error.
+//!
+//! A leader's disk was throttled. Its followers went on committing until its own unsynced entries
+//! filled the window. From then on it took no batch, and its heartbeats kept anyone else from
+//! being elected.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::harness::Cluster;
+
+const FOR_EVER: Duration = Duration::from_secs(1_000_000);
+const INTERVAL: Duration = Duration::from_millis(500);
+const LONGEST_GAP: Duration = Duration::from_millis(1500);
+
+fn set_disk_time(cluster: &Cluster, node: usize, time: Duration) {
+    *cluster.machines[node].disk_time.lock() = time;
+}
+
+/// Saves `count` batches at the usual interval, and gives the leader after each.
+async fn trade_within(cluster: &mut Cluster, count: usize, limit: Duration) -> Vec<usize> {
+    let mut leaders = Vec::new();
+    for _ in 0..count {
+        let closed = Instant::now();
+        let saved = timeout(limit, cluster.pipeline(1)).await;
+        saved.unwrap_or_else(|_| panic!("batch {} takes more than {limit:?}", cluster.batch));
+        leaders.push(cluster.leader().await);
+        sleep(INTERVAL.saturating_sub(closed.elapsed())).await;
+    }
+    leaders
+}
+
+#[tokio::test(start_paused = true)]
+async fn roots_go_on_when_the_leaders_disk_crawls_or_hangs() {
+    for (voters, disk_time) in [(3, Duration::from_secs(3)), (3, FOR_EVER), (5, FOR_EVER)] {
+        let mut cluster = Cluster::start(voters).await;
+        cluster.trade(3).await;
+        let slow = cluster.leader().await;
+        set_disk_time(&cluster, slow, disk_time);
+        let leaders = trade_within(&mut cluster, 80, LONGEST_GAP).await;
+        assert!(leaders.iter().all(|&leader| leader == leaders[0] && leader != slow));
+
+        set_disk_time(&cluster, slow, Duration::ZERO);
+        if disk_time == FOR_EVER {
+            cluster.kill(slow);
+            cluster.boot(slow);
+        }
+        cluster.expect_all_level().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_goes_to_a_follower_whose_disk_is_quick() {
+    for sick_follower in 0..4 {
+        let mut cluster = Cluster::start(5).await;
+        cluster.trade(3).await;
+        let slow = cluster.leader().await;
+        let sick = cluster.others(slow)[sick_follower];
+        [slow, sick].into_iter().for_each(|node| set_disk_time(&cluster, node, FOR_EVER));
+        let leaders = trade_within(&mut cluster, 10, LONGEST_GAP).await;
+        assert!(!leaders.contains(&slow) && !leaders.contains(&sick));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_before_its_archive_stops_it() {
+    let mut cluster = Cluster::found(3);
+    let mut archives = Vec::new();
+    for node in cluster.nodes() {
+        cluster.archives_are_stuck = Arc::default();
+        archives.push(cluster.archives_are_stuck.clone());
+        cluster.boot(node);
+    }
+    cluster.trade(3).await;
+    let stuck = cluster.leader().await;
+    archives[stuck].store(true, Ordering::Relaxed);
+    let short_of_the_limit = cluster.machines[stuck].settings.max_unarchived as usize / 2;
+    let leaders = trade_within(&mut cluster, short_of_the_limit, INTERVAL).await;
+    assert_ne!(leaders.last(), Some(&stuck));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_stays_when_every_disk_is_slow() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    let leader = cluster.leader().await;
+    cluster.nodes().for_each(|node| set_disk_time(&cluster, node, Duration::from_millis(1200)));
+    let mut leaders = trade_within(&mut cluster, 1, Duration::from_secs(30)).await;
+    for round in 0..30 {
+        for node in cluster.nodes() {
+            let time_ms = [900, 1300, 1700][(node + round) % 3];
+            set_disk_time(&cluster, node, Duration::from_millis(time_ms));
+        }
+        leaders.extend(trade_within(&mut cluster, 1, Duration::from_secs(30)).await);
+    }
+    assert_eq!(leaders, [leader; 31]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_stays_when_no_majority_can_do_without_the_slow_disk() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    let leader = cluster.leader().await;
+    cluster.kill(cluster.others(leader)[0]);
+    set_disk_time(&cluster, leader, Duration::from_secs(2));
+    assert_eq!(trade_within(&mut cluster, 5, Duration::from_secs(30)).await, [leader; 5]);
+}
