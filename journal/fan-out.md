@@ -56,6 +56,7 @@ whose ledger is idle, so no time-out can tell them apart. Twice a second a follo
 from two other sources. That also lets it notice a fork that its own source would never show. A source with
 nothing to send is left after one probe. One that sends slowly is left only after ten, and only between
 batches, since a new connection over a long round trip is itself slow and an eager rule would never settle.
+That proved too patient for a source that had been keeping up: see [slow-disks-and-sources.md](slow-disks-and-sources.md).
 
 **"Gone" takes half of a tier.** One source's word would make an auditor skip batches during a short
 partition. Everyone's word would let one dead machine block it for ever.
