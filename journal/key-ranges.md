@@ -74,7 +74,20 @@ millisecond at the median. We did not find the cause of the 1,947 ms. That clust
 so a single starved process would delay a quarter of every server's requests, but that is a guess. A first pair of
 runs at 4,000 proofs a second and lowered priority was starved outright: 14,221 proofs failed whole and 9,231 split.
 
-Not shown: 300 million entries, machines that really are too small, or a real network between servers.
+## On machines that are too small
+
+[The run](../docs/performance.md#key-ranges) had 300 million entries, eight proof servers of 2 cores, and two auditors in four parts of 1 core each.
+
+**Auditing in parts was better than I expected.** A part with 4 GiB used under half of its one core, and had replayed a batch 225 to 305 ms after the
+header's time. Whole auditors with four times the machine took 300 to 440.
+
+**Routing was worse.** At 20,000 proofs a second those eight servers were saturated: the median was 31 ms, and most seconds had a p99 over 2 s. Three requests in
+four cross the network twice, each as a call of its own, and two thirds of a server's time went to the kernel and the tunnel. So the run went on at 8,000. Asking a holder once for all
+the requests that are waiting, as freshness rounds do, is the thing to build next.
+
+**Losing a machine took two runs to measure.** In the first, users went on asking the two destroyed servers, with no load balancer to hide them. The generator gives such a
+try 2 s, so the p99 was 2 s for the rest of the run, although every request was answered in the end. Two live servers also timed out at least once, and I did not find why. In the second, users asked
+only live servers, a third holder was destroyed behind them, and no try failed.
 
 ## Tests
 
