@@ -52,3 +52,13 @@ def test_it_refuses_what_would_not_work(tmp_path: Path) -> None:
     (folder / "trust.json").write_text(json.dumps(trust))
     with pytest.raises(Refused, match="no signing key"):
         issuer.key("1001")
+
+
+def test_a_link_is_plain_http_only_on_loopback(tmp_path: Path) -> None:
+    folder = init(tmp_path, "--behind-proxy", "--hosts", "proofs.example")
+    assert Issuer(folder).key("1001") == rootbook("key", "-c", folder, "1001")
+    for url in (None, "http://10.0.0.7:7100", "http://localhost.example", "http://[::1"):
+        with pytest.raises(Refused, match="plain HTTP"):
+            Issuer(folder, url).link("1001")
+    for url in ("https://proofs.example", "http://localhost", "http://127.0.0.1:7", "http://[::1]"):
+        assert Issuer(folder, url).link("1001").startswith(f"{url}/#account=1001&")

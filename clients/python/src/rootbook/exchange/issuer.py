@@ -4,7 +4,8 @@ import os
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass
-from urllib.parse import quote_plus
+from ipaddress import ip_address
+from urllib.parse import quote_plus, urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -67,6 +68,11 @@ class Issuer:
         """What `rootbook link` prints. Name every asset that the account holds."""
         if self._url is None:
             raise Refused("the roster has no proof server, so give the Issuer a url")
+        require(
+            _is_private(self._url),
+            f"{self._url} is plain HTTP, which would show balances to others on the network: "
+            "give the Issuer an https url",
+        )
         key, names = self.key(account), _distinct(assets)
         # Browsers' form encoding differs from Python's in these two characters.
         encoded = quote_plus(account, safe="*").replace("~", "%7E")
@@ -93,6 +99,16 @@ class Issuer:
             if (public := key.public_key().public_bytes_raw()) in trusted:
                 return _Certifier(version, keyring.ledger, key, key_id(public))
         raise Refused(f"{self._folder.path} has no signing key that trust.json lets certify")
+
+
+def _is_private(url: str) -> bool:
+    """Over plain HTTP, anyone on the way can swap the page for one that takes the proof key."""
+    try:
+        parts = urlsplit(url)
+        host = parts.hostname or ""
+        return parts.scheme == "https" or host == "localhost" or ip_address(host).is_loopback
+    except ValueError:
+        return False
 
 
 def _distinct(assets: Iterable[str]) -> list[str]:
