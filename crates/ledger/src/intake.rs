@@ -191,13 +191,18 @@ async fn answer(node: &Node, verdict: Option<Verdict>) -> Answer {
 pub fn leading(node: &Node) -> Result<(Arc<Reign>, Arc<View>), Refusal> {
     node.throne.reign().zip(node.view()).ok_or_else(|| {
         let status = node.log.status().borrow().clone();
-        Refusal::unavailable(match (status.phase, status.leader) {
+        let why = match (status.phase, status.leader) {
             (Phase::Joining { waiting_for }, _) => {
                 format!("joining, and waiting for {waiting_for}")
             }
             (Phase::DiskFull, _) => "its disk is full".into(),
             (_, Some(leader)) if !status.leading => format!("the leader is {leader}"),
             _ => "there is no leader yet".into(),
+        };
+        // A client that gives up reports the last refusal, which is seldom the leader's.
+        Refusal::unavailable(match node.witnesses.doubt() {
+            Some(doubt) => format!("{why}; {doubt}"),
+            None => why,
         })
     })
 }

@@ -105,6 +105,22 @@ fn followers_that_are_behind_count_only_once_all_have_answered() {
     site.wait_until_level();
 }
 
+/// It once said only who the leader was.
+#[test]
+fn a_submit_that_gives_up_says_whom_the_ledger_awaits() {
+    let site = rolled_back();
+    start_at_batch_1(&site, &LEDGERS);
+    let awaits = |text: &Value| text.as_str().is_some_and(|it| it.contains("or it hears from"));
+    let waiting = || site.status().iter().filter(|node| awaits(&node["detail"])).count();
+    eventually("every ledger node waits", || waiting() == LEDGERS.len());
+    // Any of the three may have been the last to refuse.
+    for _ in 0..3 {
+        let line = "submit -c c - --id 9 --timeout 1 --json";
+        let unknown = site.shell.pipe("account,asset,change\n", line).json(2);
+        assert!(awaits(&unknown["reason"]), "{unknown}");
+    }
+}
+
 /// With nobody left who could show a header, the ledger once waited for ever.
 #[test]
 fn emptied_followers_are_awaited_to_the_last_auditor_and_no_further() {
