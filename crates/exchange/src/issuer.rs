@@ -33,7 +33,8 @@ impl Issuer {
 
     /// The address at which the proof server at `server_url` shows the account these assets.
     ///
-    /// The key is in the fragment, which a browser never sends.
+    /// The key is in the fragment, which a browser never sends. Give an HTTPS address: over plain
+    /// HTTP, anyone on the way can swap the page for one that takes the key.
     pub fn link(&self, server_url: &str, account: &Account, assets: &[Asset]) -> String {
         let mut link = format!("{}/#account=", server_url.trim_end_matches('/'));
         link.extend(form_urlencoded::byte_serialize(account.as_bytes()));
