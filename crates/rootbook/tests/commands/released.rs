@@ -15,6 +15,7 @@ struct Fixture(&'static str, Range<u16>);
 
 const FIRST: Fixture = Fixture("0.1", 26000..26006);
 const SECOND: Fixture = Fixture("0.2", 23800..23804);
+const THIRD: Fixture = Fixture("0.3", 21300..21304);
 const ROOT_AT_130: &str = "e0932f16160bbcbc3b2631bf345315f34bc012baf9e857ff54f0bf5b4d922472";
 
 /// The fixture's files, with its cluster moved to free ports.
@@ -192,4 +193,39 @@ fn an_old_spool_drains_and_an_old_change_of_certificates_finishes() {
     let drained = shell.run("spool drain -c c spool --json").json(0);
     assert_eq!((&drained["saved"], &drained["id"]), (&json!(3), &json!(121)));
     assert_eq!(shell.run("prove -c c 1001 BTC --batch 113").json(0)["balance"], "122.125");
+}
+
+/// The auditor stays down, so only the relay's files of older cosignatures can give a receipt.
+#[test]
+fn old_cosignatures_give_a_late_pin_its_receipts_and_old_rejections_keep_their_reasons() {
+    let shell = unpacked(THIRD);
+    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+    let nodes = ["ledger-1", "relay-1", "prover-1"];
+    let _running = nodes.map(|name| shell.start(&format!("node c/{name}")));
+    nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(70)));
+    assert_eq!(shell.run("pin -c c --batch 9 --json").json(0)["cosigners"], 1);
+    assert_eq!(shell.run("prove -c c 1001 BTC --batch 9").json(0)["balance"], "9");
+
+    let reason = |id| shell.run(&format!("outcome -c c --id {id} --json")).json(1)["reason"].take();
+    assert!(reason(75).as_str().unwrap().contains("overdraft"));
+    assert!(!reason(76).as_str().unwrap().contains("overdraft"));
+    assert_eq!(shell.submit(76, "1001,BTC,1").json(0)["batch"], 71);
+}
+
+#[test]
+fn old_evidence_shows_the_same_faults() {
+    let shell = unpacked(THIRD);
+    for (name, reason) in [
+        ("fork", "two headers"),
+        ("link", "pre-root"),
+        ("table", "slice table"),
+        ("assets", "asset list"),
+        ("subtree", "replay gives the subtree ca78a50b"),
+        ("totals", "other totals"),
+    ] {
+        let line = format!("explain {name}.evidence --trust trust-of-evidence.json --json");
+        let found = shell.run(&line).json(0);
+        assert_eq!((&found["wrong"], &found["batch"]), (&json!("ledger"), &json!(1)));
+        assert!(found["reason"].as_str().unwrap().contains(reason), "{found}");
+    }
 }
