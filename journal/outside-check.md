@@ -60,3 +60,25 @@ election which ended before the submit began, since a client cannot see when one
 [The ledger was fixed later](commit-protocol.md#dating-a-fence), and the rule now needs an earlier `outcome`.
 
 **A bug of the recorder's own.** It started a second submitter before the killed one had gone. The spool rightly refused.
+
+## Second round
+
+The manual had gained promises about fences, witnesses, header times, pins, short memory and a replaced machine. The list
+went from 28 rules to 30, and several were tightened.
+
+| Promise | Before | Now |
+|---|---|---|
+| `fenced` is true | Excused by any new leader after an `outcome`, any retry, or any submit that was given up. | A new leader excuses it only if polls show that most ledger nodes were away. A retry does only for a batch that breaks a rule. |
+| A new leader dates fences rightly | Met only if a kill fell in the few ms between an `outcome` and the next submit. | A probe asks, waits 200 ms and submits, all through the run. |
+| A header's time | Within 10 minutes. | Within 5 s of the span from first sending to publication. `rebuild --at` must find the right batch. |
+| Rows that are tagged during the upload | Only hang-ups. | Every eighth batch is first sent with a flipped bit (`DamagedRequestTaken`). |
+| An upload that overlaps its ticket | The product's client sent only 50 rows. | Each spool has a batch of 50,000. |
+| A majority knows every seal | Seen only through `stale`. | Polled ten times a second (`SealBehind`). |
+| Pins | One, of the newest batch. | Also one about 400 batches late. Both are then pinned for a day, must keep their seven years, and must give receipts. |
+
+The new rule for pins fails on 0.2.0, which did shorten them.
+
+**The manual was wrong about damaged requests.** It said that a bad checksum gets 400 and is in no log. In the first trial all
+19 garbled requests got 200, and a second showed the answer to be `retry`. 0.2.0 does the same for a chunk (7 of 7), and says 400
+for the head or table (8 of 8). Nothing is applied, so the manual was corrected. The rule now allows `retry` for a chunk only,
+and that change was reviewed apart from its author.
