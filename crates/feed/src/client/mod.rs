@@ -77,9 +77,14 @@ struct Shared {
     trust: LiveTrust,
     sources: Sources,
     settings: ClientSettings,
-    /// Until when each source that let us down is tried last.
-    failed: Mutex<BTreeMap<String, Instant>>,
+    failed: Mutex<BTreeMap<String, Shunned>>,
     seen: Mutex<Seen>,
+}
+
+/// A source that let us down, and is tried after the others for a while.
+struct Shunned {
+    failed_at: Instant,
+    until: Instant,
 }
 
 impl FeedClient {
@@ -207,8 +212,8 @@ impl FeedClient {
     fn order(&self) -> Vec<Peer> {
         let mut names = self.tiers().concat();
         let mut failed = self.0.failed.lock();
-        failed.retain(|_, until| Instant::now() < *until);
-        names.sort_by_key(|name| failed.get(name).copied());
+        failed.retain(|_, shunned| Instant::now() < shunned.until);
+        names.sort_by_key(|name| failed.get(name).map(|shunned| shunned.failed_at));
         names.iter().map(|name| self.0.transport.peer(name)).collect()
     }
 
@@ -220,9 +225,10 @@ impl FeedClient {
     fn shun_for(&self, source: &Peer, periods: u32) -> bool {
         let period = Duration::from_millis(self.0.settings.shun_ms);
         let mut failed = self.0.failed.lock();
-        let until = Instant::now() + period * periods;
-        let until = failed.get(source.name()).map_or(until, |earlier| until.max(*earlier));
-        failed.insert(source.name().into(), until).is_none()
+        let failed_at = Instant::now();
+        let until = failed_at + period * periods;
+        let until = failed.get(source.name()).map_or(until, |earlier| until.max(earlier.until));
+        failed.insert(source.name().into(), Shunned { failed_at, until }).is_none()
     }
 
     fn get(&self, source: &Peer, path: &str) -> Call {

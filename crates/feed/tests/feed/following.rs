@@ -317,3 +317,22 @@ async fn a_follower_that_finds_every_source_slow_hurries_only_once() {
     let moves = home.calls_to("stream") + other.calls_to("stream") - 1;
     assert!(moves as u64 <= 1 + began.elapsed().as_secs() / 5, "it moved {moves} times");
 }
+
+/// A source that was shunned for long came after the dead ones, so no probe ever asked it.
+#[tokio::test(start_paused = true)]
+async fn dead_sources_do_not_hide_one_that_lagged_earlier() {
+    let (cluster, chain) = (Cluster::new(4, 0), Chain::new(110));
+    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let mut follower = follow(&cluster, &chain, 0);
+    worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
+    home.conduct.lock().delay_per_chunk = Duration::from_millis(300);
+    worst_delay([&home, &other], &mut follower, &chain, 11..=100).await;
+    assert_eq!(follower.source().unwrap(), "ledger-2");
+
+    home.conduct.lock().delay_per_chunk = Duration::ZERO;
+    home.kept.add(&chain, 101..=110).await;
+    let began = Instant::now();
+    expect_batches(&mut follower, &chain, 101..=110).await;
+    assert!(began.elapsed() <= Duration::from_secs(3), "it took {:?}", began.elapsed());
+}
