@@ -46,6 +46,8 @@ This reading covered all changes since 0.2.0.
 | A proof server that was short of memory folded up to a few batches from its head. Restarted, it waited for 100 roots that it could not rebuild, and on a quiet ledger refused every proof for ever. | The test of a short window never restarted the server. | It opens once it has reached the head, and proves the roots that it has. It is `ready` only when its window is full, or cut short again. |
 | With `election_max_ms` of 2,000 or more and one ledger node silent, an id that `outcome` had fenced in an earlier term never got a ticket. The leader waited a whole election for that node to date the fence, and clients give up after 2 s. | Tests of fences had quick elections or no silent node. | It waits for 500 ms at most. |
 | The refusal of a plain HTTP `--url` printed a user's whole link, proof key included. Found by reading, and tested after the fix. | The check was added in front of the code that drops the fragment. | It drops the fragment too. |
+| A leader that handed over with its disk hung grew by 45 MB a minute, with entries of 1 MiB. Its Raft was waiting to save the heir's term. The heir timed out, dialled again and resent its entries, and each copy joined openraft's queue of 65,536 messages. Any follower whose disk hung before an election did the same. | The tests of hung disks watched the roots, and their entries are small. | A stream of entries is accepted only once Raft has answered a call. The same run then stayed flat. |
+| A source that had lagged several times was ordered by the end of its longer wait, and so behind dead sources, which took both places in every probe. With two of four hubs dead, a follower stayed 21.5 s on one that was cut off. | The test of the doubling had two sources, both alive. | Sources are ordered by when they last failed, so the probes take them in turn. |
 
 These held, by reading.
 

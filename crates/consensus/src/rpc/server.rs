@@ -36,7 +36,7 @@ impl Node {
         let route = request.uri().path().strip_prefix(ROUTE_PREFIX);
         let route = route.and_then(|rest| rest.strip_prefix('/')).unwrap_or_default().to_owned();
         if route == REPLICATE_ROUTE {
-            return self.accept_stream(caller, request);
+            return self.accept_stream(caller, request).await;
         }
         if request.method() != Method::POST {
             return Err(Refusal::no_route());
@@ -98,8 +98,11 @@ impl Node {
         handled.map_err(Refusal::unavailable)
     }
 
-    fn accept_stream(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+    async fn accept_stream(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
         let raft = self.raft()?;
+        // Raft only queues messages while it saves a term. If the disk hangs then, the leader would
+        // time out, dial again and add the same entries to that queue, for as long as it lasts.
+        raft.with_raft_state(|_| ()).await.map_err(Refusal::unavailable)?;
         // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
         let replaced = CancellationToken::new();
         self.streams.lock().insert(caller.name.clone(), replaced.clone().drop_guard());

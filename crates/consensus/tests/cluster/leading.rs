@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootbook_consensus::{Command, NoQuorum, Phase, ROUTE_PREFIX, Refused};
+use rootbook_consensus::{Command, NoQuorum, Phase, ROUTE_PREFIX, Refused, Settings};
 use rootbook_wire::StatusCode;
 use tokio::time::Instant;
 
@@ -268,6 +268,30 @@ async fn a_leader_whose_sync_hangs_does_not_keep_the_lead_with_its_window_full()
     assert_ne!(cluster.leader().await, hung);
     cluster.cut_power(hung);
     cluster.start(hung).await;
+    cluster.assert_nothing_lost().await;
+}
+
+/// A node whose disk hung was sent the same entries again after each time-out. Its Raft was waiting
+/// to save the new term, so every copy stayed in memory.
+#[tokio::test(start_paused = true)]
+async fn entries_do_not_pile_up_in_a_node_that_cannot_save_its_term() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.settings = Settings { reserve_bytes: 0, ..Settings::default() };
+    cluster.all().for_each(|node| cluster.kill(node));
+    cluster.start_all().await;
+    cluster.commit(600).await;
+    let hung = cluster.leader().await;
+    pause(100).await;
+    cluster.nodes[hung].disk_delay_ms.store(100_000, Relaxed);
+    cluster.commit(1).await;
+    cluster.nodes[hung].disk_delay_ms.store(2, Relaxed);
+    pause(5000).await;
+    assert_ne!(cluster.leader().await, hung);
+
+    let before = cluster.switch.bytes_delivered_to(hung);
+    pause(60_000).await;
+    let taken = cluster.switch.bytes_delivered_to(hung) - before;
+    assert!(taken < 30_000, "it took {taken} bytes, of which heartbeats make about 14,000");
     cluster.assert_nothing_lost().await;
 }
 

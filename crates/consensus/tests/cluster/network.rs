@@ -24,6 +24,8 @@ pub struct Switch {
     listeners: Arc<Mutex<BTreeMap<String, Bound>>>,
     /// Bytes from the first machine to the second are held back.
     cuts: watch::Sender<BTreeSet<(usize, usize)>>,
+    /// By the machine that they went to.
+    delivered_bytes: Arc<Mutex<BTreeMap<usize, usize>>>,
 }
 
 /// One process's view of the network. Its connections close when it dies.
@@ -47,6 +49,10 @@ impl Switch {
         self.cuts.send_replace(BTreeSet::new());
     }
 
+    pub fn bytes_delivered_to(&self, machine: usize) -> usize {
+        self.delivered_bytes.lock()[&machine]
+    }
+
     async fn carry(
         &self,
         link: (usize, usize),
@@ -64,6 +70,7 @@ impl Switch {
                 return to.shutdown().await;
             }
             to.write_all(&buffer).await?;
+            *self.delivered_bytes.lock().entry(link.1).or_default() += buffer.len();
         }
     }
 }
