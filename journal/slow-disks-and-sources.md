@@ -1,0 +1,80 @@
+# A slow leader's disk, and a slow source
+
+Both faults were met on VMs, with 300 million entries and 50,000 changes every 500 ms. Neither part had failed, so nothing was logged.
+
+## The leader's disk
+
+With the leader's disk capped at 50 operations and 20 MiB a second, roots took 50 ms for 19 s and then stopped until the cap was
+lifted. The same cap on a follower made no root late.
+
+**The cause** was our own bound. Two followers commit without the leader's disk, so the leader takes no batch while it has more than
+`window_bytes` unsynced: 32 MiB, or 27 batches. Heartbeats need no disk, so it kept the lead. A test in which only the log's writer
+hangs waited 60 s for a commit and gave up. Reading the path found more waits of the kind: the count of free bytes before each batch,
+the limit of 64 unarchived batches, the read of an old header, and a page fault in the tree. The first of these is what stopped the
+test in which every disk job hangs.
+
+| Option | Why, or why not |
+|---|---|
+| A larger window | It only puts the stall off, and the archive's limit comes 32 s in. |
+| Stop heartbeats when the disk is slow | It costs a whole election, and with all disks slow nobody leads for long. |
+| Hand over when the window is half full | It misses every wait but one. |
+| **Time each wait, and hand over after a second** | Chosen. The log is timed by a task that asks for a flush 20 times a second, so a commit does no more work. |
+
+Only the last was built. The archive counts only from a quarter of its limit, since a short lag there delays no root.
+
+**The first version made things worse when every disk was slow.** It asked the followers how long they had waited of late. They had
+been given nothing to write, because the leader was stuck before the append, so they said zero. The lead was handed over, and the
+batch took more than 30 s. Now a follower answers only after a fresh sync, and a majority without the leader must answer within
+320 ms. The heir must also have waited less than half as long as the leader in the last 15 to 30 s, so the lead cannot go straight back.
+
+**That failure led to an older one.** We killed the leader of three nodes whose every disk job took 600 ms or more. With one seed of
+eight, nobody was elected in 30 s: the election timer runs during the sync of a vote, so two candidates that start together stay
+together. From the second leaderless term on, a node now waits one to eight of its own syncs. That seed elects in 4.1 s at 600 ms,
+and in 8.6 s at 2 s. The other seven take what they took before.
+
+**A deposed leader's Raft is deaf** until its disk holds the new term. So the node says that it no longer leads before it hands over,
+and a ReadIndex that is under way ends with the lead. Otherwise the exchange would wait on it.
+
+**Review found a leak there too.** The deaf node still took the new leader's entries into openraft's queue, again at each redial:
+45 MB a minute. It now accepts a stream only once its Raft answers.
+
+The simulator's slow machines delay a job by 320 ms at most, too little to count on for a hand-over. So 1,000 seeds were also run with
+`slow_disk_ms` at 100, and passed. Of the first 60, four handed over.
+
+### On VMs
+
+Three ledger nodes on 8-core VMs, with 50 million entries and 50,000 changes every 500 ms. The generator and seven followers shared
+a fourth. Folds are a sixth of the full size, so the cap was lower. One run each, with the cap on for about 55 s:
+
+| Build | The leader's disk, a second | Late roots | Slowest root | Stale proofs |
+|---|---|---|---|---|
+| Before | 50 operations, 3 MiB | 55 of 140 | 13,287 ms | 1,745 of 14,000 |
+| After | 50 operations, 3 MiB | 0 of 140 | 165 ms | 0 |
+| After | 10 operations, 1 MiB | 0 of 160 | 134 ms | 0 |
+
+In the first run roots came in bursts of 13 or more, about half of the window, as each long sync ended.
+
+### What is left
+
+- If the followers' own syncs take over 320 ms, a leader keeps the lead even with a hung disk. The log says so.
+- A follower that has just recovered is no heir until its long wait is forgotten, or the leader's has grown to twice that.
+- A hung disk under a fold or a checkpoint alone delays no root, and is not timed.
+- The waits for an old header and for the tree have no test of their own. All disks being slow was tested only in simulated time.
+
+## The slow source
+
+With a relay's link capped at 50 Mbit/s, a proof server behind it was stale for about 8 s. A slow source got ten probes, because a new
+connection over a long round trip is slow at first, and then the batch in hand was waited out. Ten seconds later the follower went
+home, on a new connection, with the same patience.
+
+A lower count for every connection would unsettle new ones, and would move every follower at each very large batch. What tells those
+apart from a fault is the bytes: a connection keeps a running mean of what it delivered between probes while it was level. If it is late
+at two probes, and delivered less than that mean each time, it is left at once, in the middle of a batch. A new connection's mean is
+zero, and a large batch arrives at the link's rate, so both keep their ten probes. A follower whose own link is slow hurries once, since
+its next connection is never level.
+
+Going back to a source that has lagged, a follower expects what it was getting from the one that it left. Each lag doubles the time
+until the next try. In the test, in simulated time, the slowest batch took 4 s before and takes at most 2 s now. This was not measured on VMs.
+
+**Review found a fault in the doubling.** Shunned sources were ordered by when their shun ends. One with a long shun then stood behind
+dead ones, and no probe reached it: a follower sat for 21.5 s beside a source that had recovered. They are ordered by when they failed.
