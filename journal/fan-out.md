@@ -80,7 +80,35 @@ Changes of key were first found by bisecting the headers on their key id. That m
 B and back to A. The archive now also notes each change that an append or the scrub comes across. Just after a
 restart, and until the scrub has read the headers, such a pair can still be missing from `/v1/handovers`.
 
-## Not measured
+## Replaying slices as they arrive
 
-TCP's slow restart after each idle half second, over a long round trip. The kernel at hand has no `netem`.
-`docs/feed.md` names the two kernel settings that should remove it.
+With 30 auditors of 300 million entries, each on a machine of 4 cores and 16 GiB, a cosigned proof took about 490 ms at the median.
+An auditor had a batch 200 ms after the header's time, and had replayed it 180 later. A relay's tunnel carries about 200 MB a second, so
+its six auditors spend some 90 ms just receiving. Their disks sat idle meanwhile, and then their links did.
+
+Relays already saw a batch grow. Now followers do too, and stage whichever slices are there. The hard part would have been judging half a
+batch, so they do not: a mismatch found early is dropped, and the whole batch is replayed and judged as before. The only new state is some
+slices being a batch ahead, which a restore already discards. I first wrote a line to discard them, and learnt that it was idle when the test passed without it.
+
+Half of the auditors were restarted with the change, and both halves ran at once. These are each machine's means over 15 s, in ms from the header's time to replayed.
+
+| Blind auditors | Machines | Median | Range |
+|---|---|---|---|
+| As released, with the finest tree that fits | 5 | 502 | 401 to 673 |
+| As released, with buckets of 39 | 6 | 406 | 392 to 508 |
+| Buckets of 39, and replay on arrival | 11 | 380 | 325 to 436 |
+
+I had hoped for the whole 90 ms and got about 25. That build also [reused files](folding.md#reuse-does-not-pay-out-of-memory), which cost these nodes
+a fifth more reads and hid some of the gain. A twelfth machine with the change is left out: its disk gave 55,000 reads a second, and it was still catching up.
+With both mended, the cluster's median was about 400.
+
+The same run showed a false alarm. A restoring auditor hashes for seconds on end, so the digests of arriving slices wait their turn, and the probe blamed the
+relay twice a second. Time spent in that queue no longer counts against a source.
+
+**A restart is slow on such a machine.** Under load it took about 140 s to be restored, and two to three minutes more to be level, at about four batches a
+second. Over half of its four cores went to the kernel's reads. Restart such auditors a few at a time: with 16 of 30 away, nothing was cosigned for three minutes.
+
+## From 30 auditors to 100, on separate machines
+
+[The ledger's traffic did not move](../docs/performance.md#fan-out). The relays' did, and five small ones were too few. Each then had 20 readers and 128 MB a
+second to send through a tunnel, and the slowest auditor fell 11 s behind in 40. Relays are the thing to add, at about one for every six distant auditors.
