@@ -4,7 +4,7 @@ mod view;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use console::Term;
 use indicatif::HumanCount;
 use rootbook_client::prove::ProofClient;
@@ -111,27 +111,38 @@ async fn show(local: &mut Local, exchange: &Exchange, load: Load, out: &Term) ->
     view.clear()?;
     let report = run.finish().await;
     out.write_line(&format!("\n{report}"))?;
-    out.write_line(&check_receipt(local, exchange.entry(0)).await?)?;
+    out.write_line(&check_receipt(local, exchange).await?)?;
     Ok(report.passed())
 }
 
+/// A forged absence is refused for its form alone, which would show nothing of the proof.
+async fn receipt_of_a_balance(local: &Local, exchange: &Exchange) -> Result<(Entry, Receipt)> {
+    let client = ProofClient::new(proof_servers(&local.cluster)?, local.cluster.trust()?);
+    for entry in (0..100).map(|slot| exchange.entry(slot)) {
+        let credential = local.cluster.issue_key(entry.account.clone())?;
+        let receipt = client.prove(&credential, entry.asset, None).await?.receipt;
+        if receipt.balance.is_some() {
+            return Ok((entry, receipt));
+        }
+    }
+    bail!("none of the first accounts holds anything")
+}
+
 /// Does what a user would, and then what a cheat would.
-async fn check_receipt(local: &Local, Entry { account, asset }: Entry) -> Result<String> {
+async fn check_receipt(local: &Local, exchange: &Exchange) -> Result<String> {
     let trust = local.cluster.trust()?;
-    let credential = local.cluster.issue_key(account.clone())?;
-    let client = ProofClient::new(proof_servers(&local.cluster)?, trust.clone());
-    let saved = serde_json::to_string(&client.prove(&credential, asset, None).await?.receipt)?;
+    let (Entry { account, asset }, receipt) = receipt_of_a_balance(local, exchange).await?;
+    let saved = serde_json::to_string(&receipt)?;
 
     let receipt: Receipt = serde_json::from_str(&saved)?;
     let statement = receipt.verify(&trust)?;
-    let balance = statement.holding.balance();
-    let forged = Receipt { balance: Some(Amount(balance.unwrap_or_default().0 + 1)), ..receipt };
+    let balance = statement.holding.balance().unwrap_or_default();
+    let forged = Receipt { balance: Some(Amount(balance.0 + 1)), ..receipt };
     let refusal = forged.verify(&trust).err().context("a forged receipt was accepted")?;
     Ok(format!(
-        "Receipt   verified offline: account {account} holds {} {asset} at batch {},\n          \
+        "Receipt   verified offline: account {account} holds {balance} {asset} at batch {},\n          \
          under a root that {} of {} auditors have cosigned.\n\
          Forgery   the same with one unit more is refused: {refusal}.",
-        balance.map_or("no".into(), |amount| amount.to_string()),
         statement.header.batch,
         statement.cosigners,
         trust.auditors.len(),
