@@ -18,7 +18,7 @@ fill a disk until a node stops, or leak? If so, a warning or an option does not 
 | The window takes the memory that it needs. | Have every ledger node killed at one batch, and again at each restart. | [It is cut short](#the-window). |
 | `auditor enrol` leaves the demand as it was. | End at 2 cosigners of 30, by following the runbook. | Under half, `--require` must be given. |
 | `explain` takes the nearest `trust.json`. | Uphold forged evidence that came with its own trust file. | `--trust` is required. |
-| `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. |
+| `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. So does Python's `Issuer`, which had the same default and was missed at first. |
 | Only the systemd units turn core dumps off. | Put the secret in a crash report. | Every command does. |
 
 Raising the demand for cosigners by itself would fail every older receipt and pin, and leaving it weakens new ones. With

@@ -17,3 +17,15 @@ root or total was wrong. These got in the way.
 
 `--at 2026-12-31` is still refused. Reading it as midnight would give the books of 30 December to somebody who wants the
 year's end, and reading it as the day's end would surprise somebody who types `2027-01-01`.
+
+## A second run, before 0.3.0
+
+The same again, with a replaced ledger machine, a restart that waited for witnesses, restores from a backup, a surviving disk and a
+stopped node's folder, and the Python and TypeScript auditors. No balance, root or total was wrong.
+
+| Found | Cause | Now |
+|---|---|---|
+| Behind a proxy, Python's `Issuer` gave `http://web1:7004/#…&key=…`, which the command refuses. | The rule had been put in the command alone. | It refuses too. Rust's `link` has no default address, and is unchanged. |
+| During the wait for witnesses, a submit gave up with "the leader is ledger-2". | A client reports the last refusal, and only the leader's had the cause. | Every waiting node's has it, so each client gains. |
+| The demo's receipt was for an empty entry, so its forgery was refused for its form, before any hash. | It always took the first entry. | It takes the first that has a balance. |
+| No fixture held `board/N.cosignatures`, the fences' new fields, or any evidence. | | `0.3` does. With those cosignature files removed, its pin has no receipt. |
