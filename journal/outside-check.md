@@ -24,7 +24,7 @@ in 2 min 40 s on four cores.
 Both had the same workload, seed and timetable of faults: 20 million entries and 505 s, on 19 virtual machines. The exchange
 makes good the ticks that an outage costs it, so both saved the same number of batches.
 
-| | First, `8c229d1` | Final, `cbe37a5` |
+| | First, `8c229d1` | Second, `cbe37a5` |
 |---|---|---|
 | Leader killed, paused, stopped | 13, 8, 2 | 11, 8, 2 |
 | Other nodes killed, paused, stopped | 25, 7, 9 | the same |
@@ -49,7 +49,7 @@ changed only in the small test, on one machine.
 called a root that was over a minute old "0.0 s old". All five ledger clocks had stepped a day ahead and back, and a header's
 time may not fall. `pin --at` gave a batch that had closed nearly five minutes before the time asked for, with exit code 0, and the
 day's pin was of a batch from the afternoon. The list of promises had missed this one, because the spec calls the time
-"the ledger's word". [The fix](header-time.md) came with a new rule, `WrongTime`, and the final run passed it under the same jumps.
+"the ledger's word". [The fix](header-time.md) came with a new rule, `WrongTime`, and the second run passed it under the same jumps.
 
 **A new leader misdates fences.** In a small trial a submit was `fenced` by a rejection that had come before it began.
 `fenced_ms_ago` was too low after each of six kills: 40 where the truth was 548, and 344 for 3,394. That errs on the safe
@@ -82,3 +82,41 @@ The new rule for pins fails on 0.2.0, which did shorten them.
 19 garbled requests got 200, and a second showed the answer to be `retry`. 0.2.0 does the same for a chunk (7 of 7), and says 400
 for the head or table (8 of 8). Nothing is applied, so the manual was corrected. The rule now allows `retry` for a chunk only,
 and that change was reviewed apart from its author.
+
+### The runs of that round
+
+Each had 20 million entries and 720 s, on 21 virtual machines, and was made once. Partitions, power cuts and slow disks
+came from the machines' host, and the rest from a seeded timetable on each machine. Neither is in this repository.
+
+| | Seed 1, `054798c` | Seed 2, `ec86999` |
+|---|---|---|
+| Faults | 159 | 169 |
+| Leader killed, paused, stopped | 8, 13, 10 | 13, 12, 6 |
+| Slow disks | 5 | 15 |
+| Other faults | [as in the manual](../docs/guarantees.md#from-outside) | as many of each kind |
+| Batches, changes | 2,221, 75,084,956 | the same |
+| Proofs, and those that said `stale` | 12,932,318, 692,426 | 13,017,212, 575,037 |
+| Requests refused with 503, and of those for lack of memory | 264,181, 14,135 | 219,621, 5,621 |
+| Requests unanswered | 28,205 | 35,619 |
+| Receipts, cosignatures | 1,918, 56,273 | 2,047, 62,539 |
+| Garbled requests: 400, `retry` | 89, 91 | 97, 83 |
+| Polls of a majority's seals | 6,625 | 6,855 |
+| Submits with ticket 0 | 3 | 2 |
+| Longest gap in roots, in proofs | 24.6 s, 33.4 s | 18.1 s, 21.9 s |
+| Furthest header time | 46 ms | 116 ms |
+| Violations | 0 | 0 |
+
+No log had a panic or the secret. The ten extra slow disks were for [the hand-over](slow-disks-and-sources.md) that was added
+between the runs, and the logs show two.
+
+**A fault that nobody planned.** In the first run `ledger-2`'s disk was full when the roster with `ledger-5`'s new machine was
+copied out, so it kept the old one for the last eight minutes. Batches went on, and both nodes came back from two power cuts of the
+whole ledger. The second run copied until it succeeded.
+
+**Most disks old.** After each run, all five ledger disks were put back ten batches, with every relay and proof server down and
+no `exchange/seen`. A new `submit` and an `outcome` for a lost id both said `unknown`. When the relays returned, three ledger nodes
+halted and the other two had no leader. During the wait every ledger node's state is `ready`, and only its `detail` says that it
+takes no batch. In the first run `submit` said only who led; now it says whom the ledger awaits.
+
+**Not reached.** No machine was destroyed: the moved node was killed and its data removed. Certificates changed only in the small
+test, and the old signing key was not retired. Only one ledger node's clock was ever slow, and no ledger node or auditor was short of memory.
