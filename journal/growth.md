@@ -1,22 +1,26 @@
 # Two billion entries
 
-Nothing here was run at that size. It is worked out from the engine's curve at commit `63d119c`, on 8 Zen 3 cores: 22.0 ms
-to root at 30 million entries, 30.4 at 100 million and 39.9 at 300 million. That is about 18 ms for each factor of ten.
+Nothing here was run at that size. The largest disk at hand held 900 million, and [those runs](../docs/performance.md#the-largest-ledger)
+give the curve: 20.8, 24.0 and 28.4 ms to root at 100, 300 and 900 million. That is about 4 ms for each factor of three.
 
-| | 300 million | 2 billion, estimated |
+| | 900 million | 2 billion, estimated |
 |---|---|---|
-| To root, segments cached | 40 ms | 55 ms on 8 cores |
-| Segments, open and blind | 15 and 19 GB | 100 and 128 GB |
-| Memory to keep open segments cached | 24 to 32 GiB | 160 to 210 GiB |
-| Folding, at one cycle in 600 batches | 25 MB a batch | 167 MB a batch, or 334 MB/s |
-| Building the tree at a restart | 14 to 17 s | 95 to 115 s |
-| A new follower's download at 1 Gbit/s | 2 min | 13 min open, 17 blind |
+| To root, with the finest tree and segments cached | 28 ms | 32 ms on 8 cores |
+| Segments, open and blind | 45 GB, and 58 by arithmetic | 100 and 128 GB |
+| Memory for that tree, with 100 versions | 40 GB | 80 GB |
+| Memory for a coarse tree and cached segments, which costs about 20 ms | about 55 GB | 120 GB |
+| Folding, at one cycle in 600 batches | 78 MB a batch, taking 148 ms | 170 MB a batch, or 340 MB/s, taking 330 ms |
+| Building the tree at a restart | 41 s, or 27 for the coarse one | 90 s, or 60 |
+| A new follower's download at 1 Gbit/s | 6 min, by arithmetic | 13 min open, 17 blind |
+
+An earlier estimate, from 30 to 300 million on Zen 3, had 18 ms for each factor of ten and so 55 ms. The slope is half that on today's engine and Zen 5. Its figures for
+folding and restarts, which are linear, held.
 
 ## What gives way first
 
 1. **The page cache.** With nothing cached a root took 441 ms, not 40. A ledger node of 32 GiB gets there well
    before a billion entries. The rest of the curve is gentle, and this is a cliff.
-2. **Folding.** 334 MB/s for ever is all that a small cloud disk gives, and the log syncs on the same one. A cycle six
+2. **Folding.** 340 MB/s for ever is all that a small cloud disk gives, and the log syncs on the same one. A cycle six
    times as long brings it back to today's rate, for 11.5 GB of unfolded changes at most and a longer replay at a restart.
 3. **Restart and joining** pass their 60 s and 10 minutes. Both are linear, and both divide by key range.
 
