@@ -100,3 +100,17 @@ the delay to replay from above. Folding has a low priority, and how far it falls
 The server kept its promise, and the kernel did not: a closed socket goes on offering its megabytes to a caller who still acknowledges
 probes, and no limit of ours counts it. I had expected to find the fault in the process. That grew by 190 to 250 MB, and in the longer run gave
 most of it back after the allocator's five minutes.
+
+## Loops cost the tail on a shared machine
+
+All of the above gave the server cores of its own. The comparison with `baseline`, where 39 nodes share 32 cores, then had a proof p99 of 32 to 59 ms against
+`baseline`'s 16 to 34. A quarter-size copy on 8 cores did not show it. At full size on Zen 5, in runs of 12 s that took turns:
+
+| Variant | p99, ms |
+|---|---|
+| 0.2.0 | 5.9, 6.0 |
+| Four loops, which is the server's share | 11.5, 12.2, 16.6, 11.4, 11.1 |
+| Sixteen loops | 7.1, 12.9 |
+| **Parties on the shared runtime** | 7.9, 7.4, 6.9, 7.3, 6.7 |
+
+Thirty auditors hash at once, and a loop that is waiting for a core has nobody to take its connections. So a server has loops only where `machine.share` is 1.

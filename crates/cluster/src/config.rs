@@ -142,6 +142,12 @@ impl Machine {
             _ => cores(self.share).min(2),
         })
     }
+
+    /// Event loops for a proof server's users. A loop whose core a neighbour takes holds up all of
+    /// its connections, so on a shared machine any free thread serves them instead.
+    pub fn public_loops(&self) -> usize {
+        if self.share < 1.0 { 0 } else { self.network_threads(Role::Prover) }
+    }
 }
 
 fn cores(share: f64) -> usize {

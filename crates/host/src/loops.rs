@@ -13,7 +13,8 @@ use tokio::sync::oneshot;
 use crate::network::{Placed, bind, without_delay};
 use crate::{Listener, Network, Stream, Tcp, take_short_turns};
 
-/// [`Tcp`], with this many threads for each port that it listens on.
+/// [`Tcp`], with this many threads for each port that it listens on. With none, connections stay on
+/// the runtime that accepts them.
 pub struct TcpOnLoops(pub usize);
 
 impl Network for TcpOnLoops {
@@ -25,7 +26,7 @@ impl Network for TcpOnLoops {
         Box::pin(async move {
             let listener = bind(address).await?;
             limit_unsent(&listener)?;
-            let loops = (0..self.0.max(1)).map(|_| Loop::start()).collect::<io::Result<_>>()?;
+            let loops = (0..self.0).map(|_| Loop::start()).collect::<io::Result<_>>()?;
             Ok(Box::new(Dealer { listener, loops }) as Box<dyn Listener>)
         })
     }
@@ -77,7 +78,7 @@ impl Listener for Dealer {
             let socket = self.listener.accept().await?.0.into_std()?;
             let runtimes = self.loops.iter().map(|one| &one.runtime);
             let emptiest = runtimes.min_by_key(|runtime| runtime.metrics().num_alive_tasks());
-            let runtime = emptiest.expect("there is a loop").clone();
+            let runtime = emptiest.cloned().unwrap_or_else(Handle::current);
             let _registering_there = runtime.enter();
             Ok((without_delay(TcpStream::from_std(socket)?)?, runtime.clone()))
         })
@@ -113,6 +114,18 @@ mod tests {
             let (byte, thread) = served.await.unwrap();
             assert!(byte == 7 && threads.insert(thread));
         }
+    }
+
+    #[tokio::test]
+    async fn with_no_loops_a_connection_is_served_where_it_was_accepted() {
+        let listener = TcpOnLoops(0).listen("127.0.0.1:0").await.unwrap();
+        let _caller =
+            Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
+        let (_, runtime) = listener.accept_placed().await.unwrap();
+        assert_eq!(
+            runtime.spawn(async { thread::current().id() }).await.unwrap(),
+            thread::current().id()
+        );
     }
 
     /// Each caller who stopped reading once left 2 MB in the kernel for five minutes.
