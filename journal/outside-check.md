@@ -120,3 +120,24 @@ takes no batch. In the first run `submit` said only who led; now it says whom th
 
 **Not reached.** No machine was destroyed: the moved node was killed and its data removed. Certificates changed only in the small
 test, and the old signing key was not retired. Only one ledger node's clock was ever slow, and no ledger node or auditor was short of memory.
+
+### On one machine
+
+`23498c2` moved the users of a proof server that [shares its machine](proof-speed.md#loops-cost-the-tail-on-a-shared-machine) to its shared runtime,
+which neither run above used. So a third was made, once: 5 ledger nodes, 3 proof servers, 3 relays, 10 auditors and the recorder on
+32 cores, for 360 s, with 50,000 changes every 500 ms and 40,000 requests a second. The disk had room for only 10 million entries.
+A 20-second trial without faults held those rates, and no higher ones were tried. The faults were `torture`'s, through its
+sabotaged disk and clock and a proxy on each link, from a seeded timetable that is not in this repository.
+
+| | Seed 3, `23498c2` |
+|---|---|
+| Faults on ledger nodes, proof servers, relays, auditors | 31 (20 on the leader), 41, 34, 49, with all 15 kinds on each role |
+| On the cluster | 2 splits, amnesia, all killed, a power cut everywhere, all ledger clocks a day ahead |
+| Batches, changes | 1,111, 37,567,479 |
+| Proofs, and those that said `stale` | 13,435,232, 517,777 |
+| Requests refused with 503, and unanswered | 95,903, 28,355 |
+| Receipts, cosignatures | 1,041, 9,409 |
+| Longest gap in roots, in proofs | 12.9 s, 9.7 s |
+| Violations | 0 |
+
+The signing key changed under load. No log had a panic or the secret. No node moved, and none was short of memory.
