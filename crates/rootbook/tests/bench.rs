@@ -156,7 +156,7 @@ fn the_demo_stops_by_itself_with_a_verified_receipt() {
     assert!(output.status.success(), "{output:?}");
     let text = String::from_utf8(output.stdout).unwrap();
     assert!(text.contains("Wrong     0") && text.contains("verified offline"), "{text}");
-    assert!(text.contains("another root"), "the proof itself refuses the forgery: {text}");
+    assert!(text.contains("refused: the proof does not show the balance"), "{text}");
     assert!(!text.contains('\x1b'), "a pipe gets plain lines");
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
 }
