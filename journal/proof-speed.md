@@ -114,3 +114,6 @@ All of the above gave the server cores of its own. The comparison with `baseline
 | **Parties on the shared runtime** | 7.9, 7.4, 6.9, 7.3, 6.7 |
 
 Thirty auditors hash at once, and a loop that is waiting for a core has nobody to take its connections. So a server has loops only where `machine.share` is 1.
+
+A review of that change found a race that loops had hidden. A guest that had its place in the channel, but was preempted before it was queued, could miss a host that another thread
+had taken over, and wait for ever. It was seen only in a copy of the code with the stall forced. The host now drains the channel until no place is outstanding.

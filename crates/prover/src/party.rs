@@ -64,11 +64,17 @@ fn join(prover: &Arc<Prover>, mut guest: Guest) -> Arc<Party> {
     party
 }
 
-async fn host(prover: Arc<Prover>, mut arrivals: mpsc::Receiver<Guest>) {
-    // Before the round is asked for, so that it begins after every guest's request arrived.
+/// Shuts the door, and waits for a guest on another thread who is halfway through it.
+async fn admit<T>(mut arrivals: mpsc::Receiver<T>) -> Vec<T> {
     arrivals.close();
     let mut guests = Vec::new();
-    arrivals.recv_many(&mut guests, MOST_GUESTS).await;
+    while arrivals.recv_many(&mut guests, MOST_GUESTS).await > 0 {}
+    guests
+}
+
+async fn host(prover: Arc<Prover>, arrivals: mpsc::Receiver<Guest>) {
+    // Before the round is asked for, so that it begins after every guest's request arrived.
+    let guests = admit(arrivals).await;
     let others = guests.len() - 1;
     let (named, newest) = guests.into_iter().partition(|guest| guest.request.batch.is_some());
 
@@ -105,5 +111,21 @@ impl Guest {
     fn send(self, answer: ProofAnswer, verdict: Verdict) {
         let _unless_it_hung_up =
             self.reply.send(ProofAnswer { stale: verdict == Verdict::Stale, ..answer });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_guest_who_has_a_place_when_the_door_shuts_is_not_left_outside() {
+        let (door, arrivals) = mpsc::channel(MOST_GUESTS);
+        door.try_send("early").unwrap();
+        let place = door.try_reserve().unwrap();
+        let admitting = tokio::spawn(admit(arrivals));
+        door.closed().await;
+        place.send("halfway");
+        assert_eq!(admitting.await.unwrap(), ["early", "halfway"]);
     }
 }
