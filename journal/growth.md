@@ -8,7 +8,7 @@ give the curve: 20.8, 24.0 and 28.4 ms to root at 100, 300 and 900 million. That
 | To root, with the finest tree and segments cached | 28 ms | 32 ms on 8 cores |
 | Segments, open and blind | 45 GB, and 58 by arithmetic | 100 and 128 GB |
 | Memory for that tree, with 100 versions | 40 GB | 80 GB |
-| Memory for a coarse tree and cached segments, which costs about 20 ms | about 55 GB | 120 GB |
+| Memory for a coarse tree and cached segments, which costs about 13 ms more | about 55 GB | 120 GB |
 | Folding, at one cycle in 600 batches | 78 MB a batch, taking 148 ms | 170 MB a batch, or 340 MB/s, taking 330 ms |
 | Building the tree at a restart | 41 s, or 27 for the coarse one | 90 s, or 60 |
 | A new follower's download at 1 Gbit/s | 6 min, by arithmetic | 13 min open, 17 blind |

@@ -107,3 +107,23 @@ reported. These are the connections over 15 ms in 25 s, with four folds of 250 M
 The stalls are shorter, but nearly as many, and the worst of all was with the change. It also holds another slice of disk. So it is
 in `experiments/`. Writing the next segment over the last one's file frees nothing at all, and
 [that ended the stalls](folding.md).
+
+## The hour with thirty auditors
+
+| | With 4 auditors, `8c229d1` | With 30, `054798c` |
+|---|---|---|
+| Root, p50 and p99 | 49, 70 | 44, 75 |
+| Cosigned | 476, 1,414 | 393, 470 |
+| A proof | 4.5, 30 | 5.3, 22 |
+
+The machines differed, and the second time I chose the ledger's, so these are no comparison of code. A rehearsal on machines that I had not chosen had a median root of 56.
+
+**The generator was part of the root.** While one machine both uploaded batches and asked for proofs, an upload took 13 to 16 ms. Without the proofs it once took 9, and with a slow leader still 13.
+An exchange's submitter is not its users' machine, so the hour had one of each.
+
+**The spike after each fold is gone, and the tail is still 13 ms in an ordinary second.** Every ledger node sends 2.5 MB to its relays at the same moment, through the tunnel that
+freshness rounds use. That they queue behind it is my guess.
+
+**I do not know why the leader slowed in minute 42.** It was the minute in which the new auditor drew level, and in which four other machines were given back, whose
+place other tenants may have taken. It was mostly the leader's hashing that changed. Given fresh data as a follower afterwards, that machine took 28 ms where it had taken 35, and 22 in the first minute.
+A leader must finish its own tree to sign, so unlike a follower's its slowness always shows. Letting any node that agrees sign would hide it.
