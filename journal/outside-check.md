@@ -129,15 +129,26 @@ which neither run above used. So a third was made, once: 5 ledger nodes, 3 proof
 A 20-second trial without faults held those rates, and no higher ones were tried. The faults were `torture`'s, through its
 sabotaged disk and clock and a proxy on each link, from a seeded timetable that is not in this repository.
 
-| | Seed 3, `23498c2` |
-|---|---|
-| Faults on ledger nodes, proof servers, relays, auditors | 31 (20 on the leader), 41, 34, 49, with all 15 kinds on each role |
-| On the cluster | 2 splits, amnesia, all killed, a power cut everywhere, all ledger clocks a day ahead |
-| Batches, changes | 1,111, 37,567,479 |
-| Proofs, and those that said `stale` | 13,435,232, 517,777 |
-| Requests refused with 503, and unanswered | 95,903, 28,355 |
-| Receipts, cosignatures | 1,041, 9,409 |
-| Longest gap in roots, in proofs | 12.9 s, 9.7 s |
-| Violations | 0 |
+`b893ffd` then fixed a race on that path, so a fourth was made, once, with a new timetable and proxy. It had 5 auditors, to fit the disk, and 20 cores that a
+build and tests also used. It lasted 300 s, with 5 million entries, 50,000 changes every 500 ms and 20,000 requests a second.
 
-The signing key changed under load. No log had a panic or the secret. No node moved, and none was short of memory.
+| | Seed 3, `23498c2` | Seed 4, `b893ffd` |
+|---|---|---|
+| Faults on ledger nodes, proof servers, relays, auditors, with all 15 kinds on each role | 31 (20 on the leader), 41, 34, 49 | 46 (20 on the leader), 39, 37, 41 |
+| On the cluster | 2 splits, amnesia, all killed, a power cut everywhere, all ledger clocks a day ahead | the same |
+| Batches, changes | 1,111, 37,567,479 | 598, 20,259,377 |
+| Proofs, and those that said `stale` | 13,435,232, 517,777 | 3,603,548, 887,292 |
+| Requests refused with 503, and unanswered | 95,903, 28,355 | 132,817, 32,406 |
+| Receipts, cosignatures | 1,041, 9,409 | 338, 2,858 |
+| Longest gap in roots, in proofs | 12.9 s, 9.7 s | 54.3 s, 12.9 s |
+| Violations | 0 | 0 |
+
+In both, the signing key changed under load. No log had a panic or the secret. No node moved, and none was short of memory.
+
+**The fourth run did not hold its load.** It saved 20 of 30 million changes, and sent about 3.8 of 6 million requests, since the recorder sends none
+while no server has room. Its longest gap spans amnesia, several other ledger faults and the kill of every node, and a ledger node took 3 to 7 s to restore its tree.
+But after each split healed there was also no working leader for 14 to 21 s, though a majority was up and met only brief cuts. The proxy is the suspect: it was one Python
+process with two threads a connection, and its own 10-second timer ran up to 5 s late around splits and amnesia. The record cannot tell that from a slow election.
+No rule bounds these gaps.
+
+Nor does the run show that the race is gone, since no rule objects to an unanswered request during faults. The unit test in `party.rs` covers that.
