@@ -151,4 +151,7 @@ But after each split healed there was also no working leader for 14 to 21 s, tho
 process with two threads a connection, and its own 10-second timer ran up to 5 s late around splits and amnesia. The record cannot tell that from a slow election.
 No rule bounds these gaps.
 
+`rootbook torture --seconds 90 --faults split`, with its own proxy, did not show it. In four runs of `b893ffd`, two of them with `slow-disk` too, the longest gaps in roots were
+0.7 to 1.1 s, and in four of 0.2.0, 0.8 to 1.3. One suspect in the product remains: the wait after split votes can reach eight of a node's slowest recent syncs.
+
 Nor does the run show that the race is gone, since no rule objects to an unanswered request during faults. The unit test in `party.rs` covers that.
