@@ -19,7 +19,7 @@ runtime for each core seem not worth building.
 
 | Change | Why |
 |---|---|
-| An event loop for each core, on the users' port (`host/src/loops.rs`) | A connection, its socket and its allocations stay in one cache. Replay no longer queues behind users. |
+| An event loop for each core, on the users' port (`host/src/public.rs`) | A connection, its socket and its allocations stay in one cache. Replay no longer queues behind users. |
 | Parties (`prover/src/party.rs`) | The requests that a thread reads together share one wait for a round, so the round wakes one task there. |
 | Scouting (`store/src/scout.rs`) | A party's walks take their steps in turn, so their cache misses overlap. |
 | Climbing (`prover/src/climb.rs`) | The check before sending is a chain of some 25 hashes. A party's chains share the lanes. |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_host::{Host, TcpOnLoops};
+use rootbook_host::{Host, PublicTcp};
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -101,7 +101,7 @@ impl Node {
         let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         if self.config.role == Role::Prover {
             // For the users' port. The members' is the transport's, and stays on this runtime.
-            host.network = Arc::new(TcpOnLoops(self.config.machine.public_loops()));
+            host.network = Arc::new(PublicTcp { loops: self.config.machine.public_loops() });
         }
         let host = (self.wrap_host)(&self.folder.0, host)?;
         vitals::start(&self.folder, &self.config, transport.vitals()).await?;

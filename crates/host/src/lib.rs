@@ -7,7 +7,6 @@ mod damage;
 mod disk;
 #[allow(unsafe_code)]
 mod linux;
-mod loops;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory_disk;
@@ -16,6 +15,7 @@ mod network;
 mod os_disk;
 mod ownership;
 mod pipes;
+mod public;
 mod read_only_disk;
 mod scheduling;
 mod turns;
@@ -28,13 +28,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use damage::Damage;
 pub use disk::{Disk, File};
-pub use loops::TcpOnLoops;
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
 pub use network::{Listener, Network, Placed, Stream, Tcp};
 pub use os_disk::OsDisk;
 pub use ownership::inherit_owner;
 pub use pipes::Pipes;
+pub use public::PublicTcp;
 pub use read_only_disk::ReadOnlyDisk;
 pub use scheduling::take_short_turns;
 pub use turns::Turns;

@@ -1,4 +1,5 @@
-//! A port whose connections are dealt out among threads, each with an event loop of its own.
+//! The port for users, who are many and not trusted to read what they ask for. Its connections are
+//! dealt out among threads, each with an event loop of its own.
 //!
 //! A shared runtime moves a connection from core to core, and its buffers, its socket and the
 //! allocator's lists all follow it through the caches. `journal/proof-speed.md` has the figures.
@@ -13,11 +14,13 @@ use tokio::sync::oneshot;
 use crate::network::{Placed, bind, without_delay};
 use crate::{Listener, Network, Stream, Tcp, take_short_turns};
 
-/// [`Tcp`], with this many threads for each port that it listens on. With none, connections stay on
-/// the runtime that accepts them.
-pub struct TcpOnLoops(pub usize);
+/// [`Tcp`] whose listeners let the kernel hold little for each caller.
+pub struct PublicTcp {
+    /// Threads for each port. With none, connections stay on the runtime that accepts them.
+    pub loops: usize,
+}
 
-impl Network for TcpOnLoops {
+impl Network for PublicTcp {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Tcp.connect(address)
     }
@@ -26,7 +29,7 @@ impl Network for TcpOnLoops {
         Box::pin(async move {
             let listener = bind(address).await?;
             limit_unsent(&listener)?;
-            let loops = (0..self.0).map(|_| Loop::start()).collect::<io::Result<_>>()?;
+            let loops = (0..self.loops).map(|_| Loop::start()).collect::<io::Result<_>>()?;
             Ok(Box::new(Dealer { listener, loops }) as Box<dyn Listener>)
         })
     }
@@ -99,7 +102,7 @@ mod tests {
 
     #[tokio::test]
     async fn open_connections_are_spread_over_every_thread() {
-        let listener = TcpOnLoops(3).listen("127.0.0.1:0").await.unwrap();
+        let listener = PublicTcp { loops: 3 }.listen("127.0.0.1:0").await.unwrap();
         let address = format!("127.0.0.1:{}", listener.port().unwrap());
         let mut open = Vec::new();
         for _ in 0..3 {
@@ -118,7 +121,7 @@ mod tests {
 
     #[tokio::test]
     async fn with_no_loops_a_connection_is_served_where_it_was_accepted() {
-        let listener = TcpOnLoops(0).listen("127.0.0.1:0").await.unwrap();
+        let listener = PublicTcp { loops: 0 }.listen("127.0.0.1:0").await.unwrap();
         let _caller =
             Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
         let (_, runtime) = listener.accept_placed().await.unwrap();
@@ -132,7 +135,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn the_kernel_takes_little_for_a_caller_who_reads_nothing() {
-        let listener = TcpOnLoops(1).listen("127.0.0.1:0").await.unwrap();
+        let listener = PublicTcp { loops: 1 }.listen("127.0.0.1:0").await.unwrap();
         let _deaf = Tcp.connect(&format!("127.0.0.1:{}", listener.port().unwrap())).await.unwrap();
         let (mut stream, _) = listener.accept_placed().await.unwrap();
         let (chunk, pause) = ([0; 4096], std::time::Duration::from_millis(200));
