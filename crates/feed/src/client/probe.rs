@@ -34,6 +34,14 @@ pub(super) struct Advice {
     pub(super) is_urgent: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Activity {
+    Receiving,
+    /// Slices that have arrived are being hashed, or are queued behind the node's own replay.
+    Checking,
+    WaitingForConsumer,
+}
+
 pub(super) struct Progress {
     pub(super) source: Option<Peer>,
     connections: u64,
@@ -43,10 +51,9 @@ pub(super) struct Progress {
     pub(super) announced: u64,
     /// In slices, since the last probe.
     pub(super) received_bytes: u64,
-    is_waiting: bool,
+    activity: Activity,
+    /// For the consumer, since the last probe. Every batch is checked, so that is not remembered.
     has_waited: bool,
-    /// Slices that have arrived are being hashed, or are queued behind the node's own replay.
-    pub(super) is_checking: bool,
     pub(super) advice: Option<Advice>,
 }
 
@@ -58,9 +65,8 @@ impl Progress {
             finished,
             announced: 0,
             received_bytes: 0,
-            is_waiting: false,
+            activity: Activity::Receiving,
             has_waited: false,
-            is_checking: false,
             advice: None,
         }
     }
@@ -70,10 +76,15 @@ impl Progress {
         *self = Self { source: Some(source.clone()), connections, ..Self::at(self.finished) };
     }
 
-    /// While we wait for the consumer, falling behind is not the source's fault.
-    pub(super) fn note_waiting(&mut self, is_waiting: bool) {
-        self.has_waited |= self.is_waiting || is_waiting;
-        self.is_waiting = is_waiting;
+    pub(super) fn begin(&mut self, activity: Activity) {
+        self.has_waited |= activity == Activity::WaitingForConsumer;
+        self.activity = activity;
+    }
+
+    /// Whether falling behind since the last call may be our own fault, and not the source's.
+    fn take_own_delay(&mut self) -> bool {
+        let is_waiting = self.activity == Activity::WaitingForConsumer;
+        mem::replace(&mut self.has_waited, is_waiting) || self.activity == Activity::Checking
     }
 }
 
@@ -110,9 +121,9 @@ impl Record {
         }
         let in_a_row = |count: u32, holds: bool| if holds { count.saturating_add(1) } else { 0 };
         let bytes = mem::take(&mut progress.received_bytes);
-        let has_waited = mem::replace(&mut progress.has_waited, progress.is_waiting);
+        let is_own_delay = progress.take_own_delay();
         let is_level = self.elsewhere.is_some_and(|head| progress.finished >= head);
-        let is_late = self.elsewhere.is_some() && !is_level && !has_waited && !progress.is_checking;
+        let is_late = self.elsewhere.is_some() && !is_level && !is_own_delay;
         let gap = elsewhere.saturating_sub(progress.finished);
         self.level_probes = in_a_row(self.level_probes, is_level);
         self.slow_probes = in_a_row(self.slow_probes, is_late && gap >= self.gap);
@@ -227,11 +238,12 @@ mod tests {
 
     #[test]
     fn a_source_is_not_blamed_while_our_own_threads_hold_up_its_slices() {
-        for is_checking in [false, true] {
-            let mut progress = Progress { announced: 6, is_checking, ..Progress::at(5) };
+        for activity in [Activity::Receiving, Activity::Checking, Activity::WaitingForConsumer] {
+            let mut progress = Progress { announced: 6, ..Progress::at(5) };
+            progress.begin(activity);
             let mut record = Record::default();
             let blamed = (10..30).any(|head| record.find_lag(&mut progress, head, false).is_some());
-            assert_eq!(blamed, !is_checking);
+            assert_eq!(blamed, activity == Activity::Receiving);
         }
     }
 

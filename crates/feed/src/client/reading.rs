@@ -12,7 +12,7 @@ use rootbook_wire::{CallError, Peer};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
-use super::probe::{self, Advice, Progress};
+use super::probe::{self, Activity, Advice, Progress};
 use super::{FeedClient, FeedError, Miss, Round, expect};
 use crate::Batch;
 use crate::frames::{Frames, malformed};
@@ -225,9 +225,9 @@ impl Reading {
             unchecked_bytes += bytes.len();
             unchecked.push((bytes, published.table[slice].digest(self.form)));
             if unchecked_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
-                self.progress.lock().is_checking = true;
+                self.progress.lock().begin(Activity::Checking);
                 let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await;
-                self.progress.lock().is_checking = false;
+                self.progress.lock().begin(Activity::Receiving);
                 unchecked_bytes = 0;
                 self.pass_on(Part::Slices(checked?)).await;
                 self.started = Some((published.signed, index + 1));
@@ -239,11 +239,12 @@ impl Reading {
     }
 
     async fn pass_on(&self, part: Part) {
-        let waits = self.parts.capacity() == 0;
-        self.progress.lock().note_waiting(waits);
+        if self.parts.capacity() == 0 {
+            self.progress.lock().begin(Activity::WaitingForConsumer);
+        }
         // If the consumer is gone, this task is being aborted.
         let _ = self.parts.send(Ok(part)).await;
-        self.progress.lock().note_waiting(false);
+        self.progress.lock().begin(Activity::Receiving);
     }
 }
 
