@@ -20,8 +20,8 @@ mod folder;
 mod identity;
 
 // Founding a cluster.
+mod follower_genesis;
 mod genesis;
-mod head_start;
 mod init;
 mod plan;
 mod seat;
@@ -56,8 +56,8 @@ pub use certificates::Rotated;
 pub use check::{Checked, Damage, check};
 pub use cluster::Cluster;
 pub use folder::{read_secret, read_trust};
+pub use follower_genesis::FollowerGenesis;
 pub use genesis::make_genesis;
-pub use head_start::{followed_form, give_head_start};
 pub use heads::{Compared, Heads};
 pub use init::{Founded, init, init_with};
 pub use members::make_auditor;

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use rootbook_books::Dump;
-use rootbook_cluster::{Cluster, Plan, followed_form, give_head_start, make_genesis};
+use rootbook_cluster::{Cluster, FollowerGenesis, Plan, make_genesis};
 use rootbook_protocol::{Root, Slicing};
 use serde::Serialize;
 use tokio::task::block_in_place;
@@ -88,12 +88,12 @@ impl Bench {
             Self::Genesis { node, slice_bits, exchange } => {
                 exchange.validate()?;
                 let dump = Dump::Generated(&exchange);
-                if let Some(form) = followed_form(&node)? {
+                if let Some(follower) = FollowerGenesis::of(&node)? {
                     let (slicing, secret) = (Slicing::new(slice_bits)?, exchange.secret());
                     let entries = block_in_place(|| {
-                        give_head_start(&node, form, slicing, &secret, dump, interrupt.loading())
+                        follower.write(slicing, &secret, dump, interrupt.loading())
                     })?;
-                    print_head_start(entries, json)?;
+                    print_entries_held(entries, json)?;
                     return Ok(ExitCode::SUCCESS);
                 }
                 let made = block_in_place(|| make_genesis(&node, dump, interrupt.loading()))?;
@@ -114,7 +114,7 @@ fn print_genesis(root: Root, entries: u64, json: bool) -> std::io::Result<()> {
     }
 }
 
-fn print_head_start(entries: u64, json: bool) -> std::io::Result<()> {
+fn print_entries_held(entries: u64, json: bool) -> std::io::Result<()> {
     let mut out = std::io::stdout();
     if json {
         writeln!(out, "{}", serde_json::json!({ "batch": 0, "entries": entries }))

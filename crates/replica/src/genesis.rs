@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_host::Disk;
-use rootbook_protocol::{AssetList, Blinder, Form, OpenRecord, Path};
+use rootbook_protocol::{AssetList, BlindRecord, Blinder, Form, OpenRecord, Path};
 use rootbook_protocol::{SliceSummary, Slicing, Totals};
 use rootbook_store::{Error, Hashable, Loader, Store};
 
@@ -44,35 +44,38 @@ impl GenesisSlice {
     }
 }
 
-/// Writes one slice of batch 0 as a follower of that form holds it, and returns its entry count.
-/// `runs` are as for [`GenesisSlice::push`]. Blocking.
-pub fn write_follower_slice<E>(
-    data: &dyn Disk,
-    slicing: Slicing,
-    slice: usize,
-    form: Form,
-    assets: &AssetList,
-    runs: impl Iterator<Item = Result<Vec<(Path, OpenRecord)>, E>>,
-    unwritten: fn(io::Error) -> E,
-) -> Result<u64, E> {
-    fn write<R: Hashable, E>(
-        loader: io::Result<Loader<R>>,
-        assets: &AssetList,
-        runs: impl Iterator<Item = Result<Vec<(Path, OpenRecord)>, E>>,
-        convert: impl Fn(&OpenRecord) -> R,
-        unwritten: fn(io::Error) -> E,
-    ) -> Result<u64, E> {
-        let mut loader = loader.map_err(unwritten)?;
-        for run in runs {
-            let records: Vec<R> = run?.iter().map(|(_, record)| convert(record)).collect();
-            loader.push(&records).map_err(as_io).map_err(unwritten)?;
+/// Writes one slice of batch 0 as a follower of either form holds it. Blocking.
+pub enum FollowerSlice {
+    Open(Loader<OpenRecord>),
+    Blind(Loader<BlindRecord>),
+}
+
+impl FollowerSlice {
+    pub fn create(data: &dyn Disk, slicing: Slicing, slice: usize, form: Form) -> io::Result<Self> {
+        match form {
+            Form::Open => loader(data, slicing, slice).map(Self::Open),
+            Form::Blind => loader(data, slicing, slice).map(Self::Blind),
         }
-        Ok(loader.finish_without_tree(assets).map_err(as_io).map_err(unwritten)?.count)
     }
-    let blind = |record: &OpenRecord| record.blind(assets).expect("the list has every asset");
-    match form {
-        Form::Open => write(loader(data, slicing, slice), assets, runs, |open| *open, unwritten),
-        Form::Blind => write(loader(data, slicing, slice), assets, runs, blind, unwritten),
+
+    /// Takes the same records as [`GenesisSlice::push`].
+    pub fn push(&mut self, records: &[(Path, OpenRecord)], assets: &AssetList) -> io::Result<()> {
+        let records = records.iter().map(|(_, record)| *record);
+        let blind = |record: OpenRecord| record.blind(assets).expect("the list has every asset");
+        match self {
+            Self::Open(loader) => loader.push(&Vec::from_iter(records)),
+            Self::Blind(loader) => loader.push(&Vec::from_iter(records.map(blind))),
+        }
+        .map_err(as_io)
+    }
+
+    /// Returns the slice's entry count.
+    pub fn finish(self, assets: &AssetList) -> io::Result<u64> {
+        let subtree = match self {
+            Self::Open(loader) => loader.finish_without_tree(assets),
+            Self::Blind(loader) => loader.finish_without_tree(assets),
+        };
+        Ok(subtree.map_err(as_io)?.count)
     }
 }
 

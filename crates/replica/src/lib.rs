@@ -26,7 +26,7 @@ pub use books::Kept;
 pub use check::check;
 pub use comparison::{Comparison, Held};
 pub use follower::{ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
-pub use genesis::{GenesisSlice, write_follower_slice};
+pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::Pieces;
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
