@@ -27,6 +27,9 @@ struct Args {
     /// Changes in a batch.
     #[arg(long, default_value_t = 50_000)]
     changes: u64,
+    /// The largest batch that the store is told to expect, if that is more than `--changes`.
+    #[arg(long, default_value_t = Settings::default().largest_batch)]
+    largest_batch: u64,
     #[arg(long, value_enum, default_value_t = Mix::Uniform)]
     mix: Mix,
     /// Untimed batches: by default a full window and then a whole cycle of folding.
@@ -80,7 +83,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
         retained_versions: args.versions,
         bucket_capacity: args.bucket_capacity,
         memory_mib: args.memory_mib,
-        largest_batch: args.changes.max(Settings::default().largest_batch),
+        largest_batch: args.changes.max(args.largest_batch),
         fold_cycle_batches: args.fold_cycle,
         ..Settings::default()
     };
@@ -128,6 +131,7 @@ fn run<R: FromUpdate>(args: &Args) -> Result<()> {
     let report = json!({
         "entries": args.entries, "batches": args.batches, "changes": args.changes, "mix": args.mix, "blind": args.blind,
         "lanes": lanes.name(), "bucket_capacity": args.bucket_capacity, "versions": args.versions,
+        "largest_batch": args.changes.max(args.largest_batch),
         "memory_mib": args.memory_mib, "interval_ms": args.interval_ms, "capped": args.cap.is_some(),
         "root_p50_ms": root(50), "root_p99_ms": root(99), "root_max_ms": root(100),
         "root_p50_ms_by_100": Vec::from_iter(timings.chunks(100).map(|some| root_of(some, 50))),
