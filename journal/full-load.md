@@ -20,7 +20,17 @@ that really arrive would serve both, and was not built.
 ## Joining
 
 With 8 pieces at once, a blind auditor 100 ms away was restored in 5.3 minutes and level in 9.2. An earlier run with the default of 3 took 8.4 and 11.2, but it had other machines and
-older code. The two were never run in turn, and 8 was not tried on a thin link, so the default stays.
+older code. So `bench/cluster/join.sh` ran the two in turn, on one busy machine, with an open auditor 100 ms away and a light load.
+
+| Link | Entries | Seconds to restore, 3 at once | 8 at once |
+|---|---|---|---|
+| 500 Mbit/s | 10 million | 17, 15, 15 | 13, 12, 12 |
+| 50 Mbit/s | 2 million | 23, 21, 24 | 21, 23, 27 |
+| 4 Mbit/s | 300,000 | 38, 38, 48 | 43, 52, 62 |
+
+On the thinnest link the relay dropped some new connections, two to four times a run, and with 3 never. Downloads under way
+are seen out, so the restore still ends. That link has a tenth of what an auditor needs at full load, so the default is now 8.
+Halving the number after each failure was set aside: most failures are a source that has not started yet.
 
 ## The congestion control
 

@@ -35,7 +35,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             slices: None,
-            pieces_at_once: 3,
+            pieces_at_once: 8,
             stride_bytes: 256 << 20,
             retry_ms: 200,
             upkeep_ms: 250,
