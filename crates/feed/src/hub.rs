@@ -62,7 +62,8 @@ pub async fn post_evidence(hub: &Peer, evidence: &Evidence) -> Result<(), CallEr
     deliver(hub.post("/v1/evidence", evidence.encode()), EVIDENCE_TIMEOUT).await
 }
 
-/// The newest header that a relay knows of, with or without its delta. It is not checked.
+/// The newest header that a relay or a proof server knows of, with or without its delta. It is not
+/// checked. One that is too busy to say, or does not know yet, gives an error.
 pub async fn newest_seen(
     relay: &Peer,
     timeout: Duration,
@@ -76,7 +77,8 @@ pub async fn newest_seen(
     match (head, seen) {
         (Ok(head), Ok(seen)) => Ok(head.into_iter().chain(seen).max_by_key(|it| it.header.batch)),
         (head, Err(error))
-            if error.status().is_some() || matches!(error, CallError::Malformed(_)) =>
+            if error.status().is_some_and(|status| status.is_client_error())
+                || matches!(error, CallError::Malformed(_)) =>
         {
             head
         }

@@ -33,7 +33,7 @@ use rootbook_wire::{Exposure, PublicServer, Transport};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use prover::Prover;
+use prover::{Prover, catching_up};
 pub use settings::{RoundSettings, RoutingSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
@@ -92,11 +92,20 @@ pub async fn run(
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
-        let (feed, clock) = (feed.clone(), host.clock.clone());
-        move |caller, request| match testify(&request, &*clock, || feed.newest_seen()) {
-            Some(answer) => Either::Left(ready(Ok(answer))),
-            None => {
-                Either::Right(members::handle(prover.clone(), transport.clone(), caller, request))
+        let (feed, clock, progress) = (feed.clone(), host.clock.clone(), follower.progress());
+        move |caller, request| {
+            // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+            let may_testify = progress.borrow().has_read_logbook;
+            match testify(&request, &*clock, || feed.newest_seen()) {
+                Some(answer) => {
+                    Either::Left(ready(may_testify.then_some(answer).ok_or_else(catching_up)))
+                }
+                None => Either::Right(members::handle(
+                    prover.clone(),
+                    transport.clone(),
+                    caller,
+                    request,
+                )),
             }
         }
     };

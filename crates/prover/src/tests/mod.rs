@@ -5,6 +5,7 @@ mod ledger;
 mod overload;
 mod parties;
 mod ranges;
+mod testimony;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;

@@ -44,6 +44,8 @@ pub struct Progress {
     pub phase: Phase,
     /// The newest batch accepted.
     pub accepted: Option<SignedHeader>,
+    /// Until then, it may have accepted batches that it does not know of.
+    pub has_read_logbook: bool,
     /// Why it is in this phase, for people.
     pub detail: Option<String>,
     pub evidence: Option<Arc<Evidence>>,
@@ -76,8 +78,13 @@ impl From<Box<Evidence>> for RestoreError {
 
 impl<R: Kept> Follower<R> {
     pub fn new(host: Host, feed: FeedClient, settings: Settings) -> Self {
-        let start =
-            Progress { phase: Phase::Joining, accepted: None, detail: None, evidence: None };
+        let start = Progress {
+            phase: Phase::Joining,
+            accepted: None,
+            has_read_logbook: false,
+            detail: None,
+            evidence: None,
+        };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
         Self { replica, feed, progress, ages, is_outdated: false, is_auditing: false }
@@ -124,6 +131,7 @@ impl<R: Kept> Follower<R> {
             let _ = self.feed.remember(&accepted.signed);
             self.announce(accepted, &mut on_accepted);
         }
+        self.progress.send_modify(|progress| progress.has_read_logbook = true);
         if let Some(bytes) = old_evidence {
             return self.halt_on_file(&bytes).await;
         }
