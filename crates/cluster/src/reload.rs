@@ -1,5 +1,6 @@
 //! Takes up changes to a running member's files. A faulty file leaves the last good one in force.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use crate::folder::{self, Folder};
 use crate::{Cluster, chain, files};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
+const MEMBERSHIP: [&str; 4] = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
 
 impl Cluster {
     /// Keeps a long-lived [transport](Self::transport) in step with the exchange's roster and
@@ -22,13 +24,27 @@ impl Cluster {
     pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
         membership(self.folder(EXCHANGE), transport)
     }
+
+    /// A file that a sandbox mounts by itself never shows its replacement. This ends with the first
+    /// such file that [`Self::keep_current`] is blind to, so that the process can be started again.
+    pub async fn outdated_mount(&self) -> PathBuf {
+        let paths = MEMBERSHIP.map(|name| self.folder(EXCHANGE).file(name));
+        let is_unlinked = |path: &&PathBuf| path.metadata().is_ok_and(|about| about.nlink() == 0);
+        loop {
+            // Any file can look so at the instant of its replacement.
+            let suspect = paths.iter().find(is_unlinked);
+            tokio::time::sleep(PERIOD).await;
+            if let Some(path) = suspect.filter(is_unlinked) {
+                return path.clone();
+            }
+        }
+    }
 }
 
 /// The roster, and the member's own key and certificates.
 pub async fn membership(folder: Folder, transport: Transport) {
-    let names = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
     let mut in_force = folder.credentials().ok();
-    on_change(names.map(|name| folder.file(name)), move || {
+    on_change(MEMBERSHIP.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
         // TOML that was cut short still parses. Ledger nodes are listed first, so a roster that
         // reaches a proof server has all those whose majority it counts.

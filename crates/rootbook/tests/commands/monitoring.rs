@@ -147,3 +147,23 @@ fn faults_show_in_readiness_metrics_and_a_watched_status() {
         serde_json::from_str::<Value>(&watch.next_line()).unwrap()["nodes"][1]["state"] == "down"
     });
 }
+
+/// Its unit mounts single files, to hide the keys beside them. A link to an open file stands in for
+/// such a mount, since it too stays with the old file.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_monitor_that_cannot_see_a_replaced_roster_exits_to_be_started_again() {
+    use std::fs::{File, remove_file, rename};
+    use std::os::{fd::AsRawFd, unix::fs::symlink};
+
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let (inside, outside) = (shell.path("c/exchange/roster.toml"), shell.path("roster.toml"));
+    rename(&inside, &outside).unwrap();
+    let held = File::open(&outside).unwrap();
+    symlink(format!("/proc/{}/fd/{}", std::process::id(), held.as_raw_fd()), inside).unwrap();
+    let mut monitor = shell.start(&format!("monitor -c c --listen 127.0.0.1:{}", own_ports()));
+    assert!(monitor.next_line().starts_with("ready"));
+    assert!(monitor.is_running());
+    remove_file(outside).unwrap();
+    eventually("the monitor exits", || !monitor.is_running());
+}
