@@ -5,9 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use rootbook_client::status::status;
-use rootbook_feed::hub::newest_seen;
+use rootbook_feed::hub::{Reported, newest_seen};
+use rootbook_feed::witness::followers;
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{NodeStatus, Role, State, StatusCode, Transport};
+use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 
 use super::mirror::Mirror;
 
@@ -39,17 +40,25 @@ impl Testimony {
                 _ => testimony.positions.push(node),
             }
         }
-        // A relay also knows headers whose deltas never came, and those that followers showed it.
-        let mut relays = transport.peers(Role::Relay);
-        relays.retain(|relay| !absent.iter().any(|name| name == relay.name()));
-        let answers =
-            join_all(relays.iter().map(|relay| newest_seen(relay, ANSWER_PATIENCE))).await;
-        for (name, answer) in relays.iter().map(|relay| relay.name().to_owned()).zip(answers) {
-            match answer {
-                Ok(seen) => testimony.headers.extend(seen.map(|signed| (name, signed))),
-                Err(error) if error.status() == Some(StatusCode::FORBIDDEN) => {
-                    testimony.estranged.push(name);
+        // A position is not enough. A proof server that has restarted with no source has none, and
+        // a voided seal has the root of the batch that was sent again in its place.
+        let mut followers = followers(transport);
+        followers.retain(|peer| !absent.iter().any(|name| name == peer.name()));
+        let roster = transport.roster();
+        let is_relay = |name: &str| roster.named(name).is_some_and(|one| one.role == Role::Relay);
+        let asked = followers.iter().map(|peer| headers_from(peer, is_relay(peer.name())));
+        for (peer, answer) in followers.iter().zip(join_all(asked).await) {
+            let name = peer.name().to_owned();
+            match answer.map_err(|error| error.status()) {
+                Ok(headers) => {
+                    let believed = headers.into_iter().filter(|(who, _)| !absent.contains(who));
+                    testimony.headers.extend(believed);
                 }
+                Err(Some(StatusCode::FORBIDDEN)) if is_relay(&name) => {
+                    testimony.estranged.push(name)
+                }
+                // A proof server of 0.2.0 has only its position to give.
+                Err(Some(StatusCode::NOT_FOUND)) if !is_relay(&name) => {}
                 Err(_) if testimony.silent.contains(&name) => {}
                 Err(_) => testimony.silent.push(name),
             }
@@ -70,12 +79,32 @@ impl Testimony {
             let own = mirror.archive.header(signed.header.batch).await?.header;
             ensure!(own == signed.header, "{who} has another header for batch {}", own.batch);
         }
-        for NodeStatus { name, batch, root, .. } in &self.positions {
+        for NodeStatus { name, batch, root, time_ms, .. } in &self.positions {
             if let (Some(batch), Some(root)) = (batch, root) {
-                let own = mirror.archive.header(*batch).await?.header.post_root;
-                ensure!(own.to_hex() == *root, "{name} has another root for batch {batch}");
+                let own = mirror.archive.header(*batch).await?.header;
+                ensure!(
+                    own.post_root.to_hex() == *root,
+                    "{name} has another root for batch {batch}"
+                );
+                let is_same = time_ms.is_none_or(|time_ms| time_ms == own.time_ms);
+                ensure!(is_same, "{name} has another header for batch {batch}");
             }
         }
         Ok(())
     }
+}
+
+/// A follower's newest header, with or without its delta, and those that auditors have reported to it.
+async fn headers_from(
+    peer: &Peer,
+    is_relay: bool,
+) -> Result<Vec<(String, SignedHeader)>, CallError> {
+    let own = newest_seen(peer, ANSWER_PATIENCE).await?;
+    let mut headers = Vec::from_iter(own.map(|signed| (peer.name().to_owned(), signed)));
+    if is_relay {
+        let reports: Vec<Reported> =
+            peer.get("/v1/reports").timeout(ANSWER_PATIENCE).json().await?;
+        headers.extend(reports.into_iter().filter_map(|it| Some((it.name, it.report.header?))));
+    }
+    Ok(headers)
 }

@@ -273,3 +273,54 @@ fn an_old_log_whose_seals_were_superseded_adds_nothing() {
     let restored = site.shell.run("restore -c c disk --json").json(0);
     assert_eq!((&restored["batch"], &restored["root"]), (&4.into(), &root));
 }
+
+/// A proof server that has no source cannot rebuild its tree, so its status names no batch.
+#[test]
+fn a_proof_server_that_has_restarted_still_holds_a_restore_to_its_header() {
+    let site = with_stale_backup();
+    ["relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.lose_ledger("old");
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.start("prover-1");
+    site.shell.wait_for_node("prover-1", "joining", None);
+    restore(&site, "--timeout 2 --absent relay-1,auditor-1")
+        .fails_with("prover-1 knows of batch 3");
+}
+
+/// A batch that is sent again after a failover has the root of the voided seal, and another time.
+#[test]
+fn a_voided_seal_is_not_signed_because_a_proof_server_has_its_root() {
+    let site = with_batches_only_in_a_log();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.rename("c/ledger-2", "disk");
+    assert_eq!(restore(&site, "").json(0)["batch"], 3);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.shell.submit(4, "kim,BTC,1").json(0);
+    site.shell.wait_for_node("prover-1", "ready", Some(4));
+    site.stop("relay-1", Signal::KILL);
+    site.lose_ledger("old");
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    let line = "restore -c c disk --json --timeout 2 --absent relay-1,auditor-1";
+    site.shell.run(line).fails_with("prover-1 knows of batch 4");
+}
+
+/// A halted auditor shows a relay its header only in its reports.
+#[test]
+fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
+    let site = with_batches_only_in_a_log();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.rename("c/ledger-2", "disk");
+    assert_eq!(restore(&site, "").json(0)["batch"], 3);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.shell.submit(4, "kim,BTC,1").json(0);
+    site.shell.wait_for_node("auditor-1", "ready", Some(4));
+    ["auditor-1", "relay-1", "prover-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.lose_ledger("old");
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    site.shell.write("c/auditor-1/data/evidence", "about something else");
+    ["relay-1", "auditor-1"].iter().for_each(|name| site.start(name));
+    site.shell.wait_for_node("auditor-1", "halted", Some(4));
+    let line = "restore -c c disk --json --timeout 2 --absent prover-1";
+    site.shell.run(line).fails_with("auditor-1 knows of batch 4");
+}
