@@ -256,7 +256,7 @@ impl Cluster {
     pub fn clients(self: &Arc<Self>, seed: u64) -> Result<Clients> {
         let network = Machine::new(seed, self.record.clone());
         let urls = self.roster.members().iter().flat_map(|member| &member.public_url);
-        let proof_servers = urls.map(|url| ProofServer::new(network.clone(), url, None));
+        let proof_servers = urls.map(|url| ProofServer::behind_proxy(network.clone(), url, None));
         Ok(Clients {
             cluster: self.clone(),
             proof_servers: proof_servers.collect::<Result<_, _>>()?,

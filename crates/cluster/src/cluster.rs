@@ -136,14 +136,14 @@ impl Cluster {
         Ok(provers.filter_map(|prover| Some((prover.name, prover.public_url?))).collect())
     }
 
-    /// Each proof server's name, and a way to it as a user.
+    /// Each proof server's name, and a way to its users' port that passes by any proxy.
     pub fn proof_servers(&self) -> Result<Vec<(String, ProofServer)>> {
         let authority = self.terms()?.public_authority;
         let authority = authority.map(|path| files::read(&self.folder(EXCHANGE).0.join(path)));
         let authority =
             authority.transpose().with_context(|| format!("`public_authority` in {TERMS}"))?;
         let server = |(name, url): (String, String)| {
-            Ok((name, ProofServer::new(Arc::new(Tcp), &url, authority.as_deref())?))
+            Ok((name, ProofServer::behind_proxy(Arc::new(Tcp), &url, authority.as_deref())?))
         };
         self.proof_urls()?.into_iter().map(server).collect()
     }

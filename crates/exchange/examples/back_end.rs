@@ -29,5 +29,5 @@ pub async fn pay(exchange: &Exchange, id: u64, after: u64) -> Result<String> {
             Outcome::Unknown { cause } => eprintln!("trying again: {cause}"),
         }
     }
-    Ok(exchange.issuer()?.link("https://proofs.example", &payee, &[btc]))
+    exchange.issuer()?.link("https://proofs.example", &payee, &[btc])
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rootbook_client::prove::require_private;
 use rootbook_cluster::Cluster;
 use rootbook_protocol::{Account, Asset, Credential, LedgerId, Secret, SigningKey};
 
@@ -33,9 +34,10 @@ impl Issuer {
 
     /// The address at which the proof server at `server_url` shows the account these assets.
     ///
-    /// The key is in the fragment, which a browser never sends. Give an HTTPS address: over plain
-    /// HTTP, anyone on the way can swap the page for one that takes the key.
-    pub fn link(&self, server_url: &str, account: &Account, assets: &[Asset]) -> String {
+    /// The key is in the fragment, which a browser never sends. It fails unless the address is
+    /// HTTPS or on loopback, since anyone on the way could swap the page for one that takes the key.
+    pub fn link(&self, server_url: &str, account: &Account, assets: &[Asset]) -> Result<String> {
+        require_private(server_url)?;
         let mut link = format!("{}/#account=", server_url.trim_end_matches('/'));
         link.extend(form_urlencoded::byte_serialize(account.as_bytes()));
         link.extend(["&key=", &self.key(account).to_string()]);
@@ -43,6 +45,6 @@ impl Issuer {
         for (place, asset) in assets.iter().enumerate() {
             link.extend([if place == 0 { "&assets=" } else { "," }, asset.as_str()]);
         }
-        link
+        Ok(link)
     }
 }

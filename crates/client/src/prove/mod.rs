@@ -1,5 +1,6 @@
 //! Fetches a proof and its cosignatures, and hands over a receipt only once it verifies.
 
+mod address;
 mod server;
 
 use std::time::Duration;
@@ -10,6 +11,7 @@ use rootbook_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+pub use address::require_private;
 pub use server::{FetchError, ProofServer};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);

@@ -8,6 +8,8 @@ use rootbook_host::Network;
 use rootbook_protocol::{Attested, Encoded, ProofAnswer, ProofRequest};
 use rootbook_wire::{Call, CallError, Peer, StatusCode, header, reply};
 
+use super::require_private;
+
 const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -47,8 +49,19 @@ impl From<CallError> for FetchError {
 
 impl ProofServer {
     /// An `https` server's certificate must come from `authority_pem`, or without one, from an
-    /// authority that the operating system trusts.
+    /// authority that the operating system trusts. Plain HTTP is [for loopback only](require_private).
     pub fn new(
+        network: Arc<dyn Network>,
+        url: &str,
+        authority_pem: Option<&str>,
+    ) -> io::Result<Self> {
+        require_private(url)?;
+        Self::behind_proxy(network, url, authority_pem)
+    }
+
+    /// Like [`Self::new`], for a caller inside the operator's network. It may speak plain HTTP to
+    /// any host, as the proxy that ends users' TLS does.
+    pub fn behind_proxy(
         network: Arc<dyn Network>,
         url: &str,
         authority_pem: Option<&str>,

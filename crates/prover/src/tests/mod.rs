@@ -69,8 +69,9 @@ impl Running {
             settings,
             shutdown.clone(),
         ));
-        let server =
-            ProofServer::new(ledger.network.clone(), &url, None).unwrap().with_timeout(PATIENCE);
+        let server = ProofServer::behind_proxy(ledger.network.clone(), &url, None)
+            .unwrap()
+            .with_timeout(PATIENCE);
         Self {
             server,
             raw: Peer::public(ledger.network.clone(), &url, None).unwrap(),

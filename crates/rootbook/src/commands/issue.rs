@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rayon::prelude::*;
 use rootbook_books::{Accounts, Holder, Input};
+use rootbook_client::prove::require_private;
 use rootbook_exchange::Issuer;
 use rootbook_protocol::{Account, Asset};
 use serde_json::json;
@@ -15,7 +16,6 @@ use super::ClusterFlag;
 use crate::input::name_of;
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
-use crate::privacy::require_private;
 
 /// The most that one proof covers.
 const MOST_ASSETS: usize = rootbook_protocol::ProofRequest::MAX_TAGS;
@@ -81,14 +81,15 @@ impl Link {
                 first.context("the cluster has no proof server, so give --url")?.1
             }
         };
-        require_private(&url)?;
+        // Before a list is begun, and to name the flag.
+        require_private(&url).context("--url")?;
         let issue = |holder: &Holder| {
             let mut assets = Vec::new();
             for asset in holder.assets.iter().chain(&self.assets) {
                 assets.extend((!assets.contains(asset)).then_some(*asset));
                 ensure!(assets.len() <= MOST_ASSETS, "a link names at most {MOST_ASSETS} assets");
             }
-            Ok(issuer.link(&url, &holder.account, &assets))
+            issuer.link(&url, &holder.account, &assets)
         };
         let issuing = Issuing { column: "link", issue: &issue, output };
         match (self.account, &self.accounts) {

@@ -15,7 +15,6 @@ use serde_json::Value;
 use super::verify::in_words;
 use crate::input::read_text;
 use crate::output::{Output, note};
-use crate::privacy::require_private;
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("trusting").args(["trust", "cluster"]).multiple(true))]
@@ -100,7 +99,6 @@ impl Prove {
 
     fn servers(&self) -> Result<Vec<ProofServer>> {
         if !self.url.is_empty() {
-            self.url.iter().try_for_each(|url| require_private(url))?;
             let authority = self.ca.as_deref().map(read_text).transpose()?;
             let server = |url: &String| ProofServer::new(Arc::new(Tcp), url, authority.as_deref());
             return Ok(self.url.iter().map(server).collect::<Result<_, _>>()?);

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use rootbook_exchange::Exchange;
+use rootbook_exchange::{Exchange, Issuer};
 use serde_json::Value;
 
 use crate::shell::Shell;
@@ -86,4 +86,8 @@ fn no_link_sends_a_proof_key_to_a_page_in_plain_http() {
         Shell::with_cluster("--ledgers 1 --hosts prover=web.example,127.0.0.1 --behind-proxy");
     shell.run("link -c c 1001 BTC").fails_with("plain HTTP");
     shell.run("link -c c 1001 BTC --url https://web.example").succeeds();
+
+    let (issuer, account) = (Issuer::open(shell.path("c")).unwrap(), "1001".parse().unwrap());
+    let refusal = issuer.link("http://web.example", &account, &[]).unwrap_err();
+    assert!(refusal.to_string().contains("plain HTTP"));
 }
