@@ -24,6 +24,13 @@ pub enum Cause {
     Empty,
     #[error("this is not UTF-8 text; save the file as CSV in UTF-8")]
     NotUtf8,
+    #[error("there are zero bytes in place of text, as a power cut leaves; write the file again")]
+    Zeros,
+    #[error(
+        "the pipe ended with no line break, so its writer may have died in this row; \
+         end the last row with one, or give the file itself"
+    )]
+    PipeCutShort,
     #[error("this row has no end within 1 MiB; is a quote left open?")]
     EndlessRow,
     #[error(

@@ -15,4 +15,4 @@ pub use batch::{BatchFile, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
 pub use find::{account_on_line, scan};
-pub use read::{DecimalMark, Input};
+pub use read::{DecimalMark, Input, is_pipe};

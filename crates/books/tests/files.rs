@@ -209,3 +209,39 @@ fn endless_input_is_refused_early() {
     let message = read_batch(input("account,asset,change\na,A,1\nb,A,1\nc,A,1"), 2).err().unwrap();
     assert!(message.to_string().starts_with("line 4: too many rows"));
 }
+
+#[test]
+fn a_pipe_that_is_cut_anywhere_gives_only_whole_rows() {
+    let csv = "account,asset,balance\r\n07,BTC,125\r\n\"kim\",USDT,1E-8\r\n";
+    let by_account = "asset,balance,account\nBTC,125,07\nUSDT,1E-8,kim\n";
+    let json = "{\"account\":\"07\",\"asset\":\"BTC\",\"balance\":\"125\"}\n";
+    let whole = ["", "07|BTC|125", "07|BTC|125 kim|USDT|0.00000001"];
+    for file in [csv, by_account, json] {
+        for length in 0..file.len() {
+            let got = read_input(input(&file[..length]).piped(true));
+            assert!(got.starts_with("line ") || whole.contains(&&*got), "{length}: {got}");
+        }
+        assert!(whole[1..].contains(&&*read_input(input(file).piped(true))));
+    }
+    assert_eq!(read_input(input(json.trim_end()).piped(true)), whole[1]);
+
+    // A buffered writer dies at a round length, such as that of a block.
+    let long = format!("account,asset,balance\n{}", "1,BTC,1234567890\n".repeat(130_000));
+    for length in [(1 << 20) - 8, 1 << 20, (2 << 20) - 8, 2 << 20] {
+        let line = long[..length].lines().count();
+        let got = read_input(input(&long[..length]).piped(true));
+        assert!(got.starts_with(&format!("line {line}: the pipe ended")), "{length}: {got:.99}");
+    }
+}
+
+#[test]
+fn zeros_that_a_power_cut_left_are_no_part_of_a_value() {
+    let lost = "\0".repeat(512);
+    for file in [
+        "asset,balance,account\nBTC,125,10\0\0".to_owned(),
+        "account,asset,balance,note\n07,BTC,125,a\0\0".to_owned(),
+        format!("account,asset,balance,note\n07,BTC,125,a{lost}z\nkim,BTC,1,b\n"),
+    ] {
+        assert!(read(&file).starts_with("line 2: there are zero bytes"), "{file:?}");
+    }
+}

@@ -2,12 +2,14 @@
 
 use std::io::Read;
 
-use memchr::{memchr_iter, memchr2_iter};
+use memchr::{memchr_iter, memchr2_iter, memmem};
 
 use crate::{Cause, Error};
 
 /// Also the longest row: a block without the end of a row in it is refused.
 const BLOCK_BYTES: usize = 1 << 20;
+/// The least that a disk loses.
+const LOST_SECTOR: [u8; 512] = [0; 512];
 
 pub struct Block {
     pub first_line: u64,
@@ -16,9 +18,13 @@ pub struct Block {
 
 impl Block {
     pub fn text(&self) -> Result<&str, Error> {
-        str::from_utf8(&self.bytes).map_err(|error| {
-            Cause::NotUtf8.at(self.first_line + line_breaks(&self.bytes[..error.valid_up_to()]))
-        })
+        let fault = |cause: Cause, at| cause.at(self.first_line + line_breaks(&self.bytes[..at]));
+        let text = str::from_utf8(&self.bytes);
+        let text = text.map_err(|error| fault(Cause::NotUtf8, error.valid_up_to()))?;
+        // What was not synced can read as zeros, which would pass for part of a note or an account.
+        let lost_end = text.strip_suffix('\0').map(str::len);
+        let lost = memmem::find(&self.bytes, &LOST_SECTOR).or(lost_end);
+        lost.map_or(Ok(text), |at| Err(fault(Cause::Zeros, at)))
     }
 }
 
@@ -27,13 +33,24 @@ pub struct Blocks {
     pending: Vec<u8>,
     next_line: u64,
     ended: bool,
+    is_mid_line: bool,
+    /// Whether a last line with no line break is a fault.
+    pub needs_last_break: bool,
     /// Whether a line break between quotes is part of a value, as it is in CSV.
     pub quotes_join_lines: bool,
 }
 
 impl Blocks {
     pub fn new(stream: Box<dyn Read + Send>) -> Self {
-        Self { stream, pending: Vec::new(), next_line: 1, ended: false, quotes_join_lines: false }
+        Self {
+            stream,
+            pending: Vec::new(),
+            next_line: 1,
+            ended: false,
+            is_mid_line: false,
+            needs_last_break: false,
+            quotes_join_lines: false,
+        }
     }
 
     /// The next block, or `None` at the end of the stream.
@@ -43,6 +60,10 @@ impl Blocks {
             self.pending.reserve(wanted);
             let read = self.stream.by_ref().take(wanted as u64).read_to_end(&mut self.pending);
             self.ended = read.map_err(Error::Read)? < wanted;
+            self.is_mid_line = !matches!(self.pending.last(), None | Some(b'\n' | b'\r'));
+        }
+        if self.ended && self.is_mid_line && self.needs_last_break {
+            return Err(Cause::PipeCutShort.at(self.next_line + line_breaks(&self.pending)));
         }
         if self.pending.is_empty() {
             return Ok(None);

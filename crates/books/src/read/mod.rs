@@ -10,6 +10,7 @@ mod table;
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use rootbook_client::submit::{Kind, Row, Sign};
@@ -26,24 +27,40 @@ pub struct Input {
     stream: Box<dyn Read + Send>,
     pub(crate) size: Option<u64>,
     decimal_mark: Option<DecimalMark>,
+    is_piped: bool,
+}
+
+/// Whether `path`, or standard input for `-`, is fed by another program and is not a file.
+pub fn is_pipe(path: &Path) -> bool {
+    let about = match path == Path::new("-") {
+        true => io::stdin().as_fd().try_clone_to_owned().and_then(|own| File::from(own).metadata()),
+        false => path.metadata(),
+    };
+    about.is_ok_and(|about| !about.is_file())
 }
 
 impl Input {
     /// `-` is standard input.
     pub fn open(path: &Path) -> Result<Self, Error> {
         if path == Path::new("-") {
-            return Ok(Self::from_stream(io::stdin()));
+            return Ok(Self::from_stream(io::stdin()).piped(is_pipe(path)));
         }
         File::open(path).map(Self::from_file).map_err(Error::Read)
     }
 
     pub fn from_file(file: File) -> Self {
         let size = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
-        Self { size, ..Self::from_stream(file) }
+        Self { size, is_piped: size.is_none(), ..Self::from_stream(file) }
     }
 
     pub fn from_stream(stream: impl Read + Send + 'static) -> Self {
-        Self { stream: Box::new(stream), size: None, decimal_mark: None }
+        Self { stream: Box::new(stream), size: None, decimal_mark: None, is_piped: false }
+    }
+
+    /// Says whether the bytes came through [a pipe](is_pipe), which ends alike whether its writer
+    /// finished or died. CSV must then end in a line break, or its last amount may lack digits.
+    pub fn piped(self, is_piped: bool) -> Self {
+        Self { is_piped, ..self }
     }
 
     /// Settles amounts such as `1,234`, which are otherwise refused as ambiguous.
@@ -69,7 +86,8 @@ impl Input {
                 (Format::Table(table), kind, line, below, line + 1)
             }
         };
-        blocks.quotes_join_lines = matches!(format, Format::Table(_));
+        let is_table = matches!(format, Format::Table(_));
+        (blocks.quotes_join_lines, blocks.needs_last_break) = (is_table, is_table && self.is_piped);
         blocks.put_back(first_line, rows.as_bytes());
         let mut layout = Layout { format, wanted, kind, kind_line, notation: Notation::Unknown };
         layout.notation = match self.decimal_mark {

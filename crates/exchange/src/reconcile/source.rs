@@ -6,11 +6,12 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use rootbook_books::{DecimalMark, Error, Input};
+use rootbook_books::{DecimalMark, Error, Input, is_pipe};
 
 pub struct DumpFile {
     file: File,
     decimal_mark: Option<DecimalMark>,
+    is_piped: bool,
     as_opened: (u64, SystemTime),
 }
 
@@ -34,13 +35,14 @@ impl DumpFile {
             if is_stream { keep(&mut file).map_err(Error::Write)? } else { file }
         };
         let as_opened = size_and_time(&file).map_err(Error::Read)?;
-        Ok(Self { file, decimal_mark, as_opened })
+        Ok(Self { file, decimal_mark, is_piped: is_pipe(path), as_opened })
     }
 
     /// From the start. Readers share one position, so there must be one at a time.
     pub(super) fn read(&self) -> Result<Input, Error> {
         let file = (&self.file).rewind().and_then(|()| self.file.try_clone());
-        Ok(Input::from_file(file.map_err(Error::Read)?).with_decimal_mark(self.decimal_mark))
+        let input = Input::from_file(file.map_err(Error::Read)?).piped(self.is_piped);
+        Ok(input.with_decimal_mark(self.decimal_mark))
     }
 
     /// Lines tie the readings together, so a change between them would blame the wrong accounts.

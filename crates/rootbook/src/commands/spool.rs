@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_books::{Input, read_batch};
+use rootbook_books::{Input, is_pipe, read_batch};
 use rootbook_cluster::stop_signal;
 use rootbook_exchange::spool::{self, Drain, Event, Format, Name, Until};
 use serde_json::json;
@@ -58,7 +58,7 @@ pub struct Add {
 impl Add {
     fn run(self, output: Output) -> Result<ExitCode> {
         let contents = read_whole(&self.file, spool::MOST_BATCH_MIB)?;
-        let input = Input::from_stream(Cursor::new(contents.clone()));
+        let input = Input::from_stream(Cursor::new(contents.clone())).piped(is_pipe(&self.file));
         let batch = read_batch(input.with_decimal_mark(self.notation.mark()), u32::MAX);
         let batch = batch.with_context(|| name_of(&self.file))?;
 

@@ -89,7 +89,7 @@ fn rejections_name_the_line_and_ids_make_retries_safe() {
         reason(&shell.submit(1, "kim,BTC,1\n\n1002,BTC,-2.1").json(1))
             .contains("line 4: overdraft")
     );
-    let twice = shell.pipe("account,asset,balance\na,A,1\na,a,2", "submit -c c - --id 1 --json");
+    let twice = shell.pipe("account,asset,balance\na,A,1\na,a,2\n", "submit -c c - --id 1 --json");
     assert!(reason(&twice.json(1)).contains("line 3: duplicate of line 2"));
     assert_eq!(shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
 

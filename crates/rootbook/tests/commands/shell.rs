@@ -86,6 +86,16 @@ impl Shell {
         let mut child =
             self.command(line).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let _may_go_unread = child.stdin.take().unwrap().write_all(input.as_bytes());
+        Self::finish(child)
+    }
+
+    /// As `line < file`.
+    pub fn redirect(&self, file: &str, line: &str) -> Ran {
+        let file = fs::File::open(self.path(file)).unwrap();
+        Self::finish(self.command(line).stdin(file).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn finish(child: Child) -> Ran {
         let ended = child.wait_with_output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         Ran { code: ended.status.code(), stdout: text(ended.stdout), stderr: text(ended.stderr) }

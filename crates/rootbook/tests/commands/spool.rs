@@ -81,7 +81,7 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
     shell.run("spool drain -c c s").fails_with("another submitter is draining s");
     assert_eq!(submitter.stop(Signal::TERM), Some(0));
     let books = format!(
-        "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\nleg-{legs},BTC,2\ncounter,X,{legs}"
+        "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\nleg-{legs},BTC,2\ncounter,X,{legs}\n"
     );
     let root = shell.pipe(&books, "root - --secret-file secret --json").json(0)["root"].clone();
     let last = shell.run(&format!("outcome -c c --id {} --json", id_of(legs))).json(0);
@@ -225,4 +225,34 @@ fn the_oldest_saved_batches_go_before_they_fill_the_disk() {
 
     shell.run("spool drain -c c s").succeeds();
     assert_eq!(shell.list("s/saved"), ["3.csv", "3.csv.sha256", "notes.txt"]);
+}
+
+/// The last amount was 125. It was spooled as 12, with a checksum that vouched for that.
+#[test]
+fn no_command_takes_half_a_row_from_a_pipe_but_a_file_needs_no_last_line_break() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    let cut = "account,asset,balance\nkim,ETH,12";
+    for command in [
+        "spool add s - --id 1",
+        "spool add s /dev/stdin --id 1",
+        "submit -c c - --id 1",
+        "submit -c c /dev/stdin --id 1",
+        "init d --genesis -",
+        "root - --secret-file secret",
+        "reconcile -c c -",
+        "key -c c --accounts -",
+    ] {
+        let ran = shell.pipe(cut, command);
+        let said = format!("{}{}", ran.stdout, ran.stderr);
+        assert!(
+            ran.code != Some(0) && said.contains("line 2: the pipe ended"),
+            "{command}: {said}"
+        );
+    }
+    shell.write("saved.csv", cut);
+    shell.run("spool add s saved.csv --id 1").succeeds();
+    shell.run("spool drain -c c s").succeeds();
+    shell.redirect("saved.csv", "submit -c c - --id 2").succeeds();
+    assert_eq!(shell.run("prove -c c kim ETH --batch 2").json(0)["balance"], "12");
 }
