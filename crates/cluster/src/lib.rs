@@ -36,6 +36,7 @@ mod signing;
 mod node;
 mod process;
 mod reload;
+mod retention;
 mod roles;
 mod service;
 mod vitals;

@@ -36,7 +36,7 @@ impl Cluster {
     ///
     /// The trust file goes on asking for as many cosigners as before, unless `require` says
     /// otherwise: asking for more would fail the receipts that users already hold. Once that would
-    /// be under half of the auditors, `require` must be given.
+    /// be half of the auditors or fewer, `require` must be given.
     pub fn enrol(
         &self,
         mut auditor: Auditor,
@@ -74,11 +74,11 @@ impl Cluster {
                 known.name
             );
         }
-        members.push(member);
+        add_member(&mut members, member);
         let roster = self.roster()?.with_members(members)?;
         trust.auditors.push(auditor);
         if require.is_none() {
-            require_half(&trust)?;
+            require_majority(&trust)?;
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
@@ -192,15 +192,22 @@ impl Cluster {
     }
 }
 
-/// With fewer, two sets of honest auditors could each cosign a history of its own, with some to spare.
-/// Exactly half passes, since replacing one of three auditors goes through it.
-fn require_half(trust: &Trust) -> Result<()> {
+/// The exchange stays last, which [shows a roster to be whole](reload::require_whole).
+pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
+    members.push(member);
+    members.sort_by_key(|member| member.role == Role::Exchange);
+}
+
+/// With half or fewer, two sets of honest auditors could each cosign a history of its own.
+///
+/// Revoking is not held to this. It only ever makes such sets harder to find, and may be urgent.
+fn require_majority(trust: &Trust) -> Result<()> {
     let serving = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_none());
     let auditors = BTreeSet::from_iter(serving.map(|auditor| &auditor.name)).len();
     let general = trust.require.iter().filter(|one| !one.open && one.group.is_none());
     let Some(demanded) = general.map(|one| one.at_least).max() else { return Ok(()) };
     ensure!(
-        2 * demanded >= auditors,
+        2 * demanded > auditors,
         "a receipt would need only {demanded} of {auditors} auditors, so users could be shown different \
          roots. Give --require {} for two thirds, which fails older receipts that have fewer, or \
          --require {demanded} to leave it",

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
+use crate::retention::Retention;
 use crate::roles::Part;
 use crate::{genesis, reload, service, vitals};
 
@@ -24,6 +25,7 @@ const AUDITOR_NICENESS: i32 = 5;
 pub struct Node {
     folder: Folder,
     config: Config,
+    retention: Retention,
     absent_voters: Vec<String>,
     wrap_host: WrapHost,
 }
@@ -40,8 +42,14 @@ impl Node {
             path.display(),
             folder::CONFIG
         );
-        let config = Config::read(&folder)?;
-        Ok(Self { config, folder, absent_voters: Vec::new(), wrap_host: |_, real| Ok(real) })
+        let (config, retention) = Config::read_to_run(&folder)?;
+        Ok(Self {
+            config,
+            retention,
+            folder,
+            absent_voters: Vec::new(),
+            wrap_host: |_, real| Ok(real),
+        })
     }
 
     pub fn role(&self) -> Role {
@@ -98,6 +106,7 @@ impl Node {
         let host = self.folder.claim_data(|data| {
             Host::real(data, self.config.machine.compute_threads(self.config.role))
         })?;
+        self.retention.note(&self.folder);
         let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         if self.config.role == Role::Prover {
             // For the users' port. The members' is the transport's, and stays on this runtime.
@@ -145,6 +154,7 @@ impl Node {
         let member = roster.named(name);
         let member = member
             .with_context(|| format!("`name`: {name} is not in {}", roster_path.display()))?;
+        reload::require_whole(&roster, name)?;
         ensure!(member.role == *role, "`role`: {name} is enrolled as {}, not {role}", member.role);
         let key = self.folder.key(folder::KEY)?.public();
         ensure!(

@@ -10,6 +10,7 @@ use crate::Cluster;
 use crate::addresses::{address, parse_address};
 use crate::files::Draft;
 use crate::folder::Folder;
+use crate::members::add_member;
 use crate::plan::MOST_PROVERS;
 use crate::seat::Seat;
 
@@ -60,7 +61,7 @@ impl Cluster {
         };
         let key = NodeKey::generate();
         let mut members = old.members().to_vec();
-        members.push(seat.member(&key));
+        add_member(&mut members, seat.member(&key));
         let roster = old.with_members(members)?;
 
         let path = self.folder(&name).0;

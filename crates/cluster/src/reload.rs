@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::Trust;
-use rootbook_wire::{Exposure, NodeKey, Transport};
+use rootbook_wire::{Exposure, NodeKey, Roster, Transport};
 use tokio::sync::watch;
 
 use crate::cluster::EXCHANGE;
@@ -46,10 +46,8 @@ pub async fn membership(folder: Folder, transport: Transport) {
     let mut in_force = folder.credentials().ok();
     on_change(MEMBERSHIP.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
-        // TOML that was cut short still parses. Ledger nodes are listed first, so a roster that
-        // reaches a proof server has all those whose majority it counts.
-        let (file, name) = (folder::ROSTER, transport.name());
-        ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
+        let name = transport.name();
+        require_whole(&roster, name)?;
         let holder = |key_pem: &str| Some(roster.admit(&NodeKey::from_pem(key_pem).ok()?.public()));
         let is_own =
             |key_pem: &str| holder(key_pem).flatten().is_some_and(|member| member.name == name);
@@ -76,6 +74,16 @@ pub async fn membership(folder: Folder, transport: Transport) {
         renewed
     })
     .await;
+}
+
+/// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server
+/// counts, or witnesses that a ledger node must hear. The exchange is listed after all of those.
+pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
+    for name in [own_name, EXCHANGE] {
+        let file = folder::ROSTER;
+        ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
+    }
+    Ok(())
 }
 
 pub async fn trust(folder: Folder, trust: watch::Sender<Arc<Trust>>) {

@@ -1,6 +1,10 @@
 //! Files as operators edit them: a fault names its file and its field, and an editor's habits are none.
 
-use crate::shell::Shell;
+use rootbook_cluster::Node;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::shell::{Shell, eventually, own_ports};
 
 const NODE: &str = "node c/ledger-1 --settings";
 const PROVER: &str = "node c/prover-1 --settings";
@@ -136,4 +140,68 @@ fn a_roster_that_was_cut_short_is_not_taken_up() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     drop((second, third));
     assert_eq!(shell.run("prove -c c 1001 BTC --json").json(0)["stale"], true);
+}
+
+/// A ledger node would have waited for none of the witnesses that its roster had lost.
+#[test]
+fn no_node_starts_on_a_roster_that_has_lost_a_member() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    shell.run(&format!("prover add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    let whole = shell.read("c/ledger-1/roster.toml");
+    for (cut_at, _) in whole.match_indices("[[members]]").skip(1) {
+        shell.write("c/ledger-1/roster.toml", &whole[..cut_at]);
+        let mut node = shell.start("node c/ledger-1");
+        eventually("the node refuses to start", || !node.is_running());
+        shell.run("node c/ledger-1").fails_with("is it whole?");
+    }
+}
+
+/// Seven years became eight days, or two seconds, and the node deleted all that was older.
+#[test]
+fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
+    const YEARS: i64 = 220_752_000_000;
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 0");
+    let nodes = [
+        ("ledger-1", "feed.archive", "keep_bytes"),
+        ("relay-1", "archive", "keep_bytes"),
+        ("prover-1", "pins", "every_ms"),
+    ];
+    for (node, section, other) in nodes {
+        let (file, folder) = (format!("c/{node}/node.toml"), shell.path(&format!("c/{node}")));
+        let in_force = |text: &str, key: &str| {
+            shell.write(&file, text);
+            let all = toml::Value::Table(Node::open(&folder).ok()?.settings().ok()?);
+            let path = format!("settings.{section}.{key}");
+            path.split('.').try_fold(&all, |value, key| value.get(key))?.as_integer()
+        };
+        let run_once = || {
+            let running = shell.start(&format!("node c/{node}"));
+            let is_up = |one: &Value| one["name"] == node && one["state"] != "down";
+            eventually("it is up", || {
+                let status: Value = shell.run("status -c c --json").stdout.parse().unwrap();
+                status["nodes"].as_array().unwrap().iter().any(is_up)
+            });
+            assert_eq!(running.stop(Signal::TERM), Some(0));
+        };
+        let plain = shell.read(&file);
+        let start = format!("{plain}\n[settings.{section}]\n{other} = 9000000000000\nkeep_ms = ");
+        let default = in_force(&plain, "keep_ms");
+        assert_eq!(in_force(&format!("{start}2207"), "keep_ms"), default);
+        // As some editors save it.
+        let whole = format!("{start}{YEARS}");
+        assert_eq!(in_force(&whole, "keep_ms"), Some(YEARS));
+        run_once();
+
+        for length in 0..whole.len() {
+            let kept = in_force(&whole[..length], "keep_ms");
+            assert!(kept.is_none_or(|kept| kept == YEARS), "{}", &whole[..length]);
+        }
+        assert_eq!(in_force(&plain, other), Some(9_000_000_000_000));
+        run_once();
+        assert_eq!(in_force(&plain, "keep_ms"), Some(YEARS));
+
+        assert_eq!(in_force(&format!("{start}2207\n"), "keep_ms"), Some(2207));
+        run_once();
+        assert_eq!(in_force(&format!("{start}2207"), "keep_ms"), Some(2207));
+    }
 }

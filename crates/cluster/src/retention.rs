@@ -1,0 +1,105 @@
+//! Keeps a `node.toml` that was cut short from deleting history.
+//!
+//! TOML has no closing mark, and operators add their settings at the end. So a cut file still
+//! parses, with a setting gone or short of digits. Most settings then cost only time. Those that
+//! say what is kept are noted in `data/`, and give way only to a whole line.
+
+use anyhow::Result;
+use rootbook_feed::ArchiveSettings;
+use rootbook_history::PinSettings;
+use toml::{Table, Value};
+
+use crate::files::{self, Readers};
+use crate::folder::{self, Folder};
+
+const NOTE: &str = "retention.toml";
+
+/// Each setting's path under `[settings]`, and its default if a smaller number keeps less.
+fn guarded() -> [(&'static str, Option<u64>); 6] {
+    let archive = ArchiveSettings::default();
+    [
+        ("archive.keep_ms", Some(archive.keep_ms)),
+        ("archive.keep_bytes", Some(archive.keep_bytes)),
+        ("feed.archive.keep_ms", Some(archive.keep_ms)),
+        ("feed.archive.keep_bytes", Some(archive.keep_bytes)),
+        ("pins.keep_ms", Some(PinSettings::default().keep_ms)),
+        ("pins.every_ms", None),
+    ]
+}
+
+/// The guarded settings that a node runs with.
+pub(crate) struct Retention {
+    /// By path. Those that were never set are left out, and follow the release's defaults.
+    in_force: Table,
+    is_noted: bool,
+    /// Those that are not what `node.toml` alone would give.
+    upheld: Vec<&'static str>,
+}
+
+impl Retention {
+    /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
+    pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
+        let path = folder.file(folder::DATA).join(NOTE);
+        let noted = if path.exists() { files::parse(&path, str::parse)? } else { Table::new() };
+        // A number that one more digit would change stands at the very end.
+        let longer = format!("{text}0").parse::<Table>().ok();
+        let (mut in_force, mut upheld) = (Table::new(), Vec::new());
+        for (path, default) in guarded() {
+            let (stated, earlier) = (get(settings, path).cloned(), noted.get(path).cloned());
+            let is_unfinished = |stated: &Value| {
+                let longer = longer.as_ref().and_then(|all| get(all, &format!("settings.{path}")));
+                longer.is_some_and(|longer| longer != stated)
+            };
+            let value = match (&stated, default) {
+                (None, _) => earlier,
+                (Some(stated @ Value::Integer(number)), Some(default)) if is_unfinished(stated) => {
+                    let before = earlier.and_then(|value| value.as_integer());
+                    Some(before.unwrap_or(default as i64).max(*number).into())
+                }
+                _ => stated.clone(),
+            };
+            let Some(value) = value else { continue };
+            if stated.as_ref() != Some(&value) {
+                set(settings, path, value.clone());
+                upheld.push(path);
+            }
+            in_force.insert(path.to_owned(), value);
+        }
+        Ok(Self { is_noted: in_force == noted, in_force, upheld })
+    }
+
+    /// For a node that has claimed its `data/`. A full disk must not stop one that could empty it.
+    pub fn note(&self, folder: &Folder) {
+        for path in &self.upheld {
+            tracing::error!(
+                "`settings.{path}` stays {}, since {} may have been cut short. To change it, give \
+                 it a line of its own, with a line break at the end",
+                self.in_force[*path],
+                folder::CONFIG
+            );
+        }
+        let path = folder.file(folder::DATA).join(NOTE);
+        if !self.is_noted
+            && let Err(error) = files::replace(&path, self.in_force.to_string(), Readers::Anyone)
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+}
+
+fn get<'a>(table: &'a Table, path: &str) -> Option<&'a Value> {
+    match path.split_once('.') {
+        Some((first, rest)) => get(table.get(first)?.as_table()?, rest),
+        None => table.get(path),
+    }
+}
+
+/// A section that is no table is left for the role to refuse.
+fn set(table: &mut Table, path: &str, value: Value) {
+    let Some((first, rest)) = path.split_once('.') else {
+        return drop(table.insert(path.to_owned(), value));
+    };
+    if let Value::Table(section) = table.entry(first).or_insert_with(|| Table::new().into()) {
+        set(section, rest, value);
+    }
+}
