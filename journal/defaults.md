@@ -16,14 +16,15 @@ fill a disk until a node stops, or leak? If so, a warning or an option does not 
 | Checking or restoring opens a backup for writing. | Fail on read-only media, or change the last copy. | Neither writes to it, and nor does `check`. |
 | `backup --verify -c DIR` believes the backup's own trust file. | Pass another ledger's backup. | It uses the cluster's. |
 | The window takes the memory that it needs. | Have every ledger node killed at one batch, and again at each restart. | [It is cut short](#the-window). |
-| `auditor enrol` leaves the demand as it was. | End at 2 cosigners of 30, by following the runbook. | Under half, `--require` must be given. |
+| `auditor enrol` leaves the demand as it was. | End at 2 cosigners of 30, by following the runbook. | At half or under, `--require` must be given. |
 | `explain` takes the nearest `trust.json`. | Uphold forged evidence that came with its own trust file. | `--trust` is required. |
-| `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. So does Python's `Issuer`, which had the same default and was missed at first. |
+| `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. So do both libraries, which had the same default and were missed at first. |
 | Only the systemd units turn core dumps off. | Put the secret in a crash report. | Every command does. |
 
 Raising the demand for cosigners by itself would fail every older receipt and pin, and leaving it weakens new ones. With
-no harmless default, the operator has to choose. Exactly half still passes unasked, because replacing one of three
-auditors goes through 2 of 4.
+no harmless default, the operator has to choose. At first exactly half passed unasked, because replacing one of three
+auditors goes through 2 of 4. But an operator who only adds a fourth stays there, and two pairs can cosign two histories.
+`init` always demands over half. `revoke` only removes cosigners, and may be urgent, so it is never refused for this.
 
 ### The window
 
@@ -37,11 +38,50 @@ In the engine's test, 200,000 entries with 100 versions of 1,000 changes take ov
 stays below that, with the same roots. Changes that wait for a full disk can still pass the memory: dropping them would
 lose the tree.
 
+### A `node.toml` that was cut short
+
+We went through every setting for what its loss, or the loss of its last digits, would do.
+
+| Setting | If it is cut |
+|---|---|
+| `archive.keep_ms`, `archive.keep_bytes`, `pins.keep_ms`, `pins.every_ms` | Deletes or never pins history. Seven years ran as `keep_ms = 2207`. |
+| `public.*` | Plain HTTP off loopback is refused without `behind_proxy`, and a cut string does not parse. |
+| A key range | A proof server's is in the roster. An auditor that loses its own audits every slice. |
+| Sizes, shares, time-outs, `monitor.listen` | Costs time or memory, or closes a port. |
+
+| Option | Why not, or why |
+|---|---|
+| A closing line | Files of 0.2.0 have none. Operators append, so their settings would come after it. |
+| Refuse a file with no last line break | Some editors save so, and a cut between lines passes. |
+| Refuse to start when a retention has gone | Safe, but it stops a node whose operator only deleted a line. |
+| **Note the retention beside the data, and let only a whole line lower it** | Chosen. Keeping too much is harmless, since deltas and pins give way to a full disk. |
+
+A cut before the node has ever run with the longer retention cannot be seen. It leaves what was in force.
+
+The roster's check had a gap too: a ledger node is listed before its witnesses, so a roster cut after it still had its
+name. The exchange is now kept last, and must be there.
+
+### A CSV that was cut short
+
+The spool already sends nothing that does not match its checksum. But `spool add` made that checksum itself, from whatever a
+dying pipe had given it, and `125` was spooled as `12`.
+
+| Option | Why not, or why |
+|---|---|
+| Demand a last line break everywhere | Users save files without one. |
+| Refuse a pipe only at a multiple of 4,096 bytes, where buffered writers die | It misses a dropped connection, and refuses one sound batch in 4,096, which no trial would show. |
+| Refuse a last row with fewer cells than the header | People leave out an empty note. |
+| **Demand it of pipes** | Chosen. It fails at once and every time, and `< FILE` still works. Two of our own tests piped such text, so it has an upgrade step. |
+
+A cut between rows stays unseen. Zeros from a power cut were refused in an amount, but passed in an account or a note.
+
 ## Left as they are
 
 | Caveat | Verdict |
 |---|---|
 | An unnoticed theft of a signing key allows a false absence. | Real, and [only a new format narrows it](stolen-keys.md#a-theft-that-nobody-has-noticed). |
+| An auditor's key counts from batch 0, and a revoked one up to its last batch. | So after a replacement, four keys count for an old batch where 2 of 3 are demanded. Closing that takes a first batch in the trust file, which released verifiers would refuse. |
+| `--require N` may be half or fewer. | It has to be typed. Replacing an auditor, or enrolling one in parts, goes through it. |
 | A receipt for an absence carries the proof key. | Nothing else proves an absence. The receipt says so in a field, and `--separate` gives each balance without it. |
 | A browser's history keeps an opened link. | No page can remove it. |
 | `--proof-key` on a command line shows to other users. | It has no default, and takes a file. |

@@ -15,8 +15,19 @@ Three more were seen in reading, and only their mends were run. Every line reach
 `journalctl -p err` was empty. Removing the package left its units running. And all units are one user, so `/proc/PID/root`
 led from one node's sandbox into another's.
 
-The monitor can still read the signing key in `exchange/`. systemd cannot hide files by a pattern, and binding single
-files would hide their replacements. It holds the exchange's own key in any case.
+## The monitor's files
+
+The monitor has a web page, and could read the signing keys and any node's folder. systemd cannot hide files by a pattern.
+
+| Option | Outcome |
+|---|---|
+| A user of its own | Not built. Every command that writes a key would have to keep its group. |
+| Mount single files, and restart from a path unit | Not built. A change made while the restart is under way is missed. |
+| Mount single files, and exit once one has no links left | Chosen. A mount stays with the old file, which shows for as long as it is true. |
+
+The backup is short-lived, so it takes the same mounts with no more ado. The spool replaces `exchange/seen`, so it needs
+that folder, and still sees the signing keys. All three hold the exchange's TLS key: a read-only role would be a roster
+that 0.2.0 cannot read.
 
 ## Root's files
 

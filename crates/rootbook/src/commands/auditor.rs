@@ -99,7 +99,7 @@ pub struct Enrol {
     /// A group that trust files can ask for, such as regulators
     #[arg(long = "group", value_name = "GROUP")]
     groups: Vec<String>,
-    /// From now on, ask for this many cosigners [default: as before, if that is at least half]
+    /// From now on, ask for this many cosigners [default: as before, if that is over half]
     #[arg(long, value_name = "N")]
     require: Option<usize>,
 }

@@ -97,18 +97,37 @@ fn a_killed_node_does_not_take_the_others_down() {
     shell.wait_for_node("ledger-1", "ready", Some(1));
 }
 
-/// Following the runbook once left a trust file that asked for 2 cosigners of 30.
+/// Following the runbook once left a trust file that asked for 2 cosigners of 30, and later for 2 of 4.
 #[test]
-fn enrolling_never_quietly_leaves_a_minority_enough_to_cosign() {
-    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 3");
-    let [fourth, fifth] = ["fourth", "fifth"].map(|name| {
-        let made = shell.run(&format!("auditor keygen {name} --name {name} --json")).json(0);
-        format!("auditor enrol -c c --name {name} --key {}", made["key"].as_str().unwrap())
-    });
-    shell.run(&fourth).succeeds();
-    shell.run(&fifth).fails_with("only 2 of 5 auditors");
-    assert!(!shell.read("c/trust.json").contains("fifth"));
-    shell.run(&format!("{fifth} --require 4")).succeeds();
+fn no_default_leaves_two_separate_sets_of_auditors_enough_to_cosign() {
+    for founders in 1..=6 {
+        let flags = format!("--ledgers 1 --provers 0 --relays 0 --auditors {founders}");
+        let shell = Shell::with_cluster(&flags);
+        let demanded = || {
+            let trust = rootbook_cluster::read_trust(&shell.path("c/trust.json")).unwrap();
+            let serving = trust.auditors.iter().filter(|one| one.last_batch.is_none()).count();
+            assert!(2 * trust.require[0].at_least > serving, "{trust:?}");
+            trust.require[0].at_least
+        };
+        let at_first = demanded();
+        for count in founders + 1..=2 * at_first {
+            let made = shell.run(&format!("auditor keygen a{count} --name a{count} --json"));
+            let key = made.json(0)["key"].as_str().unwrap().to_owned();
+            let enrol = format!("auditor enrol -c c --name a{count} --key {key}");
+            if count == 2 * at_first {
+                shell.run(&enrol).fails_with(&format!("only {at_first} of {count} auditors"));
+                assert!(!shell.read("c/trust.json").contains(&key));
+                shell.run(&format!("{enrol} --require {}", at_first + 1)).succeeds();
+            } else {
+                shell.run(&enrol).succeeds();
+            }
+            demanded();
+        }
+        let revoked =
+            shell.run(&format!("auditor revoke -c c --name a{} --last-batch 0", 2 * at_first));
+        assert_eq!(revoked.code == Some(0), at_first > 1, "{revoked:?}");
+        assert_eq!(demanded(), at_first + 1);
+    }
 }
 
 #[test]

@@ -90,7 +90,7 @@ fn an_outside_auditor_counts_once_its_parts_cover_every_slice() {
         }
         shell.start(&format!("node {name}"))
     };
-    let _low = enrol("low", "--slices 0-40");
+    let _low = enrol("low", "--slices 0-40 --require 1");
     let high = enrol("high", "--slices 41-63 --require 2");
     shell.wait_for_node("high", "ready", Some(0));
     shell.wait_for_node("low", "ready", Some(0));

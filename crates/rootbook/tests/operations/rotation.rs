@@ -25,7 +25,10 @@ fn every_key_and_the_authority_change_with_no_restart() {
         shell.run("certificates retire -c c").fails_with("`certificates use`");
         // Another change to the roster must not undo the overlap.
         let key = shell.run("auditor keygen outside --name maker --json").json(0)["key"].clone();
-        step(&site, &format!("auditor enrol --name maker --key {}", key.as_str().unwrap()));
+        step(
+            &site,
+            &format!("auditor enrol --name maker --require 1 --key {}", key.as_str().unwrap()),
+        );
         assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 6);
         assert_eq!(step(&site, "certificates retire")["unchecked"], serde_json::json!([]));
     });
@@ -138,7 +141,10 @@ fn an_auditor_and_the_signing_key_are_replaced_and_every_receipt_holds() {
     site.copy("c/trust.json", "old-trust.json");
     let mut receipts = site.under_load(|| {
         let key = shell.run("auditor keygen outside --name maker --json").json(0)["key"].clone();
-        step(&site, &format!("auditor enrol --name maker --key {}", key.as_str().unwrap()));
+        step(
+            &site,
+            &format!("auditor enrol --name maker --require 2 --key {}", key.as_str().unwrap()),
+        );
         site.copy("c/maker/.", "outside");
         site.start("../outside");
         shell.wait_for_node("maker", "ready", None);
