@@ -173,6 +173,13 @@ async fn an_asset_that_is_not_listed_and_a_list_that_is_rewritten() {
     check(renamed, &[Form::Open], |fault| fault == Fault::BadAssets).await;
 }
 
+/// A stream does not send an unchanged list again, so its count once went unchecked.
+#[tokio::test(start_paused = true)]
+async fn a_higher_count_for_the_same_asset_list() {
+    let miscounted = Forgery::Header(|header| header.asset_count += 1);
+    check(miscounted, &[Form::Open], |fault| fault == Fault::BadAssets).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slice_that_is_malformed_or_has_another_batchs_number() {
     let long = Forgery::Table(|unsigned, _| rewrite(unsigned, |bytes| bytes.push(0)));

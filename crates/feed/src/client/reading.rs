@@ -170,10 +170,16 @@ impl Reading {
             // The table alone shows it, and a ledger that lies may never send the slices.
             fault = Some(Evidence::Incoherent(Box::new(Published::clone(published))));
         } else if self.form == Form::Open
-            && (assets.is_none() || header.assets != self.last.header.assets)
+            && (assets.is_none() || header.asset_count != self.last.header.asset_count)
         {
-            let list = vec![(next_of_kind(frames, FrameKind::Assets).await?, header.assets)];
-            let list = self.client.check_digests(list).await?.remove(0);
+            let list = match assets {
+                // A list is not sent twice, even if the header now gives it another count.
+                Some(held) if header.assets == self.last.header.assets => held.encode().into(),
+                _ => {
+                    let list = next_of_kind(frames, FrameKind::Assets).await?;
+                    self.client.check_digests(vec![(list, header.assets)]).await?.remove(0)
+                }
+            };
             *assets = AssetList::decode(&list).ok().map(Arc::new);
             let headers = Box::new([self.last, signed]);
             let evidence = Evidence::BadAssets { headers, list: list.into() };
