@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rootbook_feed::FeedClient;
 use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
-use rootbook_protocol::Cosignature;
+use rootbook_protocol::{Cosignature, PROVABLE_ROOTS};
 use rootbook_replica::{Phase, Progress};
 use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
@@ -20,6 +20,9 @@ use crate::Settings;
 
 /// An auditor that has seen a header further ahead than this calls itself stale.
 const FRESH_WITHIN_BATCHES: u64 = 2;
+/// A backlog of small batches can be replayed at thousands a second, while a distant hub answers
+/// one post. Any of them may be pinned later, so the hub must get them all.
+pub const MOST_UNSENT: usize = 8192;
 
 /// All that the hubs should know.
 #[derive(Clone)]
@@ -27,7 +30,7 @@ pub struct Outbox {
     pub transport: Transport,
     pub feed: FeedClient,
     pub progress: watch::Receiver<Progress>,
-    /// Those for the provable roots, oldest first.
+    /// The last [`MOST_UNSENT`], oldest first.
     pub cosignatures: watch::Receiver<VecDeque<Cosignature>>,
     pub settings: Settings,
 }
@@ -108,25 +111,25 @@ impl Courier {
         let mut repost_at = Instant::now() + repost_period;
         // A shared pool may have no connection idle, and a new one costs two round trips.
         let hub = self.hub.dedicated();
-        let mut delivered = None;
+        let (mut delivered, mut is_repost) = (None, false);
         loop {
-            let mut unsent = Vec::from_iter(cosignatures.borrow_and_update().iter().copied());
-            unsent.retain(|cosignature| Some(cosignature.batch) > delivered);
+            let unsent = lacking(&cosignatures.borrow_and_update(), delivered, is_repost);
             if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
                 delivered = None;
                 sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
                 continue;
             }
             delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
-            tokio::select! {
+            is_repost = tokio::select! {
                 biased;
-                () = self.is_back.notified() => delivered = None,
+                () = self.is_back.notified() => true,
                 () = sleep_until(repost_at) => {
-                    (delivered, repost_at) = (None, Instant::now() + repost_period);
+                    repost_at = Instant::now() + repost_period;
+                    true
                 }
                 // The sender goes when the auditor halts, and the hubs still need what it signed.
-                Ok(()) = cosignatures.changed() => {}
-            }
+                Ok(()) = cosignatures.changed() => false,
+            };
         }
     }
 
@@ -164,6 +167,18 @@ impl Courier {
             sleep(self.outbox.report_period()).await;
         }
     }
+}
+
+/// All after `delivered`, and for a repost the provable roots' too. A hub that was out of touch
+/// gets only those, so that a long absence does not delay the newest.
+fn lacking(
+    signed: &VecDeque<Cosignature>,
+    delivered: Option<u64>,
+    is_repost: bool,
+) -> Vec<Cosignature> {
+    let provable = signed.len().saturating_sub(PROVABLE_ROOTS as usize);
+    let new = delivered.map_or(provable, |last| signed.partition_point(|one| one.batch <= last));
+    signed.range(if is_repost { new.min(provable) } else { new }..).copied().collect()
 }
 
 /// A 403 is, since a hub may not have read the roster that admits this auditor yet.

@@ -1,5 +1,7 @@
 //! Honest ledgers behind hubs that fail, forget, prune and garble. None of it may cause a halt.
 
+use std::time::Duration;
+
 use rootbook_protocol::{Encoded, Form, LedgerId, Published, SigningKey};
 use rootbook_wire::State;
 
@@ -52,6 +54,16 @@ async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     until("they outlast the auditor", || rig.world.hub().cosignatures == first).await;
 }
 
+/// Only the newest hundred were once kept, so an auditor that caught up faster than a distant hub
+/// answered left batches uncosigned for good, and a pin of one had no receipts.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_is_replayed_during_one_slow_post_loses_no_cosignature() {
+    let rig = Rig::following(Form::Blind, 1).await;
+    rig.world.hub().posting_time = Duration::from_millis(2900);
+    rig.cosigns(rig.world.grow(300)).await;
+    assert_eq!(rig.cosigned(), Vec::from_iter(0..=301));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_hub_that_forgets_unnoticed_is_reminded() {
     let rig = Rig::following(Form::Blind, 3).await;
@@ -83,7 +95,7 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
                 }
             }));
             rig.start();
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
             let expected: &[u64] = if part.starts_with("piece") { &[] } else { &[0, 1] };
             assert_eq!(rig.cosigned(), expected, "{form} {part}");
             rig.world.hub().tamper = None;

@@ -35,6 +35,8 @@ pub struct HubState {
     pub tamper: Option<Tamper>,
     /// The slices whose pieces have been asked for.
     pub pieces_served: Vec<usize>,
+    /// How long it takes to answer a post of cosignatures.
+    pub posting_time: Duration,
     pub cosignatures: BTreeMap<u64, Cosignature>,
     pub reports: Vec<Report>,
     pub evidence: Option<Evidence>,
@@ -51,6 +53,7 @@ impl Hub {
             kept_from: 0,
             tamper: None,
             pieces_served: Vec::new(),
+            posting_time: Duration::ZERO,
             cosignatures: BTreeMap::new(),
             reports: Vec::new(),
             evidence: None,
@@ -82,6 +85,8 @@ impl Hub {
                     let old = self.lock().cosignatures.insert(cosignature.batch, cosignature);
                     assert!(old.is_none_or(|old| old.header == cosignature.header), "a fork");
                 }
+                let posting_time = self.lock().posting_time;
+                sleep(posting_time).await;
             }
             ["reports"] => {
                 let report = read_json(request, 1 << 20).await?;
