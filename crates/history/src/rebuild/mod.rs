@@ -172,12 +172,20 @@ impl Rebuild {
             bases.extend(pins.map(|pin| Base::Pinned { server: server.clone(), batch: pin.batch }));
         }
         bases.retain(|base| base.batch() <= self.batch());
-        if bases.iter().all(|base| base.batch() + NEAR_BATCHES < self.batch()) {
+        if !self.is_near(bases.iter().map(Base::batch).max()).await {
             bases.extend(self.snapshots(slice).await);
         }
         bases.sort_by_key(|base| Reverse(base.batch()));
         let none = PastError::NoBase { batch: self.batch(), slice };
         if bases.is_empty() { Err(none) } else { Ok(bases) }
+    }
+
+    /// An archive that is short of room keeps fewer than [`NEAR_BATCHES`] deltas.
+    async fn is_near(&self, base: Option<u64>) -> bool {
+        let Some(base) = base.filter(|base| base + NEAR_BATCHES >= self.batch()) else {
+            return false;
+        };
+        base == self.batch() || self.past.replays_from(base).await.unwrap_or(true)
     }
 
     /// The ledger's piece, if it has not moved past the batch.

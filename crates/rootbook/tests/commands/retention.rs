@@ -33,6 +33,9 @@ fn past_its_retention_a_batch_is_refused_unless_it_was_pinned() {
     assert_eq!(shell.run("rebuild -c c --id 1 --json").json(0)["root"], pinned["root"]);
     shell.run("rebuild -c c --id 3 --out 3.csv").fails_with("batch 3");
     assert!(!fs::exists(shell.path("3.csv")).unwrap());
+    // The nearest pin leads nowhere now, which once kept the ledger's pieces from being tried.
+    let newest = submit();
+    assert_eq!(shell.run("rebuild -c c --json").json(0)["root"], newest["root"]);
     // Its header stays for ever.
     assert_eq!(shell.run("outcome -c c --id 3 --json").json(0)["batch"], 3);
 }
