@@ -282,9 +282,11 @@ impl<R: Hashable> Fold<R> {
         // at the cost of more reads. And its freed pages are taken again at once.
         let spare = if self.base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
         let segment = Arc::new(Segment::new(&self.shared.store, piece, self.index));
-        self.shared.move_window(&mut self.shared.history.lock(), |window| {
+        self.shared.move_window(&mut self.shared.history.lock(), |window, _| {
             assert!(Arc::ptr_eq(&window.segment, &self.base), "a store has one folder");
-            Window { segment, versions: window.versions.clone(), changes: window.changes }
+            let unfolded = window.runs.iter().filter(|run| run.batch > segment.piece.batch());
+            let runs = unfolded.cloned().collect();
+            Window { segment, versions: window.versions.clone(), runs, ..*window }
         });
         Ok((self.base, spare))
     }

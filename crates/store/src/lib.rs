@@ -20,6 +20,7 @@ mod error;
 mod fetch;
 mod fold;
 mod load;
+mod outline;
 mod overlay;
 mod prefix;
 mod prove;

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use rootbook_protocol::{Form, Record};
 
+use crate::outline::Directory;
 use crate::slab::{Slab, Slot};
 
 const MAX_RECORD_BYTES: usize = Form::Blind.record_bytes();
@@ -109,6 +110,7 @@ pub struct Run {
     pub count: u64,
     /// The batch's effective changes, in path order. Folding reads these.
     pub changes: Vec<Slot>,
+    pub directory: Directory,
     /// Records written again because their bucket split, merged or had too long a chain.
     pub copies: Vec<Slot>,
 }

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::ops::Range;
 
 use rootbook_protocol::{Path, Slicing};
 
@@ -64,6 +65,33 @@ impl fmt::Display for Prefix {
         let bytes = &self.start.0[..self.depth.div_ceil(8).max(1) as usize];
         bytes.iter().try_for_each(|byte| write!(out, "{byte:02x}"))?;
         write!(out, "/{}", self.depth)
+    }
+}
+
+/// A slice cut into equal cells, numbered in path order.
+#[derive(Clone, Copy, Default)]
+pub struct Grid {
+    pub slice_depth: u32,
+    /// How many bits below the slice's own name a cell.
+    pub bits: u32,
+}
+
+impl Grid {
+    #[inline]
+    pub fn cell_depth(self) -> u32 {
+        self.slice_depth + self.bits
+    }
+
+    #[inline]
+    pub fn cell_of(self, path: &Path) -> usize {
+        (leading_word(path) << self.slice_depth).checked_shr(64 - self.bits).unwrap_or(0) as usize
+    }
+
+    /// The cells that make up `prefix`, or the one that it is part of.
+    #[inline]
+    pub fn cells_of(self, prefix: Prefix) -> Range<usize> {
+        let first = self.cell_of(&prefix.start);
+        first..first + (1 << self.cell_depth().saturating_sub(prefix.depth))
     }
 }
 

@@ -27,7 +27,7 @@ pub fn prove<R: Hashable>(
     let mut passed = Vec::with_capacity(32);
     pinned.window.segment.index.prefetch(Prefix { start: *path, depth: PATH_BITS });
     let bucket = descend(pinned, path, &mut passed)?;
-    let entries = pinned.fetch(&[bucket])?.entries();
+    let entries = pinned.entries(&[bucket])?;
     let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
 
     // The missing hashes along the way do not depend on one another, so all share the lanes.
@@ -66,7 +66,7 @@ fn descend<R: Hashable>(
 ) -> Result<Place, Damage> {
     let nodes = &pinned.shared.nodes;
     let (mut node, mut depth) = (pinned.version.root, pinned.shared.prefix.depth);
-    while node.kind() == Kind::Inner {
+    while pinned.goes_below(node, depth) {
         let children =
             nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
         children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));

@@ -6,15 +6,18 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, PathProof, Subtree};
 
-use crate::fetch::{Fetched, Place, fetch};
+use crate::fetch::{Entries, Fetched, Place, fetch};
+use crate::outline::{edge_depth, recall};
 use crate::prefix::{Prefix, digit};
 use crate::shared::{Shared, Version, Window};
-use crate::tree::{DIGIT_BITS, Kind, dangling};
+use crate::tree::{DIGIT_BITS, Kind, NodeRef, dangling};
 use crate::walk::Walk;
 use crate::{Damage, Error, Flaw, Piece, prove};
 
 /// Buckets read at a time when iterating.
 const SCAN_BUCKETS: usize = 512;
+/// The same for the edge of an outline.
+const SCAN_EDGES: usize = 4;
 
 /// A handle on a slice. It pins nothing, and cloning it is cheap.
 #[derive(Clone)]
@@ -35,12 +38,15 @@ impl<R: Hashable> Reader<R> {
 
     pub fn pin(&self, batch: u64) -> Result<Pinned<R>, Error> {
         let window = self.shared.window.load_full();
-        Ok(Pinned { shared: self.shared.clone(), version: window.version(batch)?, window })
+        let version = window.version(batch)?;
+        let is_outline = batch < window.oldest_in_full;
+        let edge_depth = is_outline.then(|| edge_depth(self.shared.prefix, version.subtree.count));
+        Ok(Pinned { shared: self.shared.clone(), version, edge_depth, window })
     }
 
     pub fn pin_newest(&self) -> Pinned<R> {
         let window = self.shared.window.load_full();
-        Pinned { shared: self.shared.clone(), version: window.newest(), window }
+        Pinned { shared: self.shared.clone(), version: window.newest(), edge_depth: None, window }
     }
 
     /// The batch of the slice's durable segment. A restart needs only the deltas after it.
@@ -77,6 +83,8 @@ pub struct Pinned<R> {
     pub(crate) shared: Arc<Shared<R>>,
     pub(crate) window: Arc<Window<R>>,
     pub(crate) version: Version,
+    /// For an outline, the depth below which its nodes may be gone.
+    edge_depth: Option<u32>,
 }
 
 impl<R: Hashable> Pinned<R> {
@@ -88,11 +96,15 @@ impl<R: Hashable> Pinned<R> {
         self.version.subtree
     }
 
+    /// Whether it has kept only the top of its tree, which makes every read of it slower.
+    pub fn is_outline(&self) -> bool {
+        self.edge_depth.is_some()
+    }
+
     pub fn get(&self, path: &Path) -> Result<Option<R>, Error> {
         self.require_inside(path)?;
-        let fetched = self.fetch(&[self.descend(path, usize::MAX)?])?;
-        let mut entries = (0..fetched.len()).map(|index| fetched.entry(index));
-        Ok(entries.find(|(held, _)| *held == path).map(|(_, record)| *record))
+        let Entries { paths, records } = self.entries(&[self.descend(path, usize::MAX)?])?;
+        Ok(paths.iter().position(|held| held == path).map(|at| records[at]))
     }
 
     /// The walk from the slice's top node to `path`, and the record there if there is one.
@@ -108,11 +120,12 @@ impl<R: Hashable> Pinned<R> {
     pub fn records(&self) -> impl Iterator<Item = Result<Vec<R>, Damage>> + use<R> {
         let (pinned, mut cursor) = (self.clone(), Some(self.shared.prefix.start));
         std::iter::from_fn(move || {
-            let walk = Walk::from(&pinned, cursor.take()?, SCAN_BUCKETS);
+            let places = if pinned.is_outline() { SCAN_EDGES } else { SCAN_BUCKETS };
+            let walk = Walk::from(&pinned, cursor.take()?, places);
             Some(walk.and_then(|walk| {
-                let fetched = pinned.fetch(&walk.buckets)?;
+                let entries = pinned.entries(&walk.buckets)?;
                 cursor = walk.next;
-                Ok(fetched.entries().records)
+                Ok(entries.records)
             }))
         })
     }
@@ -125,9 +138,25 @@ impl<R: Hashable> Pinned<R> {
         fetch(&self.shared, &self.window.segment, places)
     }
 
+    /// Whether `node` has children that this version can read.
+    #[inline]
+    pub(crate) fn goes_below(&self, node: NodeRef, depth: u32) -> bool {
+        node.kind() == Kind::Inner && self.edge_depth.is_none_or(|edge| depth < edge)
+    }
+
+    /// All that is under `places`, none of which this version goes below.
+    pub(crate) fn entries(&self, places: &[Place]) -> Result<Entries<R>, Damage> {
+        if !self.is_outline() {
+            return Ok(self.fetch(places)?.entries());
+        }
+        let mut entries = Entries::with_capacity(0);
+        places.iter().try_for_each(|place| recall(self, place.prefix, &mut entries))?;
+        Ok(entries)
+    }
+
     fn descend(&self, path: &Path, mut levels: usize) -> Result<Place, Damage> {
         let (mut node, mut depth) = (self.version.root, self.shared.prefix.depth);
-        while node.kind() == Kind::Inner && levels > 0 {
+        while self.goes_below(node, depth) && levels > 0 {
             let children = self.shared.nodes.children(node, depth);
             let children = children.ok_or_else(|| dangling(Prefix::of(path, depth)))?;
             node = children[digit(path, depth, DIGIT_BITS)];

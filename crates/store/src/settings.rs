@@ -11,6 +11,9 @@ pub struct Settings {
     pub memory_mib: u64,
     /// The most changes in a batch, over all slices. Memory is set aside for a window of them.
     pub largest_batch: u64,
+    /// A window of batches up to this size keeps all its nodes. Of larger ones, the older versions
+    /// may keep only an outline, and are then slower to prove.
+    pub usual_batch: u64,
     /// A bucket splits when it holds more records than this, if memory allows so fine a tree.
     pub bucket_capacity: usize,
     /// Folding rewrites every slice at least once in this many batches.
@@ -25,6 +28,7 @@ impl Default for Settings {
             retained_versions: 100,
             memory_mib: 0,
             largest_batch: 100_000,
+            usual_batch: 100_000,
             bucket_capacity: 4,
             fold_cycle_batches: 600,
             fold_cycle_changes: 5_000_000,

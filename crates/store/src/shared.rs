@@ -31,6 +31,10 @@ pub struct Window<R> {
     pub segment: Arc<Segment<R>>,
     /// Consecutive batches, never none.
     pub versions: Vec<Version>,
+    /// Versions before this batch have only their outline.
+    pub oldest_in_full: u64,
+    /// What those are recalled from: the batches after the segment, up to the last of them.
+    pub runs: Vec<Arc<Run>>,
     /// How many changes, and copies of records, have been published since the slice was opened.
     pub changes: u64,
 }
@@ -51,7 +55,8 @@ impl<R: Hashable> Window<R> {
     }
 
     fn reach(&self) -> Reach {
-        Reach { oldest_version: self.oldest().batch, segment: self.segment.piece.batch() }
+        let (oldest_version, segment) = (self.oldest().batch, self.segment.piece.batch());
+        Reach { oldest_version, oldest_in_full: self.oldest_in_full, segment }
     }
 }
 
@@ -59,6 +64,7 @@ impl<R: Hashable> Window<R> {
 #[derive(Clone, Copy)]
 pub struct Reach {
     pub oldest_version: u64,
+    pub oldest_in_full: u64,
     pub segment: u64,
 }
 
@@ -91,9 +97,9 @@ impl<R: Hashable> Shared<R> {
     pub fn move_window(
         &self,
         history: &mut MutexGuard<History<R>>,
-        next: impl FnOnce(&Window<R>) -> Window<R>,
+        next: impl FnOnce(&Window<R>, &VecDeque<Arc<Run>>) -> Window<R>,
     ) -> Reach {
-        let next = next(&self.window.load());
+        let next = next(&self.window.load(), &history.runs);
         let reach = next.reach();
         let old = self.window.swap(Arc::new(next));
         history.replaced.push_back((Arc::downgrade(&old), old.reach()));

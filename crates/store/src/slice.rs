@@ -8,10 +8,11 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
-use self::retention::Retention;
+use self::retention::{Limits, Retention};
 use crate::apply::{Staged, apply};
-use crate::budget::version_bytes;
+use crate::budget::VersionBytes;
 use crate::fold::last_changes;
+use crate::outline::edge_depth;
 use crate::overlay::Overlay;
 use crate::shared::{Shared, Version, Window};
 use crate::slab::Slot;
@@ -22,8 +23,9 @@ pub struct Slice<R> {
     shared: Arc<Shared<R>>,
     published: Version,
     staged: VecDeque<Staged>,
-    /// For each published batch, the nodes that only older versions use.
-    replaced_nodes: VecDeque<(u64, Vec<Slot>)>,
+    /// For each published batch, the nodes that only older versions use: in their outlines, and below.
+    replaced_outlines: VecDeque<(u64, Vec<Slot>)>,
+    replaced_details: VecDeque<(u64, Vec<Slot>)>,
     retention: Retention,
 }
 
@@ -38,9 +40,16 @@ pub struct Usage {
 impl<R: Hashable> Slice<R> {
     pub(crate) fn new(shared: Shared<R>) -> Self {
         let published = shared.window.load().newest();
-        let (staged, replaced_nodes) = Default::default();
+        let (staged, replaced_outlines, replaced_details) = Default::default();
         let retention = Retention::of_one_version();
-        Self { shared: Arc::new(shared), published, staged, replaced_nodes, retention }
+        Self {
+            shared: Arc::new(shared),
+            published,
+            staged,
+            replaced_outlines,
+            replaced_details,
+            retention,
+        }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -70,6 +79,13 @@ impl<R: Hashable> Slice<R> {
         self.staged.back().map_or(self.published, |staged| staged.version)
     }
 
+    /// The deepest edge of any version, since each may share the nodes that a batch replaces.
+    fn edge_depth(&self) -> u32 {
+        let window = self.shared.window.load();
+        let versions = window.versions.iter().chain(self.staged.iter().map(|it| &it.version));
+        edge_depth(self.shared.prefix, versions.map(|it| it.subtree.count).max().unwrap_or(0))
+    }
+
     /// Stages `batch` on top of the newest version. Every batch must be applied, even an empty one.
     ///
     /// `paths` rise strictly. For each in turn, `resolver` gets its index and the record there now,
@@ -85,7 +101,8 @@ impl<R: Hashable> Slice<R> {
         if batch.checked_sub(1) != Some(parent.batch) {
             return Err(Error::OutOfTurn { expected: parent.batch + 1, received: batch }.into());
         }
-        let (staged, applied) = apply(&self.shared, parent, assets, paths, resolver)?;
+        let (staged, applied) =
+            apply(&self.shared, parent, self.edge_depth(), assets, paths, resolver)?;
         self.staged.push_back(staged);
         Ok(applied)
     }
@@ -119,7 +136,7 @@ impl<R: Hashable> Slice<R> {
         let set =
             |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
         let parent = Version { batch: batch - 1, ..self.tip() };
-        let applied = apply(&self.shared, parent, assets, &paths, set);
+        let applied = apply(&self.shared, parent, self.edge_depth(), assets, &paths, set);
         let (staged, applied) = applied.map_err(|ApplyError::Store(error)| error)?;
         self.staged.push_back(staged);
         Ok(applied)
@@ -145,31 +162,31 @@ impl<R: Hashable> Slice<R> {
         Ok(())
     }
 
-    fn publish_one(&mut self, Staged { version, run, replaced_nodes, .. }: Staged) {
-        let is_leap = version.batch > self.published.batch + 1;
-        self.published = version;
-        let (store, records) = (&self.shared.store, (run.changes.len() + run.copies.len()) as u64);
-        let older = if is_leap {
+    fn publish_one(&mut self, Staged { version, run, replaced, .. }: Staged) {
+        let records = (run.changes.len() + run.copies.len()) as u64;
+        if version.batch > self.published.batch + 1 {
             self.retention = Retention::of_one_version();
-            0
         } else {
-            let bytes =
-                version_bytes(replaced_nodes.len() as u64, records, Overlay::<R>::CHANGE_BYTES);
-            let most_bytes = store.budget::<R>(version.subtree.count).most_window_bytes;
-            self.retention.add(
-                bytes,
-                store.settings.retained_versions,
-                most_bytes / store.slices_held,
-            )
-        };
-        self.replaced_nodes.push_back((version.batch, replaced_nodes));
+            let nodes = [&replaced.outline, &replaced.detail].map(|nodes| nodes.len() as u64);
+            let bytes = VersionBytes::new(nodes, records, Overlay::<R>::CHANGE_BYTES);
+            self.retention.add(bytes, self.limits(version));
+        }
+        self.published = version;
+        self.replaced_outlines.push_back((version.batch, replaced.outline));
+        self.replaced_details.push_back((version.batch, replaced.detail));
 
+        let (older, older_in_full) = (self.retention.older(), self.retention.older_in_full());
+        let oldest_in_full = version.batch - older_in_full as u64;
         let mut history = self.shared.history.lock();
-        let reach = self.shared.move_window(&mut history, |window| {
+        let reach = self.shared.move_window(&mut history, |window, runs| {
             let kept = &window.versions[window.versions.len().saturating_sub(older)..];
+            let recalled = window.segment.piece.batch() + 1..oldest_in_full;
+            let runs = runs.iter().take_while(|_| older_in_full < older);
             Window {
                 segment: window.segment.clone(),
                 versions: [kept, &[version]].concat(),
+                oldest_in_full,
+                runs: runs.filter(|run| recalled.contains(&run.batch)).cloned().collect(),
                 changes: window.changes + records,
             }
         });
@@ -177,9 +194,25 @@ impl<R: Hashable> Slice<R> {
         while history.runs.pop_front_if(|run| run.batch <= reach.segment).is_some() {}
         drop(history);
 
-        let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= reach.oldest_version;
-        while let Some((_, nodes)) = self.replaced_nodes.pop_front_if(is_unreachable) {
-            self.shared.nodes.slab.free(nodes);
+        let lists = [
+            (&mut self.replaced_outlines, reach.oldest_version),
+            (&mut self.replaced_details, reach.oldest_in_full),
+        ];
+        for (replaced, oldest_read) in lists {
+            let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= oldest_read;
+            while let Some((_, nodes)) = replaced.pop_front_if(is_unreachable) {
+                self.shared.nodes.slab.free(nodes);
+            }
+        }
+    }
+
+    fn limits(&self, version: Version) -> Limits {
+        let store = &self.shared.store;
+        let budget = store.budget::<R>(version.subtree.count);
+        Limits {
+            versions: store.settings.retained_versions,
+            node_bytes: budget.most_node_bytes / store.slices_held,
+            bytes: budget.most_window_bytes / store.slices_held,
         }
     }
 

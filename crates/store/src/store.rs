@@ -91,13 +91,15 @@ impl Store {
 
     /// The budget for a slice of `count` entries, taking the others to be as large.
     pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
-        let share = self.settings.largest_batch.min(u32::MAX.into()) * self.slices_held;
+        let share = |batch: u64| (batch * self.slices_held).div_ceil(self.slicing.count() as u64);
+        let largest_batch = self.settings.largest_batch.min(u32::MAX.into());
         let load = Load {
             slices: self.slices_held,
             entries: count * self.slices_held,
             record_bytes: R::BYTES as u64,
             change_bytes: Overlay::<R>::CHANGE_BYTES,
-            largest_batch: share.div_ceil(self.slicing.count() as u64),
+            usual_batch: share(largest_batch.min(self.settings.usual_batch)),
+            largest_batch: share(largest_batch),
         };
         Budget::new(&self.settings, load)
     }

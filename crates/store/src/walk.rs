@@ -4,11 +4,12 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::Path;
 
 use crate::fetch::Place;
-use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Nodes, dangling};
+use crate::tree::{DIGIT_BITS, FAN_OUT, NodeRef, dangling};
 use crate::{Damage, Pinned};
 
 #[derive(Default)]
 pub struct Walk {
+    /// In an outline, also the nodes at its edge.
     pub buckets: Vec<Place>,
     /// The inner nodes above those buckets, with their children.
     pub inner: Vec<(Place, [NodeRef; FAN_OUT])>,
@@ -24,13 +25,13 @@ impl Walk {
         limit: usize,
     ) -> Result<Self, Damage> {
         let mut walk = Self::default();
-        walk.visit(&pinned.shared.nodes, pinned.root(), &start, limit.max(1))?;
+        walk.visit(pinned, pinned.root(), &start, limit.max(1))?;
         Ok(walk)
     }
 
-    fn visit(
+    fn visit<R: Hashable>(
         &mut self,
-        nodes: &Nodes,
+        pinned: &Pinned<R>,
         at: Place,
         start: &Path,
         limit: usize,
@@ -40,14 +41,15 @@ impl Walk {
         }
         if self.buckets.len() == limit {
             self.next = Some(at.prefix.start);
-        } else if at.node.kind() == Kind::Inner {
+        } else if pinned.goes_below(at.node, at.prefix.depth) {
+            let nodes = &pinned.shared.nodes;
             let children = nodes.children(at.node, at.prefix.depth);
             let children = children.ok_or_else(|| dangling(at.prefix))?;
             children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
             self.inner.push((at, children));
             for (child, node) in children.into_iter().enumerate() {
                 let prefix = at.prefix.child(child, DIGIT_BITS);
-                self.visit(nodes, Place { node, prefix }, start, limit)?;
+                self.visit(pinned, Place { node, prefix }, start, limit)?;
             }
         } else {
             self.buckets.push(at);

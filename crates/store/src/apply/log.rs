@@ -3,6 +3,7 @@
 use rootbook_lanes::Hashable;
 
 use super::Change;
+use crate::outline::Directory;
 use crate::overlay::{Link, Overlay, Run};
 use crate::slab::Allocator;
 
@@ -16,8 +17,8 @@ pub struct Log<'a, R> {
 
 impl<'a, R: Hashable> Log<'a, R> {
     pub fn new(overlay: &'a Overlay<R>, batch: u64, updates: usize) -> Self {
-        let (changes, copies) = (Vec::with_capacity(updates), Vec::new());
-        let run = Run { slab: overlay.slab.clone(), batch, count: 0, changes, copies };
+        let (changes, (directory, copies)) = (Vec::with_capacity(updates), Default::default());
+        let run = Run { slab: overlay.slab.clone(), batch, count: 0, changes, directory, copies };
         Self { overlay, allocator: Allocator::new(&overlay.slab), run, scratch: Vec::new() }
     }
 
@@ -53,8 +54,8 @@ impl<'a, R: Hashable> Log<'a, R> {
     }
 
     /// For a batch that leaves `count` entries.
-    pub fn finish(mut self, count: u64) -> Run {
-        self.run.count = count;
+    pub fn finish(mut self, count: u64, directory: Directory) -> Run {
+        (self.run.count, self.run.directory) = (count, directory);
         self.run.changes.shrink_to_fit();
         self.run
     }

@@ -14,12 +14,13 @@ use self::descent::{Branch, Descent, Visit};
 use self::edits::{Edits, NewBucket};
 use self::log::Log;
 use crate::fetch::{Place, fetch};
+use crate::outline::Directory;
 use crate::overlay::Run;
 use crate::prefix::Rising;
 use crate::segment::Segment;
 use crate::shared::{Shared, Version};
 use crate::slab::Slot;
-use crate::tree::{DIGIT_BITS, FAN_OUT, Growth, Kind};
+use crate::tree::{DIGIT_BITS, FAN_OUT, Growth, Kind, NodeRef};
 use crate::{ApplyError, Error};
 
 /// Buckets that are taken from fetch to leaves together: enough to overlap the misses and fill the
@@ -49,13 +50,29 @@ pub struct Staged {
     pub version: Version,
     pub run: Run,
     pub new_nodes: Vec<Slot>,
-    /// The nodes of the version before that this one no longer uses.
-    pub replaced_nodes: Vec<Slot>,
+    pub replaced: Replaced,
+}
+
+/// The nodes of the version before that a new one no longer uses.
+pub struct Replaced {
+    edge_depth: u32,
+    /// Those that an outline may hold, and those below.
+    pub outline: Vec<Slot>,
+    pub detail: Vec<Slot>,
+}
+
+impl Replaced {
+    #[inline]
+    fn push(&mut self, node: NodeRef, depth: u32) {
+        let list = if depth <= self.edge_depth { &mut self.outline } else { &mut self.detail };
+        list.push(node.slot());
+    }
 }
 
 pub fn apply<R: Hashable, E>(
     shared: &Shared<R>,
     parent: Version,
+    edge_depth: u32,
     assets: &AssetList,
     paths: &[Path],
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
@@ -74,7 +91,11 @@ pub fn apply<R: Hashable, E>(
         edits: Edits::new(paths.len()),
         log: Log::new(&shared.overlay, batch, paths.len()),
         growth: Growth::new(&shared.nodes, shared.store.lanes, nodes),
-        replaced: Vec::with_capacity(nodes),
+        replaced: Replaced {
+            edge_depth,
+            outline: Vec::with_capacity(nodes),
+            detail: Vec::with_capacity(nodes),
+        },
     };
     rewrite.update_buckets(&mut resolver)?;
     rewrite.ascend()?;
@@ -86,8 +107,10 @@ pub fn apply<R: Hashable, E>(
     let count = parent.subtree.count + added - removed;
     let subtree = Subtree { hash: Hash(shared.nodes.hash(root)), count };
     let version = Version { batch, root, subtree };
-    replaced.shrink_to_fit();
-    let staged = Staged { version, run: log.finish(count), new_nodes, replaced_nodes: replaced };
+    replaced.outline.shrink_to_fit();
+    replaced.detail.shrink_to_fit();
+    let directory = Directory::new(shared.prefix, changes.iter().map(|change| &change.path));
+    let staged = Staged { version, run: log.finish(count, directory), new_nodes, replaced };
     Ok((staged, Applied { subtree, changes }))
 }
 
@@ -102,7 +125,7 @@ struct Rewrite<'a, R> {
     edits: Edits<R>,
     log: Log<'a, R>,
     growth: Growth<'a>,
-    replaced: Vec<Slot>,
+    replaced: Replaced,
 }
 
 impl<R: Hashable> Rewrite<'_, R> {
@@ -144,7 +167,7 @@ impl<R: Hashable> Rewrite<'_, R> {
             };
             self.descent.replace(visit.seat, node, bucket.has_lost);
             if !visit.node.is_empty() {
-                self.replaced.push(visit.node.slot());
+                self.replaced.push(visit.node, visit.depth);
             }
         }
         Ok(())
@@ -161,7 +184,7 @@ impl<R: Hashable> Rewrite<'_, R> {
                 } else if branch.is_changed {
                     let node = self.growth.inner(branch.children, branch.visit.depth);
                     self.descent.replace(branch.visit.seat, node, false);
-                    self.replaced.push(branch.visit.node.slot());
+                    self.replaced.push(branch.visit.node, branch.visit.depth);
                 }
             }
             shrunken.chunks(GROUP).try_for_each(|branches| self.merge(branches))?;
@@ -196,7 +219,7 @@ impl<R: Hashable> Rewrite<'_, R> {
             self.edits.merge(branch.visit, &fetched, children);
         }
         let held = places.iter().filter(|place| !place.node.is_empty());
-        self.replaced.extend(held.map(|place| place.node.slot()));
+        held.for_each(|place| self.replaced.push(place.node, place.prefix.depth));
         self.grow_group()
     }
 }

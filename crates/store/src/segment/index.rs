@@ -10,7 +10,7 @@ use std::ops::Range;
 use rootbook_protocol::{Path, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::prefix::{Prefix, leading_word};
+use crate::prefix::{Grid, Prefix};
 use crate::slab::prefetch;
 use crate::tree::DIGIT_BITS;
 
@@ -21,9 +21,7 @@ struct Cell {
 }
 
 pub struct Index {
-    slice_depth: u32,
-    /// How many bits below the slice's own name a cell.
-    bits: u32,
+    grid: Grid,
     cells: Vec<Cell>,
     /// The totals so far, while the index is being built.
     next: Cell,
@@ -55,7 +53,7 @@ impl Index {
             bits += DIGIT_BITS;
         }
         let cells = Vec::with_capacity((1 << bits) + 1);
-        Self { slice_depth, bits, cells, next: Cell::default() }
+        Self { grid: Grid { slice_depth, bits }, cells, next: Cell::default() }
     }
 
     /// Adds the segment's next records.
@@ -63,14 +61,14 @@ impl Index {
         let mut bytes = Vec::with_capacity(records.len() * R::BYTES);
         records.iter().for_each(|record| record.write(&mut bytes));
         for (record, path) in bytes.chunks_exact(R::BYTES).zip(paths) {
-            self.cells.resize(self.cell_of(path) + 1, self.next);
+            self.cells.resize(self.grid.cell_of(path) + 1, self.next);
             self.next.records_before += 1;
             self.next.checksum_before = self.next.checksum_before.wrapping_add(checksum(record));
         }
     }
 
     pub fn finish(mut self) -> Self {
-        self.cells.resize((1 << self.bits) + 1, self.next);
+        self.cells.resize((1 << self.grid.bits) + 1, self.next);
         self
     }
 
@@ -81,34 +79,23 @@ impl Index {
     /// Whether the span of `prefix` may include other records too.
     #[inline]
     pub fn is_coarser_than(&self, prefix: Prefix) -> bool {
-        self.slice_depth + self.bits < prefix.depth
+        self.grid.cell_depth() < prefix.depth
     }
 
     #[inline]
     pub fn prefetch(&self, prefix: Prefix) {
-        let cells = self.cells_of(prefix);
+        let cells = self.grid.cells_of(prefix);
         prefetch(&self.cells[cells.start]);
         prefetch(&self.cells[cells.end]);
     }
 
     #[inline]
     pub fn span(&self, prefix: Prefix) -> Span {
-        let cells = self.cells_of(prefix);
+        let cells = self.grid.cells_of(prefix);
         let (start, end) = (self.cells[cells.start], self.cells[cells.end]);
         Span {
             records: start.records_before as usize..end.records_before as usize,
             checksum: end.checksum_before.wrapping_sub(start.checksum_before),
         }
-    }
-
-    #[inline]
-    fn cells_of(&self, prefix: Prefix) -> Range<usize> {
-        let first = self.cell_of(&prefix.start);
-        first..first + (1 << (self.slice_depth + self.bits).saturating_sub(prefix.depth))
-    }
-
-    #[inline]
-    fn cell_of(&self, path: &Path) -> usize {
-        (leading_word(path) << self.slice_depth).checked_shr(64 - self.bits).unwrap_or(0) as usize
     }
 }

@@ -9,7 +9,11 @@ const LARGEST_BATCH: usize = 1000;
 
 /// After a full window of the largest batches and more than a cycle of folding, then `empty` batches.
 fn loaded(memory_mib: u64, empty: u64) -> Rig<BlindRecord> {
-    let (rng, mut setup) = (&mut rng(1), Setup::new(3, 4, 100));
+    loaded_on(Setup::new(3, 4, 100), memory_mib, empty)
+}
+
+fn loaded_on(mut setup: Setup, memory_mib: u64, empty: u64) -> Rig<BlindRecord> {
+    let rng = &mut rng(1);
     setup.settings.fold_cycle_batches = 250;
     (setup.settings.memory_mib, setup.settings.largest_batch) = (memory_mib, LARGEST_BATCH as u64);
     let keys = keys(rng, 200_000);
@@ -41,6 +45,19 @@ fn a_full_window_stays_within_three_quarters_of_the_memory() {
         peak_mib(&rig)
     });
     assert!(limited < 36 && unlimited > 40, "{limited} and {unlimited} MiB");
+}
+
+#[test]
+fn a_window_that_fits_only_in_outline_is_whole_and_stays_within_three_quarters_too() {
+    let mut setup = Setup::new(3, 4, 100);
+    assert!(loaded_on(setup.clone(), 24, 0).readers()[0].needed_mib().is_some());
+    setup.settings.usual_batch = LARGEST_BATCH as u64 / 10;
+    let rig = loaded_on(setup, 24, 0);
+    for reader in rig.readers() {
+        assert_eq!((reader.needed_mib(), reader.retained()), (None, 301..=400));
+        assert!(reader.pin(301).unwrap().is_outline() && !reader.pin(396).unwrap().is_outline());
+    }
+    assert!(peak_mib(&rig) < 18, "{} MiB", peak_mib(&rig));
 }
 
 /// Such a store once logged a warning, and took all that it needed.
