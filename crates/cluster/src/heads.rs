@@ -53,21 +53,35 @@ impl Heads {
         self.held.recent()
     }
 
-    /// `shown` is oldest first. A relay is asked only if the newest of them that the auditor has
-    /// passed is one that it no longer holds, and no fork has shown without it.
-    pub async fn compare(&self, shown: &[SignedHeader]) -> Result<Compared> {
+    /// `shown` is oldest first. A relay is asked only about those that the auditor no longer holds
+    /// and that the next does not name, and only if no fork has shown without it.
+    ///
+    /// Those that are `for_keys` may be years old, and their agreeing says nothing of the others.
+    pub async fn compare(
+        &self,
+        shown: &[SignedHeader],
+        for_keys: &[SignedHeader],
+    ) -> Result<Compared> {
         let mut keyring = self.folder.trust()?.keyring();
         self.held.teach(&mut keyring);
-        let (mut compared, mut unheld) = (Compared::default(), None);
+        let (mut compared, mut unheld) = (Compared::default(), Vec::<&SignedHeader>::new());
         for signed in shown {
+            // They may be of two histories, so a header speaks only for the one that it names.
+            let is_named =
+                |before: &mut &SignedHeader| before.header.hash() == signed.header.previous;
             match self.held.compare(signed, &keyring) {
-                Ok(Comparison::Same) => {
-                    (compared.agreed, unheld) = (Some(signed.header.batch), None);
-                }
-                Ok(Comparison::Ahead) => compared.ahead += 1,
-                Ok(Comparison::NotHeld) => unheld = Some(signed),
                 Ok(Comparison::Contradicted(evidence)) => {
                     return self.halt(compared, &evidence, &keyring);
+                }
+                Ok(_) if for_keys.contains(signed) => {}
+                Ok(Comparison::Same) => {
+                    unheld.pop_if(is_named);
+                    compared.agreed = Some(signed.header.batch);
+                }
+                Ok(Comparison::Ahead) => compared.ahead += 1,
+                Ok(Comparison::NotHeld) => {
+                    unheld.pop_if(is_named);
+                    unheld.push(signed);
                 }
                 Err(untrusted) => {
                     compared.doubt = Some(untrusted.to_string());
@@ -76,13 +90,13 @@ impl Heads {
             }
             keyring.introduce(signed.header.key_id, signed.header.next_key);
         }
-        if let Some(signed) = unheld {
+        for signed in unheld {
             let feed = self.feed()?;
             match self.held.bridge(signed, &feed).await {
                 Ok(Comparison::Contradicted(evidence)) => {
                     return self.halt(compared, &evidence, &feed.keyring());
                 }
-                Ok(_) => compared.agreed = Some(signed.header.batch),
+                Ok(_) => compared.agreed = compared.agreed.max(Some(signed.header.batch)),
                 Err(error) => {
                     let (name, batch) = (&self.name, signed.header.batch);
                     compared.doubt =

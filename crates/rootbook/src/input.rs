@@ -8,6 +8,7 @@ use rootbook_protocol::{Encoded, SignedHeader};
 
 /// Room for a statement of totals with two days of headers.
 const MOST_TEXT_MIB: u64 = 256;
+pub const MOST_HEADERS_MIB: u64 = 64;
 
 pub fn name_of(path: &Path) -> String {
     if path == Path::new("-") { "standard input".to_owned() } else { path.display().to_string() }
@@ -37,14 +38,17 @@ pub fn read_text(path: &Path) -> Result<String> {
 /// The signed headers in a file, oldest first: joined as the feed gives them, or as hex anywhere in
 /// a text, such as a receipt or what `auditor heads` prints.
 pub fn read_headers(path: &Path) -> Result<Vec<SignedHeader>> {
-    let bytes = read_whole(path, 64)?;
-    let mut headers = SignedHeader::decode_joined(&bytes).unwrap_or_else(|_| {
+    Ok(headers_in(&read_whole(path, MOST_HEADERS_MIB)?))
+}
+
+pub fn headers_in(bytes: &[u8]) -> Vec<SignedHeader> {
+    let mut headers = SignedHeader::decode_joined(bytes).unwrap_or_else(|_| {
         let words = bytes.split(|byte| !byte.is_ascii_hexdigit());
         words.filter_map(|word| str::from_utf8(word).ok()?.parse().ok()).collect()
     });
     headers.sort_by_key(|signed| signed.header.batch);
     headers.dedup();
-    Ok(headers)
+    headers
 }
 
 /// Like [`read_headers`], for a file that is of no use without one.

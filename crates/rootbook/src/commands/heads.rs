@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use rootbook_cluster::{Compared, Heads};
+use rootbook_protocol::SignedHeader;
+use serde::Deserialize;
 use serde_json::json;
 
-use crate::input::read_some_headers;
+use crate::input::{MOST_HEADERS_MIB, headers_in, name_of, read_whole};
 use crate::output::{Output, counted};
 
 /// As from `submit`: ask again.
@@ -43,9 +45,11 @@ pub struct Compare {
 
 impl Compare {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let shown = read_some_headers(&self.file)?;
+        let bytes = read_whole(&self.file, MOST_HEADERS_MIB)?;
+        let shown = headers_in(&bytes);
+        ensure!(!shown.is_empty(), "{} holds no signed header", name_of(&self.file));
         let Compared { agreed, ahead, doubt, fault } =
-            Heads::open(&self.folder)?.compare(&shown).await?;
+            Heads::open(&self.folder)?.compare(&shown, &mere_handovers(&bytes)).await?;
 
         let mut lines = Vec::from_iter(agreed.map(|batch| format!("Agreed up to batch {batch}.")));
         let (outcome, code) = match (&fault, &doubt, agreed) {
@@ -76,4 +80,17 @@ impl Compare {
         });
         output.print(fields, lines.join("\n")).map(|_| code)
     }
+}
+
+/// The headers that a receipt carries only to introduce keys. None, if the file is not a receipt.
+fn mere_handovers(bytes: &[u8]) -> Vec<SignedHeader> {
+    #[derive(Deserialize)]
+    struct Carried {
+        header: SignedHeader,
+        handovers: Vec<SignedHeader>,
+    }
+    let Ok(Carried { header, handovers }) = serde_json::from_slice(bytes) else {
+        return Vec::new();
+    };
+    handovers.into_iter().filter(|handover| *handover != header).collect()
 }

@@ -161,3 +161,38 @@ fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
         1
     );
 }
+
+/// A receipt also carries later handovers. One that agreed was once taken to vouch for every header
+/// before it in the file, so the exchange could make a fork agree by adding a true one.
+#[test]
+fn a_true_later_header_beside_a_forked_one_does_not_make_it_agree() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 0 --auditors 1");
+    let _up = shell.up();
+    let header_after = |id| {
+        shell.submit(id, "1001,BTC,1").json(0);
+        shell.read("c/exchange/seen").trim().parse::<SignedHeader>().unwrap()
+    };
+    // The auditor then holds only every 64th of the first few.
+    let honest = Vec::from_iter((1..=131).map(header_after));
+    shell.wait_for_node("auditor-1", "ready", Some(131));
+    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let twin = Header { id: 99, ..honest[0].header }.sign(&SigningKey::from_seed(key.seed()));
+    let compare = |text: &str| {
+        shell.write("shown", text);
+        shell.run("auditor compare c/auditor-1 shown --json")
+    };
+    let receipt =
+        |header, handover| json!({ "header": header, "handovers": [handover] }).to_string();
+    assert_eq!(compare(&receipt(honest[0], honest[130])).json(0)["agreed"], 1);
+    assert_eq!(compare(&format!("{} {}", honest[0], honest[130])).json(0)["agreed"], 131);
+    let ahead = Header { batch: 500, ..twin.header }.sign(&SigningKey::from_seed(key.seed()));
+    assert_eq!(compare(&receipt(ahead, honest[130])).json(2)["outcome"], "unknown");
+
+    // Held by the auditor, then not held, then not held and straight after the fork.
+    for later in [130, 2, 1].map(|place| honest[place]) {
+        for text in [receipt(twin, later), receipt(twin, twin) + &later.to_string()] {
+            let found = compare(&text).json(1);
+            assert_eq!((&found["outcome"], &found["batch"]), (&json!("contradicted"), &json!(1)));
+        }
+    }
+}
