@@ -19,6 +19,7 @@ fill a disk until a node stops, or leak? If so, a warning or an option does not 
 | `auditor enrol` leaves the demand as it was. | End at 2 cosigners of 30, by following the runbook. | At half or under, `--require` must be given. |
 | `explain` takes the nearest `trust.json`. | Uphold forged evidence that came with its own trust file. | `--trust` is required. |
 | `link` gives a server's own address behind a proxy, and `prove` takes any URL. | Send tags, balances and the page that reads the key in plain HTTP. | Both refuse plain HTTP off loopback. So do both libraries, which had the same default and were missed at first. |
+| `restore` passes over an `exchange/seen` that it cannot read. | Sign a batch again that the exchange was told is saved. | It refuses. `submit` does not, since that would stop trading and its next answer mends the file. |
 | Only the systemd units turn core dumps off. | Put the secret in a crash report. | Every command does. |
 
 Raising the demand for cosigners by itself would fail every older receipt and pin, and leaving it weakens new ones. With

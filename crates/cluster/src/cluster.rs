@@ -118,7 +118,13 @@ impl Cluster {
 
     /// The newest header that a command was answered with, if there is one that can be read.
     pub fn seen(&self) -> Option<SignedHeader> {
-        files::parse(&self.folder(EXCHANGE).file(SEEN), |text| text.trim().parse()).ok()
+        self.read_seen().ok().flatten()
+    }
+
+    /// Like [`Self::seen`], but a file that is there must be whole.
+    pub(crate) fn read_seen(&self) -> Result<Option<SignedHeader>> {
+        let path = self.folder(EXCHANGE).file(SEEN);
+        path.exists().then(|| files::parse(&path, |text| text.trim().parse())).transpose()
     }
 
     /// Keeps `signed` for [`Self::seen`], unless that is as new.

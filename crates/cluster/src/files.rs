@@ -109,6 +109,12 @@ impl<'a> Draft<'a> {
         Ok(Self { target, folder })
     }
 
+    /// For a member's folder, in which an operator may later put keys of their own.
+    pub fn private(self) -> Result<Self> {
+        fs::set_permissions(self.path(), Permissions::from_mode(0o700))?;
+        Ok(self)
+    }
+
     pub fn path(&self) -> &Path {
         self.folder.path()
     }

@@ -21,7 +21,7 @@ use crate::{Cluster, reload};
 pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
     let key = NodeKey::generate();
     Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
-    let draft = Draft::of(path)?;
+    let draft = Draft::of(path)?.private()?;
     let folder = Folder(draft.path().to_owned());
     folder.write(folder::KEY, key.to_pem(), Readers::Owner)?;
     folder.write(folder::CERTIFICATE, key.self_signed(name)?, Readers::Anyone)?;
@@ -162,7 +162,8 @@ impl Cluster {
         (member.key, member.address) = (key.public(), address);
 
         let folder = self.folder(name);
-        let mut config = Config::read(&folder)?;
+        // Writing it again would make a whole line of one that was cut short.
+        let (mut config, _) = Config::read_to_run(&folder)?;
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
         folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
         config.write(&folder)?;

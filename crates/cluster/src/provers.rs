@@ -65,7 +65,7 @@ impl Cluster {
         let roster = old.with_members(members)?;
 
         let path = self.folder(&name).0;
-        let (draft, authority) = (Draft::of(&path)?, self.authority()?);
+        let (draft, authority) = (Draft::of(&path)?.private()?, self.authority()?);
         seat.furnish(&Folder(draft.path().to_owned()), &key, &authority, None, self.max_rows()?)?;
         draft.finish()?;
         if seat.needs_public_tls() {

@@ -259,7 +259,10 @@ impl Restore<'_> {
             );
             sleep(RETRY_PAUSE).await;
         };
-        testimony.headers.extend(self.cluster.seen().map(|seen| ("the exchange".to_owned(), seen)));
+        let seen = self.cluster.read_seen().context(
+            "the exchange may know of a later batch: copy exchange/seen again, or remove it if it is lost",
+        )?;
+        testimony.headers.extend(seen.map(|seen| ("the exchange".to_owned(), seen)));
         testimony
             .headers
             .extend(self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one)));

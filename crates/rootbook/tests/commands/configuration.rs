@@ -205,3 +205,13 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
         assert_eq!(in_force(&format!("{start}2207"), "keep_ms"), Some(2207));
     }
 }
+
+#[test]
+fn moving_a_node_does_not_make_a_cut_retention_look_whole() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 1 --auditors 0");
+    let (file, settings) = ("c/relay-1/node.toml", "node c/relay-1 --settings");
+    let before = shell.run(settings).succeeds();
+    shell.write(file, shell.read(file) + "[settings.archive]\nkeep_ms = 2207");
+    shell.run(&format!("move -c c relay-1 --to 127.0.0.1:{}", own_ports())).succeeds();
+    assert_eq!(shell.run(settings).succeeds(), before);
+}

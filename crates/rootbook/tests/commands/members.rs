@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
-use crate::shell::{Shell, eventually};
+use crate::shell::{Shell, eventually, own_ports};
 
 #[test]
 fn an_outside_auditor_is_enrolled_and_revoked_with_no_restart() {
@@ -140,4 +141,15 @@ fn a_node_dumps_no_core_whatever_its_parent_allows() {
     let limits = fs::read_to_string(format!("/proc/{}/limits", node.id())).unwrap();
     let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size"));
     assert_eq!(core.unwrap().split_whitespace().next(), Some("0"));
+}
+
+#[test]
+fn a_member_that_comes_later_has_as_private_a_folder_as_the_founders() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 0 --auditors 0");
+    shell.run(&format!("prover add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    shell.run("auditor keygen outside --name maker").succeeds();
+    for folder in ["c/prover-1", "c/prover-2", "outside"] {
+        let mode = shell.path(folder).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o700, "{folder}");
+    }
 }

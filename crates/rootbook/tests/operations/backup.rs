@@ -324,3 +324,15 @@ fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
     let line = "restore -c c disk --json --timeout 2 --absent prover-1";
     site.shell.run(line).fails_with("auditor-1 knows of batch 4");
 }
+
+/// It was passed over in silence, though it may be the only word of the last batches.
+#[test]
+fn a_restore_refuses_an_exchanges_header_that_was_cut_short() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    let whole = site.shell.read("c/exchange/seen");
+    site.shell.write("c/exchange/seen", &whole[..100]);
+    restore(&site, "").fails_with("copy exchange/seen again");
+    site.shell.write("c/exchange/seen", whole);
+    assert_eq!(restore(&site, "").json(0)["batch"], 3);
+}
