@@ -4,7 +4,6 @@
 //! parses, with a setting gone or short of digits. Most settings then cost only time. Those that
 //! say what is kept are noted in `data/`, and give way only to a whole line.
 
-use anyhow::Result;
 use rootbook_feed::ArchiveSettings;
 use rootbook_history::PinSettings;
 use toml::{Table, Value};
@@ -38,9 +37,10 @@ pub(crate) struct Retention {
 
 impl Retention {
     /// Puts back in `settings`, which were read from `text`, what a cut could have taken.
-    pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Result<Self> {
-        let path = folder.file(folder::DATA).join(NOTE);
-        let noted = if path.exists() { files::parse(&path, str::parse)? } else { Table::new() };
+    pub fn uphold(folder: &Folder, text: &str, settings: &mut Table) -> Self {
+        // Damage in `data/` must never stop a node, and the next note mends it.
+        let noted = files::parse(&folder.file(folder::DATA).join(NOTE), str::parse::<Table>);
+        let noted = noted.unwrap_or_default();
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
         let (mut in_force, mut upheld) = (Table::new(), Vec::new());
@@ -65,7 +65,7 @@ impl Retention {
             }
             in_force.insert(path.to_owned(), value);
         }
-        Ok(Self { is_noted: in_force == noted, in_force, upheld })
+        Self { is_noted: in_force == noted, in_force, upheld }
     }
 
     /// For a node that has claimed its `data/`. A full disk must not stop one that could empty it.

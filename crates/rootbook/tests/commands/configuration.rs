@@ -190,6 +190,7 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
         // As some editors save it.
         let whole = format!("{start}{YEARS}");
         assert_eq!(in_force(&whole, "keep_ms"), Some(YEARS));
+        shell.write(&format!("c/{node}/data/retention.toml"), "damaged");
         run_once();
 
         for length in 0..whole.len() {
