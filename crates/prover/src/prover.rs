@@ -134,9 +134,12 @@ impl Prover {
         self.reader.newest().ok_or_else(catching_up)
     }
 
-    /// Pins `batch`, waiting until `deadline` if it is just ahead.
+    /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be had.
     pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
+        if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
+            let _ = timeout_at(deadline, self.pinned.pins.until_known()).await;
+        }
         self.pin(batch)
     }
 
@@ -169,6 +172,9 @@ impl Prover {
             PinError::NotYet { .. } => {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
+            PinError::TooOld { .. } if self.pinned.pins.may_be_due(batch) => Refusal::unavailable(
+                format!("this server is still learning whether batch {batch} is pinned"),
+            ),
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
                 Refusal::gone(format!("batch {batch} is too old to prove, and not pinned: {error}"))
             }

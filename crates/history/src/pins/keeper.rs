@@ -93,7 +93,10 @@ impl Keeper {
                 let may_expire = self.has_asked_for_orders.load(Acquire);
                 self.want(&schedule, now_ms).await;
                 match advanced {
-                    Ok(()) if may_expire => self.expire(now_ms).await,
+                    Ok(()) if may_expire => {
+                        self.note_due();
+                        self.expire(now_ms).await;
+                    }
                     Ok(()) => {}
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
                 }
@@ -128,6 +131,12 @@ impl Keeper {
             };
             pin.promise(promised_ms);
         }
+    }
+
+    fn note_due(&self) {
+        let wanted: BTreeSet<_> = self.wanted.lock().keys().copied().collect();
+        let due = &wanted - &self.lost.lock();
+        self.pins.0.due.send_replace(Some(due));
     }
 
     async fn adopt(&self, front: Front) -> Arc<Pin> {

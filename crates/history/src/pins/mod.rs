@@ -16,7 +16,7 @@ mod slice_file;
 mod tests;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ use rootbook_feed::LiveTrust;
 use rootbook_host::{Disk, Host, Job, Lane, Workers};
 use rootbook_protocol::Header;
 use serde_json::json;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use self::folder::Orders;
 pub use self::folder::check;
@@ -44,6 +44,8 @@ struct Shared {
     workers: Arc<dyn Workers>,
     trust: LiveTrust,
     pins: Mutex<BTreeMap<u64, Arc<Pin>>>,
+    /// The batches that are pinned here or soon will be. `None` until the keeper can tell.
+    due: watch::Sender<Option<BTreeSet<u64>>>,
     /// As they are on disk.
     orders: Mutex<Orders>,
     /// Held while they are written.
@@ -59,14 +61,24 @@ impl Pins {
             let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
             let (pins, orders) = folder::recover(&disk, &to_write)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
-            let (ordering, to_sync) = Default::default();
-            Ok(Shared { disk, workers, trust, pins, orders, ordering, to_sync, to_write })
+            let (due, ordering, to_sync) = Default::default();
+            Ok(Shared { disk, workers, trust, pins, due, orders, ordering, to_sync, to_write })
         };
         host.workers.run(Lane::Disk, recover).await.map(|shared| Self(Arc::new(shared)))
     }
 
     pub fn get(&self, batch: u64) -> Option<Arc<Pin>> {
         self.0.pins.lock().get(&batch).cloned()
+    }
+
+    /// Whether `batch` may be pinned though [`Self::get`] does not have it yet, as on a new server.
+    pub fn may_be_due(&self, batch: u64) -> bool {
+        self.0.due.borrow().as_ref().is_none_or(|due| due.contains(&batch))
+    }
+
+    /// Returns once the keeper can tell which batches are due.
+    pub async fn until_known(&self) {
+        let _ = self.0.due.subscribe().wait_for(Option::is_some).await;
     }
 
     pub fn catalog(&self) -> Catalog {

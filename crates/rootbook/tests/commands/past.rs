@@ -475,3 +475,26 @@ fn the_only_server_that_has_a_pin_is_not_removed() {
     eventually("the pins are copied", || shell.run("prover remove -c c prover-1").code == Some(0));
     assert_proves(&shell, 1, "prover-2");
 }
+
+/// It once said that the batch was not pinned, which tells a user to give up.
+#[test]
+fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
+    let shell = cluster(2, "--auditors 0");
+    let [_ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, 1);
+    submit(&shell, 2..=6);
+    // The server that knows is slow to answer.
+    first.signal(Signal::STOP);
+    let _second = shell.start("node c/prover-2");
+    let asked = std::thread::scope(|scope| {
+        eventually("it serves", || {
+            shell.run("prove -c c 1001 BTC --from prover-2").code == Some(0)
+        });
+        let asking = scope.spawn(|| shell.run("prove -c c 1001 BTC --batch 1 --from prover-2"));
+        sleep(Duration::from_millis(500));
+        first.signal(Signal::CONT);
+        asking.join().unwrap()
+    });
+    asked.succeeds();
+    wait_until_old(&shell, 2, "prover-2");
+}
