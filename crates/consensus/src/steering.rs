@@ -1,10 +1,12 @@
 //! Keeps a running Raft in line with what the state machine has asked for.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::pin::pin;
 use std::{io, mem};
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture, join_all};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -26,7 +28,7 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
     let mut outpaced = pin!(pace::until_outpaced(node, raft, voters));
     loop {
         let Orders { may_lead, purge_index } = *orders.borrow_and_update();
-        let may_campaign = !stalemate.holds_back(node, &metrics.borrow_watched()) && may_lead;
+        let may_campaign = !stalemate.holds_back(&metrics.borrow_watched()) && may_lead;
         if raft.runtime_config().is_elect_enabled() != may_campaign {
             raft.runtime_config().elect(may_campaign);
         }
@@ -58,6 +60,7 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
                 pass_to(node, raft, heir).await;
                 return Ok(());
             }
+            () = &mut stalemate.syncs => {}
             _ = orders.changed() => {}
             changed = metrics.changed() => changed.map_err(io::Error::other)?,
         }
@@ -98,35 +101,43 @@ impl Silence {
     }
 }
 
-/// Terms in a row that have had no leader. Where a sync takes longer than the spread of the
-/// election time-outs, two candidates would otherwise split the vote for ever.
-struct Stalemate {
+/// Keeps a node from campaigning until the election that it has just joined can have ended.
+///
+/// An election takes the candidate's sync and then the voters', and the election timer runs on
+/// through both. With slow disks the loser would depose the winner at once, and two candidates
+/// that began together would stay together. The wait is made of real syncs, not of a guess from
+/// earlier ones, so it costs a quick disk nothing and ends as soon as a slow one recovers.
+struct Stalemate<'a> {
+    node: &'a Node,
     term: u64,
-    rounds: u32,
-    quiet_until: Instant,
+    syncs: Fuse<BoxFuture<'a, ()>>,
 }
 
-impl Stalemate {
-    /// A node waits for up to this many of its own syncs before it campaigns again.
-    const MOST_SYNCS: u32 = 8;
+impl<'a> Stalemate<'a> {
+    /// The two of the election and one to spare, and then a spread that parts two candidates.
+    const SYNCS: Range<u64> = 3..11;
 
-    fn new(node: &Node) -> Self {
-        Self { term: node.log.look(|state| state.term), rounds: 0, quiet_until: Instant::now() }
+    fn new(node: &'a Node) -> Self {
+        Self { node, term: node.log.look(|state| state.term), syncs: Fuse::terminated() }
     }
 
-    fn holds_back(&mut self, node: &Node, metrics: &Metrics) -> bool {
+    fn holds_back(&mut self, metrics: &Metrics) -> bool {
+        let node = self.node;
         // The log has a term before it is synced, and the metrics only afterwards.
         let term = node.log.look(|state| state.term);
         if metrics.current_leader.is_some() && metrics.current_term == term {
             *self = Self::new(node);
         } else if mem::replace(&mut self.term, term) != term {
-            // A disk that has recovered still remembers a long wait, so this grows only by rounds.
-            let sync = node.pace.longest_of_late().min(node.settings.election() * self.rounds);
-            let syncs = 1 + node.entropy.next_u64() as u32 % Self::MOST_SYNCS;
-            self.quiet_until = Instant::now() + sync * syncs;
-            self.rounds = self.rounds.saturating_add(1);
+            let Range { start, end } = Self::SYNCS;
+            let count = start + node.entropy.next_u64() % (end - start);
+            let syncs = async move {
+                for _ in 0..count {
+                    let _a_failure_is_handled_elsewhere = node.log.try_the_disk().await;
+                }
+            };
+            self.syncs = syncs.boxed().fuse();
         }
-        Instant::now() < self.quiet_until
+        !self.syncs.is_terminated()
     }
 }
 

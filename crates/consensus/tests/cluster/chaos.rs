@@ -6,29 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use rootbook_consensus::Phase;
 use rootbook_host::{Aftermath, DiskFault};
 
-use crate::harness::{Cluster, pause};
+use crate::harness::{Cluster, for_each_seed, pause};
 
 const STEPS: usize = 60;
 
-/// `CONSENSUS_SEEDS=FROM..TO` runs others.
-fn seeds() -> std::ops::Range<u64> {
-    let Ok(seeds) = std::env::var("CONSENSUS_SEEDS") else { return 0..40 };
-    let (from, to) = seeds.split_once("..").expect("CONSENSUS_SEEDS is FROM..TO");
-    from.parse().unwrap()..to.parse().unwrap()
-}
-
 #[test]
 fn no_mix_of_faults_loses_or_changes_a_commit() {
-    for seed in seeds() {
-        println!("seed {seed}");
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(run(seed));
-    }
+    for_each_seed(run);
 }
 
-async fn run(seed: u64) {
-    let voters = if seed.is_multiple_of(2) { 3 } else { 5 };
-    let mut cluster = Cluster::new(voters, seed).await;
+async fn run(mut cluster: Cluster) {
+    let voters = cluster.nodes.len();
     let mut images: Vec<_> = cluster.nodes.iter().map(|node| node.disk.image()).collect();
     // The rule holds while only a minority has lost something and not yet rejoined.
     let mut old = Vec::new();

@@ -77,6 +77,19 @@ pub async fn pause(ms: u64) {
     sleep(Duration::from_millis(ms)).await;
 }
 
+/// Runs `test` on three voters for even seeds and five for odd. `CONSENSUS_SEEDS=FROM..TO` runs others.
+pub fn for_each_seed(test: impl AsyncFn(Cluster)) {
+    let seeds = std::env::var("CONSENSUS_SEEDS").unwrap_or("0..40".into());
+    let (from, to) = seeds.split_once("..").expect("CONSENSUS_SEEDS is FROM..TO");
+    for seed in from.parse::<u64>().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        let voters = if seed.is_multiple_of(2) { 3 } else { 5 };
+        let run = async { test(Cluster::new(voters, seed).await).await };
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(run);
+    }
+}
+
 impl Cluster {
     pub async fn new(voters: usize, seed: u64) -> Self {
         let names: Vec<_> = (0..voters).map(name).collect();
@@ -204,6 +217,10 @@ impl Cluster {
             self.switch.cut(node, other);
             self.switch.cut(other, node);
         }
+    }
+
+    pub fn set_every_disk_delay(&self, delay_ms: u64) {
+        self.nodes.iter().for_each(|node| node.disk_delay_ms.store(delay_ms, Relaxed));
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {

@@ -124,7 +124,7 @@ async fn a_short_stall_costs_neither_the_lead_nor_a_proposal() {
 async fn disks_slower_than_the_election_time_out_still_elect_and_keep_a_leader() {
     let mut cluster = Cluster::new(3, 0).await;
     cluster.assert_nothing_lost().await;
-    cluster.nodes.iter().for_each(|node| node.disk_delay_ms.store(700, Relaxed));
+    cluster.set_every_disk_delay(700);
     let old = cluster.leader().await;
     cluster.kill(old);
     cluster.commit(1).await;
@@ -302,7 +302,7 @@ async fn slow_disks_do_not_split_the_vote_for_ever() {
     for (seed, delay_ms) in [(0, 600), (1, 600), (1, 2000)] {
         let mut cluster = Cluster::new(3, seed).await;
         cluster.commit(3).await;
-        cluster.nodes.iter().for_each(|node| node.disk_delay_ms.store(delay_ms, Relaxed));
+        cluster.set_every_disk_delay(delay_ms);
         let old = cluster.leader().await;
         cluster.kill(old);
         cluster.commit(1).await;

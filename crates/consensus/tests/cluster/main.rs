@@ -3,6 +3,7 @@
 mod chaos;
 mod disks;
 mod harness;
+mod healing;
 mod leading;
 mod machine;
 mod network;
