@@ -29,8 +29,7 @@ batch took more than 30 s. Now a follower answers only after a fresh sync, and a
 
 **That failure led to an older one.** We killed the leader of three nodes whose every disk job took 600 ms or more. With one seed of
 eight, nobody was elected in 30 s: the election timer runs during the sync of a vote, so two candidates that start together stay
-together. From the second leaderless term on, a node now waits one to eight of its own syncs. That seed elects in 4.1 s at 600 ms,
-and in 8.6 s at 2 s. The other seven take what they took before.
+together. From the second leaderless term on, a node then waited one to eight of its own syncs, which was [not enough](#elections-on-slow-disks).
 
 **A deposed leader's Raft is deaf** until its disk holds the new term. So the node says that it no longer leads before it hands over,
 and a ReadIndex that is under way ends with the lead. Otherwise the exchange would wait on it.
@@ -54,9 +53,43 @@ a fourth. Folds are a sixth of the full size, so the cap was lower. One run each
 
 In the first run roots came in bursts of 13 or more, about half of the window, as each long sync ended.
 
+### Elections on slow disks
+
+A run on a busy machine had [no working leader for 14 to 21 s](outside-check.md#on-one-machine), and the wait after split votes was
+suspected of being too long. It could be, but it was more often too short. An election takes the candidate's sync and then the voters',
+while the timer runs. The wait began only in the second leaderless term and grew by 320 ms a term. So among five voters the loser
+asked for the next term at once, the voters had no leader's lease yet, and the winner was deposed before its first commit.
+
+| Option | Why, or why not |
+|---|---|
+| Wait from the first term, for a multiple of the slowest recent sync | A disk that has recovered delays every election for up to 30 s. |
+| A multiple of this term's own sync | One sync that hung for a minute costs ten. |
+| **Make 3 to 10 real syncs** | Chosen. A quick disk is done before the timer runs out, and a slow one when it recovers. A vote may have to wait behind one. |
+
+Only the last was built. Ranges of 2 to 5 and 3 to 6 did about as well. These are the seconds until a commit in `tests/cluster/healing.rs`, in
+simulated time, over 400 seeds, half on three voters and half on five:
+
+| | Before: median, worst | After |
+|---|---|---|
+| The leader dies, and every disk job takes 1 s: five voters | 10.6, 40.7 | 4.6, under 12.5 |
+| The same on three, worst only | 7.5 | 12.5 |
+| Such disks recover in the seventh term that is cut short | 0.01, 5.0 | 0.01, 0.6 |
+| Random splits and slow disks end | 0.2, 1.0 | 0.2, 0.6 |
+
+A tie among three now costs more, since the first retry waits too.
+
+### A hung leader and slow followers
+
+The followers had 320 ms to show a sync, however long the leader had waited, so with slower ones no root was ever published. They now get a
+quarter of the leader's wait, up to 3 s. With followers' jobs of 400, 900 and 2,500 ms, the batch took 4.1, 6.4 and at most 21.4 s in simulated time.
+
+That alone failed when only the leader's archive was stuck. Its log was the quickest, so it won the lead back during the heir's election: 33 to 42
+terms in 20 batches. Keeping it from campaigning was not enough either: it granted the other follower's trial vote, which split the real one, and
+6.4 s became 9.6 to 11.4. So a leader whose heir has not won in 320 ms stops its Raft for two of their syncs. A majority has just answered without it.
+
 ### What is left
 
-- If the followers' own syncs take over 320 ms, a leader keeps the lead even with a hung disk. The log says so.
+- If the followers' own syncs take over 3 s, a leader keeps the lead even with a hung disk. No vote would be in time anyway.
 - A follower that has just recovered is no heir until its long wait is forgotten, or the leader's has grown to twice that.
 - A hung disk under a fold or a checkpoint alone delays no root, and is not timed.
 - The waits for an old header and for the tree have no test of their own. All disks being slow was tested only in simulated time.

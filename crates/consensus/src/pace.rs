@@ -24,6 +24,8 @@ const MEMORY: Duration = Duration::from_secs(15);
 /// How many times quicker an heir's disk must be. The old leader remembers its own wait, so the
 /// lead comes back only from a disk that is that much slower again, and so comes to rest.
 const MARGIN: u32 = 2;
+/// The heir's vote, the others' votes, its first entry, and the batch that was waiting.
+const SYNCS_TO_HAND_OVER: u32 = 4;
 const LOOKS_PER_LIMIT: u32 = 20;
 
 /// What this node waits for from its disk, and the longest that it has waited of late.
@@ -140,10 +142,16 @@ pub async fn until_outpaced(node: &Node, raft: &Raft, voters: &[String]) -> u64 
     }
 }
 
+/// How soon the others must sync to be worth an election. It grows with this node's own wait, so
+/// that a hung disk gives way to slow ones, up to the longest that a vote may take.
+pub fn patience(node: &Node) -> Duration {
+    let waited = node.pace.oldest().map_or(Duration::ZERO, |(_, waited)| waited);
+    (waited / SYNCS_TO_HAND_OVER).min(node.settings.stall()).max(node.settings.election())
+}
+
 async fn find_heir(node: &Node, raft: &Raft, voters: &[String]) -> Option<u64> {
     let committed = node.log.look(|state| state.committed).map(Into::into);
-    // A vote takes a sync, so disks slower than this might leave the cluster with no leader at all.
-    let patience = node.settings.election();
+    let patience = patience(node);
     let others = (0..).zip(voters).filter(|(id, _)| id != raft.node_id());
     let mut answers = FuturesUnordered::from_iter(others.map(async |(id, name)| {
         Some((id, ask(&node.transport.peer(name), HowSlow, patience).await.ok()?))

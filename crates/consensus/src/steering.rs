@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture, join_all};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::node::{Node, Orders};
 use crate::raft::{Metrics, Raft};
@@ -55,9 +55,7 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
                 trim(node, raft, &now, purge_index).await?;
             }
             heir = &mut outpaced => {
-                // Raft itself will say so only once the slow disk holds the heir's term.
-                node.publish(|status| (status.leading, status.leader) = (false, None));
-                pass_to(node, raft, heir).await;
+                give_way(node, raft, heir).await;
                 return Ok(());
             }
             () = &mut stalemate.syncs => {}
@@ -170,6 +168,20 @@ pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     }));
     let Some(heir) = willing.await.into_iter().flatten().next() else { return false };
     pass_to(node, raft, heir).await
+}
+
+/// Leaves the lead to a majority of other voters, whose disks are quicker than this node's.
+async fn give_way(node: &Node, raft: &Raft, heir: u64) {
+    // Raft itself will say so only once the slow disk holds the heir's term.
+    node.publish(|status| (status.leading, status.leader) = (false, None));
+    raft.runtime_config().elect(false);
+    let two_syncs = 2 * pace::patience(node);
+    if !pass_to(node, raft, heir).await {
+        // The heir may be slow too. While it is elected, this node must neither egg on a rival nor,
+        // if only its archive or tree is stuck, win the lead back.
+        let _may_have_died = raft.shutdown().await;
+        sleep(two_syncs).await;
+    }
 }
 
 /// This node stays until the heir has won, because the heir may need its vote.

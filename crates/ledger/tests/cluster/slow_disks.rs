@@ -65,8 +65,23 @@ async fn the_lead_goes_to_a_follower_whose_disk_is_quick() {
     }
 }
 
+/// Followers that took longer than an election time-out to sync were no heirs, however long the
+/// leader had waited, so no batch was ever saved.
 #[tokio::test(start_paused = true)]
-async fn a_leader_hands_over_before_its_archive_stops_it() {
+async fn a_hung_disk_gives_way_to_slow_ones() {
+    for (voters, disk_time_ms) in [(3, 400), (3, 900), (5, 900), (3, 2500)] {
+        let mut cluster = Cluster::start(voters).await;
+        cluster.trade(3).await;
+        let (hung, disk_time) = (cluster.leader().await, Duration::from_millis(disk_time_ms));
+        cluster.nodes().for_each(|node| set_disk_time(&cluster, node, disk_time));
+        set_disk_time(&cluster, hung, FOR_EVER);
+        let leaders = trade_within(&mut cluster, 3, LONGEST_GAP + 9 * disk_time).await;
+        assert!(leaders.iter().all(|&leader| leader == leaders[0] && leader != hung));
+    }
+}
+
+/// Gives the leader, whose archive is stuck from now on.
+async fn with_a_stuck_archive() -> (Cluster, usize) {
     let mut cluster = Cluster::found(3);
     let mut archives = Vec::new();
     for node in cluster.nodes() {
@@ -77,6 +92,27 @@ async fn a_leader_hands_over_before_its_archive_stops_it() {
     cluster.trade(3).await;
     let stuck = cluster.leader().await;
     archives[stuck].store(true, Ordering::Relaxed);
+    (cluster, stuck)
+}
+
+/// Its log is the quickest, so it would win every election that it stood in.
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_stuck_archive_does_not_win_the_lead_back_from_slow_heirs() {
+    let (mut cluster, stuck) = with_a_stuck_archive().await;
+    cluster.trade(14).await;
+    for node in cluster.others(stuck) {
+        set_disk_time(&cluster, node, Duration::from_millis(400));
+    }
+    let leaders = trade_within(&mut cluster, 12, Duration::from_secs(5)).await;
+    assert!(
+        leaders[8..].iter().all(|&leader| leader == leaders[8] && leader != stuck),
+        "{leaders:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_before_its_archive_stops_it() {
+    let (mut cluster, stuck) = with_a_stuck_archive().await;
     let short_of_the_limit = cluster.machines[stuck].settings.max_unarchived as usize / 2;
     let leaders = trade_within(&mut cluster, short_of_the_limit, INTERVAL).await;
     assert_ne!(leaders.last(), Some(&stuck));
