@@ -95,6 +95,9 @@ four ways to a second header. The tests of the first three fail on 0.2.0, and th
 | Have each node remember whom it has taught | A relay learns from one node and shows another, or the same one after its next start. Showing nothing needs no memory. |
 | Check for a vouched majority once a term | A paused leader can keep its term while the others are rolled back into it. Verdicts are counted for every seal anyway. |
 
+Review later found the first way still open. A node at genesis was allowed to feed followers, and a stream that it had opened went on
+with what it then copied from the old disks. That exception is gone.
+
 Holding back verdicts made a new way to hang, found by reading. A client that shows its header only to the leader vouched for
 that node alone. So nodes pass on what witnesses have shown them since the asking node started.
 
@@ -105,6 +108,10 @@ The cost is the listening. From `up` on a ledger of one entry to its next saved 
 with this rule in a development build: five restarts each, on a shared 32-core machine at a load average of 80. The listening runs
 beside the election and the rebuilding of the tree. Followers that are behind get nothing from the ledger meanwhile. [What is left](../docs/guarantees.md#when-most-disks-are-old)
 cannot be told from an honest restart by anybody who can be reached.
+
+**What a waiting node says.** It was `ready`, so no health check saw a ledger that took no batch. It is now `joining`: a new state
+would be unreadable to 0.2.0. Its `leader` stays true, because the spool makes no call until it sees a leader, and may be the only
+witness. The monitor counts only a leader that is `ready`, so rules that are already installed fire.
 
 ## A replacement with `genesis.json`
 

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_protocol::{Slicing, Trust};
-use rootbook_wire::{Member, Role, State, Transport};
+use rootbook_wire::{Member, NodeStatus, Role, State, Transport};
 
 use crate::Cluster;
 
@@ -39,7 +39,10 @@ impl Probe {
     /// `awaited` are the nodes that ought to be running.
     pub async fn look(&self, awaited: &[String]) -> Readiness {
         let status = status(&self.transport).await;
-        let leader = status.nodes.iter().find(|node| node.leader && node.state == State::Ready);
+        let leader = status.nodes.iter().find(|node| node.leader);
+        if let Some(NodeStatus { name, state: State::Joining, detail: Some(why), .. }) = leader {
+            return Readiness::Waiting(format!("{name} leads but takes no batch yet: {why}"));
+        }
         let Some(batch) = leader.and_then(|leader| leader.batch) else {
             return Readiness::Waiting("no ledger node leads".to_owned());
         };

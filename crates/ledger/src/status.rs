@@ -52,7 +52,15 @@ pub fn status(node: &Node) -> Status {
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(view) => {
             (State::Joining, Some("replaying the log".into()))
         }
-        _ => (State::Ready, node.history.archive.trouble().or_else(|| node.witnesses.doubt())),
+        _ => (State::Ready, node.history.archive.trouble()),
+    };
+    // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
+    // until it sees a leader.
+    let leader = state == State::Ready && node.throne.reign().is_some();
+    let witnessed = node.witnesses.have_vouched();
+    let (state, detail) = match state {
+        State::Ready if !witnessed => (State::Joining, Some(node.witnesses.hindrance())),
+        _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);
     let newest = view.map(|view| view.newest.header).or(archived);
@@ -62,14 +70,14 @@ pub fn status(node: &Node) -> Status {
             root: newest.map(|header| header.post_root.to_hex()),
             id: newest.map(|header| header.id),
             time_ms: newest.map(|header| header.time_ms),
-            leader: state == State::Ready && node.throne.reign().is_some(),
+            leader,
             detail,
             ..NodeStatus::new(node.transport.name(), Role::Ledger, state)
         },
         term: log.term,
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
-        witnessed: node.witnesses.have_vouched(),
+        witnessed,
         relayed: node.witnesses.is_relayed(),
         sent_bytes: node.transport.vitals().sent_bytes(),
         timings: node.timings.batches(),

@@ -94,9 +94,11 @@ function troubles(survey, age) {
   const cosigned = survey.roots.findIndex((root) => root.is_cosigned);
   const waiting = survey.roots.slice(0, cosigned < 0 ? undefined : cosigned).at(-1);
   const isOverdue = waiting && survey.time_ms - waiting.time_ms > UNCOSIGNED_MS;
+  const leader = survey.nodes.find((node) => node.leader);
   return [
     ...among("bad", "halted"),
-    !survey.nodes.some((node) => node.leader) && ["bad", "No ledger node leads"],
+    !leader && ["bad", "No ledger node leads"],
+    leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
     isOverdue && ["bad", "The newest roots lack cosignatures"],
     ...among("slow", "down"),
     age > OLD_ROOT_MS && ["slow", `No new batch for ${duration(age)}`],

@@ -40,7 +40,7 @@ tests:
         alertname: RootbookNoLeader
         exp_alerts:
           - exp_labels: { severity: critical }
-            exp_annotations: { summary: "No ledger node leads, so no batch can be saved" }
+            exp_annotations: { summary: "No ledger node is ready and leads, so no batch can be saved" }
       - eval_time: 45s
         alertname: RootbookNoNewRoot
         exp_alerts:

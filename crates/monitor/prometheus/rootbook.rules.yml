@@ -27,7 +27,7 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations:
-          summary: "No ledger node leads, so no batch can be saved"
+          summary: "No ledger node is ready and leads, so no batch can be saved"
 
       - alert: RootbookRootNotCosigned
         expr: rootbook_cluster_uncosigned_age_seconds > 5

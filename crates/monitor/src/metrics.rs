@@ -14,7 +14,7 @@ pub fn encode(survey: &Survey) -> String {
     let (status, roots) = (&survey.status, &survey.roots);
     set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch as f64));
     set("cluster_root_age_seconds", "The age of that batch", survey.root_age_ms.map(seconds));
-    let leaders = status.nodes.iter().filter(|node| node.leader).count();
+    let leaders = status.nodes.iter().filter(|it| it.leader && it.state == State::Ready).count();
     set("cluster_leaders", "Ledger nodes that are ready and lead", Some(leaders as f64));
     let uncosigned = roots.iter().take_while(|root| !root.is_cosigned);
     let oldest_ms = uncosigned.last().map_or(survey.time_ms, |root| root.time_ms);
@@ -47,4 +47,26 @@ pub fn encode(survey: &Survey) -> String {
 
 fn seconds(ms: u64) -> f64 {
     ms as f64 / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_client::status::ClusterStatus;
+    use rootbook_wire::{NodeStatus, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_leader_that_waits_for_witnesses_counts_as_none() {
+        for (state, leaders) in [(State::Ready, 1.0), (State::Joining, 0.0)] {
+            let node =
+                NodeStatus { leader: true, ..NodeStatus::new("ledger-1", Role::Ledger, state) };
+            let status = ClusterStatus { batch: None, root: None, id: None, nodes: vec![node] };
+            let (root_age_ms, roots, latencies_ms) = Default::default();
+            let text = encode(&Survey { status, time_ms: 0, root_age_ms, roots, latencies_ms });
+            let gauge =
+                text.lines().find_map(|line| line.strip_prefix("rootbook_cluster_leaders "));
+            assert_eq!(gauge.unwrap().parse(), Ok(leaders));
+        }
+    }
 }

@@ -68,9 +68,14 @@ impl Witnesses {
         shown.values().filter(|(_, time)| time.elapsed() <= period).map(|(seen, _)| *seen).collect()
     }
 
+    /// Why a node that is not vouched for serves nobody.
+    pub fn hindrance(&self) -> String {
+        self.doubt()
+            .unwrap_or_else(|| "the node is comparing its history with its followers'".into())
+    }
+
     fn refusal(&self) -> Refusal {
-        let comparing = || "the node is comparing its history with its followers'".into();
-        Refusal::unavailable(self.doubt().unwrap_or_else(comparing))
+        Refusal::unavailable(self.hindrance())
     }
 }
 
@@ -102,11 +107,10 @@ pub async fn require_vouched(node: &Node) -> Result<(), Refusal> {
 }
 
 /// A follower that is empty or behind would learn an old disk's newest header, and then show it
-/// back as if it had known it all along.
+/// back as if it had known it all along. A node at genesis is no exception: a stream that it opened
+/// would go on with whatever it then copied from old disks.
 pub fn require_nothing_to_teach(node: &Node) -> Result<(), Refusal> {
-    let is_at_genesis = || node.history.archive.head().is_some_and(|head| head.batch() == 0);
-    let may_serve = node.witnesses.have_vouched() || is_at_genesis();
-    may_serve.then_some(()).ok_or_else(|| node.witnesses.refusal())
+    node.witnesses.have_vouched().then_some(()).ok_or_else(|| node.witnesses.refusal())
 }
 
 /// Halts the node if the ledger signed `seen` and has no such header. It fails if it cannot tell,

@@ -68,8 +68,11 @@ fn table(survey: &Survey, slicing: Slicing) -> String {
         _ => "no node tells of any batch".to_owned(),
     };
     let ready = status.nodes.iter().filter(|node| node.state == State::Ready).count();
-    let leader = status.nodes.iter().find(|node| node.leader);
-    let leader = leader.map_or("no leader".to_owned(), |leader| format!("{} leads", leader.name));
+    let leader = match status.nodes.iter().find(|node| node.leader) {
+        Some(NodeStatus { name, state: State::Ready, .. }) => format!("{name} leads"),
+        Some(NodeStatus { name, .. }) => format!("{name} leads but takes no batch yet"),
+        None => "no leader".to_owned(),
+    };
     let width = status.nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
     let columns = format!("{:width$}  {:13}  {:7}  {:>9}  ROOT", "NODE", "ROLE", "STATE", "BATCH");
     let mut lines = vec![

@@ -12,7 +12,10 @@ const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
 
 /// At batch 1, with each ledger node aware that a relay follows it.
 fn followed() -> Site {
-    let site = Site::running(SMALL);
+    follow(Site::running(SMALL))
+}
+
+fn follow(site: Site) -> Site {
     site.pay(1);
     site.wait_until_level();
     let is_aware = |name: &&str| site.shell.path(&format!("c/{name}/data/relayed")).exists();
@@ -31,7 +34,11 @@ fn rolled_back() -> Site {
 
 /// The same, and so are the disks of `followers`.
 fn rolled_back_with(followers: &[&str]) -> Site {
-    let (site, old) = (followed(), [&LEDGERS, followers].concat());
+    roll_back(followed(), followers)
+}
+
+fn roll_back(site: Site, followers: &[&str]) -> Site {
+    let old = [&LEDGERS, followers].concat();
     for name in &old {
         site.stop(name, Signal::TERM);
         site.copy(&format!("c/{name}/data"), name);
@@ -47,9 +54,19 @@ fn rolled_back_with(followers: &[&str]) -> Site {
     site
 }
 
+fn awaits_witnesses(text: &Value) -> bool {
+    text.as_str().is_some_and(|it| it.contains("or it hears from"))
+}
+
+/// Returns once they have a leader and their trees, and lack only a witness.
 fn start_at_batch_1(site: &Site, names: &[&str]) {
     names.iter().for_each(|name| site.start(name));
-    names.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    for name in names {
+        let waits = |node: &Value| {
+            node["name"] == *name && node["batch"] == 1 && awaits_witnesses(&node["detail"])
+        };
+        eventually("the node waits for a witness", || site.status().iter().any(waits));
+    }
 }
 
 #[track_caller]
@@ -71,6 +88,25 @@ fn an_emptied_relay_is_no_witness() {
     site.start("relay-1");
     start_at_batch_1(&site, &LEDGERS);
     site.shell.run("backup -c c backup").succeeds();
+    assert_signs_nothing(&site);
+}
+
+/// A node at genesis opened a stream to it, and went on feeding that as it copied the old disks.
+#[test]
+fn an_emptied_relay_learns_nothing_through_a_node_that_starts_at_genesis() {
+    let site = Site::running(SMALL);
+    site.stop("ledger-3", Signal::TERM);
+    site.copy("c/ledger-3/data", "genesis");
+    site.start("ledger-3");
+    let site = roll_back(follow(site), &[]);
+    site.rename("c/relay-1/data", "forgotten");
+    site.rename("c/ledger-3/data", "newer");
+    site.rename("genesis", "c/ledger-3/data");
+    ["ledger-3", "relay-1"].iter().for_each(|name| site.start(name));
+    site.shell.wait_for_node("ledger-3", "joining", Some(0));
+    // The relay calls meanwhile.
+    assert_signs_nothing(&site);
+    start_at_batch_1(&site, &["ledger-1", "ledger-2"]);
     assert_signs_nothing(&site);
 }
 
@@ -110,15 +146,32 @@ fn followers_that_are_behind_count_only_once_all_have_answered() {
 fn a_submit_that_gives_up_says_whom_the_ledger_awaits() {
     let site = rolled_back();
     start_at_batch_1(&site, &LEDGERS);
-    let awaits = |text: &Value| text.as_str().is_some_and(|it| it.contains("or it hears from"));
-    let waiting = || site.status().iter().filter(|node| awaits(&node["detail"])).count();
-    eventually("every ledger node waits", || waiting() == LEDGERS.len());
     // Any of the three may have been the last to refuse.
     for _ in 0..3 {
         let line = "submit -c c - --id 9 --timeout 1 --json";
         let unknown = site.shell.pipe("account,asset,change\n", line).json(2);
-        assert!(awaits(&unknown["reason"]), "{unknown}");
+        assert!(awaits_witnesses(&unknown["reason"]), "{unknown}");
     }
+}
+
+/// Such nodes were once `ready`, so no health check noticed. The spool, which is the only witness
+/// here, calls nobody until some node says that it leads.
+#[test]
+fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
+    let site = followed();
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    start_at_batch_1(&site, &LEDGERS);
+    for node in site.status().iter().filter(|node| node["role"] == "ledger") {
+        assert!(node["state"] == "joining", "{node}");
+    }
+    assert!(site.shell.run("status -c c").succeeds().contains("leads but takes no batch yet"));
+    site.shell.run("can-stop -c c ledger-1 --json").json(1);
+
+    site.shell
+        .pipe("account,asset,change\nkim,BTC,1\n", "spool add s - --id 2 --after 1")
+        .succeeds();
+    let _submitter = site.shell.start("spool follow -c c s");
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(2)));
 }
 
 /// With nobody left who could show a header, the ledger once waited for ever.
