@@ -86,7 +86,8 @@ No verdict changed, so a rolling upgrade agrees throughout. A checkpoint that la
 
 Logging the fence's wall time would survive a restart of every node, but a clock that steps ahead would then let an ended submit
 through. So one case stays: `outcome` was asked for that id, and every node that saw it restarts while the next submit waits.
-Asking a majority for every ticket would have cost each batch a round trip.
+Saving the machine's uptime with the fence would cover a restart of the processes but not of the machines, and would rest "rejected is final" on
+the uptime of a copied or resumed machine. A second try works, so it was left. Asking a majority for every ticket would have cost each batch a round trip.
 
 ## Whether the tests bite
 

@@ -149,9 +149,21 @@ In both, the signing key changed under load. No log had a panic or the secret. N
 while no server has room. Its longest gap spans amnesia, several other ledger faults and the kill of every node, and a ledger node took 3 to 7 s to restore its tree.
 But after each split healed there was also no working leader for 14 to 21 s, though a majority was up and met only brief cuts. The proxy is the suspect: it was one Python
 process with two threads a connection, and its own 10-second timer ran up to 5 s late around splits and amnesia. The record cannot tell that from a slow election.
-No rule bounds these gaps.
+No rule of the check bounds these gaps.
 
 `rootbook torture --seconds 90 --faults split`, with its own proxy, did not show it. In four runs of `b893ffd`, two of them with `slow-disk` too, the longest gaps in roots were
-0.7 to 1.1 s, and in four of 0.2.0, 0.8 to 1.3. One suspect in the product remains: the wait after split votes can reach eight of a node's slowest recent syncs.
+0.7 to 1.1 s, and in four of 0.2.0, 0.8 to 1.3.
+
+Each suspect was then tried alone, on the replicated log in simulated time, with 200 or 400 seeds:
+
+| Suspect | Until a commit |
+|---|---|
+| Disks that were slow, at 1 s a job | 5.0 s at worst, and only after six terms without a leader. Too little to be the cause. |
+| Disks that are still that slow, on five nodes | 10.6 s at the median, and 40.7 at worst. That was [a fault, and is fixed](slow-disks-and-sources.md#elections-on-slow-disks). |
+| A proxy that takes 0.7 s to connect, or makes round trips 0.2 s | 2.0 s and 3.5 s at worst. |
+| One that takes 3.1 s to connect, or makes round trips 0.4 s | None in 55 s, with any seed. A leader's lease is 320 ms. |
+
+So a stalled proxy or a slow shared disk would each explain the gaps, and the record does not say which it was. The log's tests now demand a
+commit within 1 s of the end of splits and slow disks, and the simulator a batch within 10 s.
 
 Nor does the run show that the race is gone, since no rule objects to an unanswered request during faults. The unit test in `party.rs` covers that.

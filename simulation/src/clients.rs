@@ -23,6 +23,11 @@ use crate::record::{Proved, Submit};
 
 /// Faults start, and batches are sent, for this long.
 pub const STORM: Duration = Duration::from_secs(8);
+/// By then the last fault has been undone.
+const CALM: Duration = STORM.saturating_add(Duration::from_secs(4));
+/// From then, a new batch must be saved within this. A partition here ruins connections without
+/// closing them, and each costs a time-out of two or three seconds.
+const HEALING: Duration = Duration::from_secs(10);
 /// After the storm, every node must be back at the head within this.
 const RECOVERY: Duration = Duration::from_secs(60);
 
@@ -191,12 +196,13 @@ impl Clients {
 
     /// Once the faults are over, everything must work again, and nothing be missing.
     async fn recover(&self, last_id: u64) -> Result<()> {
-        sleep((STORM + Duration::from_secs(4)).saturating_sub(now())).await;
+        sleep(CALM.saturating_sub(now())).await;
         let batch = Batch { kind: submit::Kind::Changes, rows: vec![(0, 1)] };
         let last = send(&self.submitter(u32::MAX.into()), last_id + 1, None, batch).await;
         let Outcome::Saved { batch: head, .. } = last.outcome else {
             bail!("the last batch: {last:?}")
         };
+        ensure!(now() <= CALM + HEALING, "a batch took until {:?} after the faults", now() - CALM);
         self.note(last);
         while let Err(lacking) = self.is_whole(head).await {
             tracing::warn!("not yet whole: {lacking:#}");
