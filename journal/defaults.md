@@ -57,10 +57,11 @@ We went through every setting for what its loss, or the loss of its last digits,
 | Refuse to start when a retention has gone | Safe, but it stops a node whose operator only deleted a line. |
 | **Note the retention beside the data, and let only a whole line lower it** | Chosen. Keeping too much is harmless, since deltas and pins give way to a full disk. |
 
-A cut before the node has ever run with the longer retention cannot be seen. It leaves what was in force.
+A cut before the node has ever run with the longer retention cannot be seen. It leaves what was in force. At first every
+missing line was upheld, so deleting `every_ms = 0` left pins off. Now only those that kept more than the default are.
 
 The roster's check had a gap too: a ledger node is listed before its witnesses, so a roster cut after it still had its
-name. The exchange is now kept last, and must be there.
+name. The exchange is now kept last, and must be there. Demanding that of auditors too broke `conform --live`.
 
 ### A CSV that was cut short
 

@@ -78,8 +78,10 @@ pub async fn membership(folder: Folder, transport: Transport) {
 
 /// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server
 /// counts, or witnesses that a ledger node must hear. The exchange is listed after all of those.
+/// An auditor counts neither, and `conform --live` gives it a roster with just one relay.
 pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
-    for name in [own_name, EXCHANGE] {
+    let is_auditor = roster.named(own_name).is_some_and(|own| own.role.is_auditor());
+    for name in [own_name].into_iter().chain((!is_auditor).then_some(EXCHANGE)) {
         let file = folder::ROSTER;
         ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
     }

@@ -2,7 +2,7 @@
 //!
 //! TOML has no closing mark, and operators add their settings at the end. So a cut file still
 //! parses, with a setting gone or short of digits. Most settings then cost only time. Those that
-//! say what is kept are noted in `data/`, and give way only to a whole line.
+//! say what is kept are noted in `data/`, and only a whole line makes them keep less.
 
 use rootbook_feed::ArchiveSettings;
 use rootbook_history::PinSettings;
@@ -13,17 +13,35 @@ use crate::folder::{self, Folder};
 
 const NOTE: &str = "retention.toml";
 
-/// Each setting's path under `[settings]`, and its default if a smaller number keeps less.
-fn guarded() -> [(&'static str, Option<u64>); 6] {
-    let archive = ArchiveSettings::default();
+/// Each setting's path under `[settings]`, and its default.
+fn guarded() -> [(&'static str, Guarded); 6] {
+    let (archive, pins) = (ArchiveSettings::default(), PinSettings::default());
+    let limit = |default: u64| Guarded::Limit(default as i64);
     [
-        ("archive.keep_ms", Some(archive.keep_ms)),
-        ("archive.keep_bytes", Some(archive.keep_bytes)),
-        ("feed.archive.keep_ms", Some(archive.keep_ms)),
-        ("feed.archive.keep_bytes", Some(archive.keep_bytes)),
-        ("pins.keep_ms", Some(PinSettings::default().keep_ms)),
-        ("pins.every_ms", None),
+        ("archive.keep_ms", limit(archive.keep_ms)),
+        ("archive.keep_bytes", limit(archive.keep_bytes)),
+        ("feed.archive.keep_ms", limit(archive.keep_ms)),
+        ("feed.archive.keep_bytes", limit(archive.keep_bytes)),
+        ("pins.keep_ms", limit(pins.keep_ms)),
+        ("pins.every_ms", Guarded::Period(pins.every_ms as i64)),
     ]
+}
+
+#[derive(Clone, Copy)]
+enum Guarded {
+    /// A larger one keeps more.
+    Limit(i64),
+    /// A shorter one keeps more, but 0 keeps nothing.
+    Period(i64),
+}
+
+impl Guarded {
+    fn keeps_more_than_default(self, value: i64) -> bool {
+        match self {
+            Self::Limit(default) => value > default,
+            Self::Period(default) => (1..default).contains(&value),
+        }
+    }
 }
 
 /// The guarded settings that a node runs with.
@@ -44,17 +62,21 @@ impl Retention {
         // A number that one more digit would change stands at the very end.
         let longer = format!("{text}0").parse::<Table>().ok();
         let (mut in_force, mut upheld) = (Table::new(), Vec::new());
-        for (path, default) in guarded() {
-            let (stated, earlier) = (get(settings, path).cloned(), noted.get(path).cloned());
+        for (path, guarded) in guarded() {
+            let stated = get(settings, path).cloned();
+            let earlier = noted.get(path).and_then(Value::as_integer);
             let is_unfinished = |stated: &Value| {
                 let longer = longer.as_ref().and_then(|all| get(all, &format!("settings.{path}")));
                 longer.is_some_and(|longer| longer != stated)
             };
-            let value = match (&stated, default) {
-                (None, _) => earlier,
-                (Some(stated @ Value::Integer(number)), Some(default)) if is_unfinished(stated) => {
-                    let before = earlier.and_then(|value| value.as_integer());
-                    Some(before.unwrap_or(default as i64).max(*number).into())
+            let value = match (&stated, guarded) {
+                (None, _) => {
+                    earlier.filter(|it| guarded.keeps_more_than_default(*it)).map(Value::from)
+                }
+                (Some(stated @ Value::Integer(number)), Guarded::Limit(default))
+                    if is_unfinished(stated) =>
+                {
+                    Some(earlier.unwrap_or(default).max(*number).into())
                 }
                 _ => stated.clone(),
             };

@@ -162,11 +162,11 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
     const YEARS: i64 = 220_752_000_000;
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 0");
     let nodes = [
-        ("ledger-1", "feed.archive", "keep_bytes"),
-        ("relay-1", "archive", "keep_bytes"),
-        ("prover-1", "pins", "every_ms"),
+        ("ledger-1", "feed.archive", "keep_bytes", 9_000_000_000_000),
+        ("relay-1", "archive", "keep_bytes", 9_000_000_000_000),
+        ("prover-1", "pins", "every_ms", 3_600_000),
     ];
-    for (node, section, other) in nodes {
+    for (node, section, other, more) in nodes {
         let (file, folder) = (format!("c/{node}/node.toml"), shell.path(&format!("c/{node}")));
         let in_force = |text: &str, key: &str| {
             shell.write(&file, text);
@@ -184,8 +184,8 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
             assert_eq!(running.stop(Signal::TERM), Some(0));
         };
         let plain = shell.read(&file);
-        let start = format!("{plain}\n[settings.{section}]\n{other} = 9000000000000\nkeep_ms = ");
-        let default = in_force(&plain, "keep_ms");
+        let start = format!("{plain}\n[settings.{section}]\n{other} = {more}\nkeep_ms = ");
+        let (default, other_default) = (in_force(&plain, "keep_ms"), in_force(&plain, other));
         assert_eq!(in_force(&format!("{start}2207"), "keep_ms"), default);
         // As some editors save it.
         let whole = format!("{start}{YEARS}");
@@ -197,13 +197,21 @@ fn a_node_toml_that_is_cut_anywhere_keeps_no_less_history() {
             let kept = in_force(&whole[..length], "keep_ms");
             assert!(kept.is_none_or(|kept| kept == YEARS), "{}", &whole[..length]);
         }
-        assert_eq!(in_force(&plain, other), Some(9_000_000_000_000));
+        assert_eq!(in_force(&plain, other), Some(more));
         run_once();
         assert_eq!(in_force(&plain, "keep_ms"), Some(YEARS));
 
         assert_eq!(in_force(&format!("{start}2207\n"), "keep_ms"), Some(2207));
         run_once();
         assert_eq!(in_force(&format!("{start}2207"), "keep_ms"), Some(2207));
+
+        // Deleting a line that kept less brings the default back.
+        assert_eq!(in_force(&plain, "keep_ms"), default);
+        for noted in ["0", "\"damaged\""] {
+            let note = format!("\"{section}.{other}\" = {noted}");
+            shell.write(&format!("c/{node}/data/retention.toml"), note);
+            assert_eq!(in_force(&plain, other), other_default);
+        }
     }
 }
 
@@ -215,4 +223,14 @@ fn moving_a_node_does_not_make_a_cut_retention_look_whole() {
     shell.write(file, shell.read(file) + "[settings.archive]\nkeep_ms = 2207");
     shell.run(&format!("move -c c relay-1 --to 127.0.0.1:{}", own_ports())).succeeds();
     assert_eq!(shell.run(settings).succeeds(), before);
+}
+
+/// As `conform --live` writes it.
+#[test]
+fn an_auditor_needs_no_exchange_in_its_roster() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 1");
+    let whole = shell.read("c/auditor-1/roster.toml");
+    shell.write("c/auditor-1/roster.toml", whole.rsplit_once("[[members]]").unwrap().0);
+    let _up = shell.up();
+    shell.wait_for_node("auditor-1", "ready", Some(0));
 }
