@@ -97,6 +97,7 @@ impl Drain {
             exchange,
             tell: &mut tell,
             genesis: Genesis::Unknown,
+            highest_id: 0,
             ignored: BTreeSet::new(),
             may_be_flagged: true,
         };
@@ -147,6 +148,7 @@ struct Sent {
     name: Name,
     stamp: Stamp,
     file: BatchFile,
+    has_new_id: bool,
     outcome: BoxFuture<'static, Outcome>,
 }
 
@@ -156,20 +158,25 @@ struct Run<'a> {
     tell: &'a mut (dyn FnMut(Event) + Send),
     max_rows: u32,
     genesis: Genesis,
+    /// The highest that the ledger was found to have, or has been sent since.
+    highest_id: u64,
     ignored: BTreeSet<String>,
     may_be_flagged: bool,
 }
 
 impl Run<'_> {
     /// Each batch names the one before it, so if one fails, the ledger rejects all that are behind.
+    /// That does not hold behind an id that is saved already with other rows. So batches go alone
+    /// until one with a new id has been saved, and again after each pause.
     async fn pipeline(&mut self) -> Result<Break> {
         let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
+        let mut depth = 1;
         loop {
             if waiting.is_empty() {
                 waiting = self.list()?;
                 waiting.retain(|name| sent.back().is_none_or(|last| name.id > last.name.id));
             }
-            while sent.len() < PIPELINE_DEPTH
+            while sent.len() < depth
                 && let Some(name) = waiting.first().cloned()
                 && sent.back().is_none_or(|last| last.name.id == name.after)
             {
@@ -196,6 +203,7 @@ impl Run<'_> {
                 if self.drain.until == Until::Empty && self.list()?.is_empty() {
                     return Ok(Break::Empty);
                 }
+                depth = 1;
                 sleep(POLL).await;
                 continue;
             };
@@ -203,10 +211,11 @@ impl Run<'_> {
                 true => timeout(POLL, &mut oldest.outcome).await.ok(),
                 false => Some((&mut oldest.outcome).await),
             };
-            if let Some(outcome) = outcome
-                && let Some(end) =
-                    self.settle(sent.pop_front().expect("the oldest"), outcome).await?
-            {
+            let Some(outcome) = outcome else { continue };
+            if oldest.has_new_id {
+                depth = PIPELINE_DEPTH;
+            }
+            if let Some(end) = self.settle(sent.pop_front().expect("the oldest"), outcome).await? {
                 return Ok(end);
             }
         }
@@ -230,7 +239,10 @@ impl Run<'_> {
         });
         Ok(read.await?.map(|file| {
             let batch = Batch { id: name.id, after: Some(name.after), rows: file.rows.clone() };
-            Sent { name: name.clone(), stamp, file, outcome: self.exchange.submit(batch).boxed() }
+            let has_new_id = name.id > self.highest_id;
+            self.highest_id = self.highest_id.max(name.id);
+            let outcome = self.exchange.submit(batch).boxed();
+            Sent { name: name.clone(), stamp, file, has_new_id, outcome }
         }))
     }
 
@@ -282,7 +294,7 @@ impl Run<'_> {
             let leaders = nodes.iter().filter(|node| node.leader);
             match leaders.filter_map(|leader| leader.batch.zip(leader.id)).max() {
                 Some((0, id)) => self.genesis = Genesis::IsNewest { id },
-                Some(_) => self.genesis = Genesis::Passed,
+                Some((_, id)) => (self.genesis, self.highest_id) = (Genesis::Passed, id),
                 None if since.elapsed() < PATIENCE => sleep(STOPPED_POLL).await,
                 None => {
                     self.note_outage("no ledger node leads");

@@ -168,6 +168,30 @@ fn no_file_is_passed_over_unless_the_ledger_has_its_very_rows() {
     assert_eq!(shell.run("prove -c c kim ETH --batch 4").json(0)["balance"], "4");
 }
 
+/// To the ledger, batch 3 follows a saved id. It was once saved while batch 1 stopped the spool.
+#[test]
+fn nothing_is_saved_behind_a_file_that_differs_from_its_saved_batch() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1"));
+    let _up = shell.up();
+    (1..=2).for_each(|id| drop(shell.submit(id, "kim,ETH,1").json(0)));
+    add(&shell, 1, 0, "kim,ETH,7");
+    (2..=3).for_each(|id| drop(add(&shell, id, id - 1, "kim,ETH,1")));
+    // The ledger has time for the others while this one is read.
+    add(&shell, 4, 3, &"kim,ETH,1\n".repeat(100_000));
+    let stops_at = |file: &str| {
+        let stopped = shell.run("spool drain -c c s --json").json(1)["stopped"].to_string();
+        assert!(stopped.contains(&format!("{file}: this id is already saved")), "{stopped}");
+        assert_eq!(shell.run("outcome -c c --id 3 --json").json(1)["outcome"], "rejected");
+    };
+    stops_at("1.csv");
+
+    // Nor does a file that matches its saved batch vouch for the next.
+    for (id, rows) in [(1, "kim,ETH,1"), (2, "kim,ETH,7")] {
+        shell.pipe(&changes(rows), &format!("spool add s - --id {id} --replace")).succeeds();
+    }
+    stops_at("2.csv");
+}
+
 /// The submitter once read `1.250` by its own flag, and so saved a thousandth of what was checked.
 #[test]
 fn a_batch_is_submitted_with_the_decimal_mark_that_it_was_added_with() {
