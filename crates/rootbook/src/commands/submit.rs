@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use clap::Args;
 use rootbook_books::{BatchFile, read_batch};
 use rootbook_client::submit::{Batch, Outcome, Reason, SubmitterSettings};
@@ -29,13 +29,14 @@ pub struct Ask {
 }
 
 impl Ask {
-    pub async fn run(self, output: Output) -> Result<ExitCode> {
-        // Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
-        let verdict = match self.exchange() {
-            Ok(exchange) => Verdict::of(exchange.outcome(self.id).await, Reason::to_string),
-            Err(error) => Verdict::Unknown(format!("{error:#}")),
-        };
-        Ok(verdict.print(self.id, output))
+    pub async fn run(&self, output: Output) -> Result<ExitCode> {
+        let outcome = self.exchange()?.outcome(self.id).await;
+        Ok(Verdict::of(outcome, Reason::to_string).print(self.id, output))
+    }
+
+    /// Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
+    pub fn failed(&self, error: Error, output: Output) -> Result<ExitCode> {
+        Ok(Verdict::Unknown(format!("{error:#}")).print(self.id, output))
     }
 
     fn exchange(&self) -> Result<Exchange> {

@@ -105,7 +105,9 @@ impl Exchange {
     fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Submit(submit) => on_this_thread(submit.run(output)),
-            Self::Outcome(ask) => on_this_thread(ask.run(output)),
+            Self::Outcome(ask) => {
+                on_this_thread(ask.run(output)).or_else(|error| ask.failed(error, output))
+            }
             Self::Spool(spool) => on_this_thread(spool.run(output)),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),

@@ -228,3 +228,11 @@ fn with_json_a_node_logs_objects() {
     assert_eq!((&first["level"], &first["fields"]["name"]), (&json!("INFO"), &json!("ledger-1")));
     assert!(first["timestamp"].is_string() && first["target"].is_string(), "{first}");
 }
+
+/// It once exited with 1, which says "rejected" of a batch that may be saved.
+#[test]
+fn outcome_says_unknown_when_it_cannot_even_start() {
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let asking = shell.start_with_file_limit(5, "outcome -c c --id 0");
+    assert_eq!(asking.wait(), Some(2));
+}

@@ -204,8 +204,12 @@ impl Running {
     }
 
     /// Returns the exit code.
-    pub fn stop(mut self, signal: Signal) -> Option<i32> {
+    pub fn stop(self, signal: Signal) -> Option<i32> {
         self.signal(signal);
+        self.wait()
+    }
+
+    pub fn wait(mut self) -> Option<i32> {
         eventually("the process ends", || !self.is_running());
         self.child.wait().unwrap().code()
     }
