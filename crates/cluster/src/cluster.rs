@@ -116,9 +116,13 @@ impl Cluster {
         Ok(Submitter::new(self.transport()?, SubmitterSettings::default()))
     }
 
-    /// The newest header that a command was answered with, if there is one that can be read.
+    /// The newest header that a command was answered with, if there is one that can be read. One
+    /// that another ledger left, such as a trial, does not count.
     pub fn seen(&self) -> Option<SignedHeader> {
-        self.read_seen().ok().flatten()
+        let is_foreign = |seen: &SignedHeader| {
+            self.trust().is_ok_and(|trust| trust.ledger != seen.header.ledger)
+        };
+        self.read_seen().ok()?.filter(|seen| !is_foreign(seen))
     }
 
     /// Like [`Self::seen`], but a file that is there must be whole.
@@ -129,7 +133,10 @@ impl Cluster {
 
     /// Keeps `signed` for [`Self::seen`], unless that is as new.
     pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
-        if self.seen().is_some_and(|kept| kept.header.batch >= signed.header.batch) {
+        if let Ok(Some(SignedHeader { header: kept, .. })) = self.read_seen()
+            && kept.ledger == signed.header.ledger
+            && kept.batch >= signed.header.batch
+        {
             return Ok(());
         }
         self.folder(EXCHANGE).write(SEEN, format!("{signed}\n"), Readers::Owner)
@@ -160,12 +167,15 @@ impl Cluster {
         Ok(Credential::issue(ledger, &self.secret()?, account, &key))
     }
 
-    /// The newest signing key that users trust.
+    /// The newest signing key whose certificates users trust.
     pub fn certifying_key(&self) -> Result<SigningKey> {
         let (trust, keys) = (self.trust()?, self.folder(EXCHANGE).signing_keys()?);
-        let is_trusted =
-            |key: &SigningKey| trust.ledger_keys.iter().any(|known| known.key == key.public());
-        keys.into_iter().rfind(is_trusted).context("trust.json lists none of the signing keys")
+        let is_trusted = |key: &SigningKey| {
+            trust.ledger_keys.iter().any(|known| known.key == key.public() && known.certifies)
+        };
+        keys.into_iter().rfind(is_trusted).context(
+            "trust.json lets none of the signing keys in exchange/ certify: copy the newest there",
+        )
     }
 
     /// The members that have a folder here.

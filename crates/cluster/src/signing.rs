@@ -1,6 +1,6 @@
 //! Changing the ledger's signing key, in three steps that are each safe to repeat.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
 use rootbook_wire::Role;
 
@@ -16,7 +16,7 @@ impl Cluster {
     pub fn add_signing_key(&self) -> Result<(PublicKey, String)> {
         let _alone = self.lock()?;
         let (exchange, trust) = (self.folder(EXCHANGE), self.trust()?);
-        let (number, newest) = exchange.newest_signing_key()?;
+        let (number, newest) = self.newest_signing_key()?;
         let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
         let (number, key) = if is_listed {
             (number + 1, SigningKey::from_seed(random()))
@@ -36,7 +36,7 @@ impl Cluster {
     /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
     /// Returns that key, and whether it is new: the trust file still has another in force.
     pub async fn use_signing_key(&self) -> Result<(PublicKey, bool)> {
-        let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
+        let key = self.newest_signing_key()?.1.public();
         let trust = self.trust()?;
         let is_new =
             trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
@@ -48,7 +48,7 @@ impl Cluster {
     /// keys before it. Returns the batch of the handover. If any of them `was_stolen`, their
     /// certificates go too.
     pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<u64> {
-        let key = self.folder(EXCHANGE).newest_signing_key()?.1.public();
+        let key = self.newest_signing_key()?.1.public();
         let mut handovers = None;
         let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
         for node in self.transport()?.peers(Role::Ledger) {
@@ -78,5 +78,23 @@ impl Cluster {
         trust.ledger_keys.push(LedgerKey::new(key));
         self.publish(&self.roster()?, &trust)?;
         Ok(last)
+    }
+
+    /// From an outdated `exchange/`, `add` would write over the key in force, and `retire` would
+    /// end it in favour of a retired one.
+    fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
+        let (number, key) = self.folder(EXCHANGE).newest_signing_key()?;
+        let is_ended = |known: &LedgerKey| known.key == key.public() && known.last_batch.is_some();
+        let is_retired = self.trust()?.ledger_keys.iter().any(is_ended);
+        let is_overtaken = self.roster()?.with_role(Role::Ledger).any(|node| {
+            let numbers = self.folder(&node.name).signing_key_numbers();
+            numbers.is_ok_and(|numbers| numbers.last() > Some(&number))
+        });
+        ensure!(
+            !is_retired && !is_overtaken,
+            "exchange/ has no signing key after number {number}, but the ledger has: copy the \
+             newest there from a ledger node"
+        );
+        Ok((number, key))
     }
 }

@@ -9,6 +9,21 @@ use crate::shell::Shell;
 
 const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
 
+/// A trial's header once stayed until the new ledger had passed its batch, and protected nothing.
+#[test]
+fn a_header_that_another_ledger_left_in_the_folder_is_replaced() {
+    let [trial, live] = [2, 1].map(|batches| {
+        let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+        let up = shell.up();
+        (1..=batches).for_each(|id| drop(shell.submit(id, "1001,BTC,1").json(0)));
+        (up, shell)
+    });
+    let own = live.1.read("c/exchange/seen");
+    live.1.write("c/exchange/seen", trial.1.read("c/exchange/seen"));
+    live.1.submit(1, "1001,BTC,1").json(0);
+    assert_eq!(live.1.read("c/exchange/seen"), own);
+}
+
 /// Each `submit` is a new process, and once had no header to show.
 #[test]
 fn the_command_is_a_witness_when_no_follower_is_running() {

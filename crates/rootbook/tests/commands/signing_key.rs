@@ -88,3 +88,29 @@ fn followers_and_receipts_cross_a_change_of_key() {
     shell.run("prove -c c kim ETH").succeeds();
     assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
 }
+
+/// As after `exchange/` is put back from a backup, or on a machine that missed the new key's file.
+#[test]
+fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_the_new() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let old_trust = shell.read("c/trust.json");
+    shell.run("signing-key add -c c").succeeds();
+    let _up = shell.up();
+    shell.run("signing-key use -c c").succeeds();
+    shell.submit(1, "kim,BTC,1").json(0);
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    let steps_are_refused = || {
+        for step in ["add", "use", "retire"] {
+            shell.run(&format!("signing-key {step} -c c")).fails_with("copy the newest");
+        }
+    };
+    fs::remove_file(shell.path("c/exchange/signing-key-2.pem")).unwrap();
+    shell.run("key -c c kim").fails_with("copy the newest");
+
+    // The trust file alone shows it, and so does a ledger node's folder.
+    fs::rename(shell.path("c/ledger-1/signing-key-2.pem"), shell.path("key")).unwrap();
+    steps_are_refused();
+    fs::rename(shell.path("key"), shell.path("c/ledger-1/signing-key-2.pem")).unwrap();
+    shell.write("c/trust.json", old_trust);
+    steps_are_refused();
+}
