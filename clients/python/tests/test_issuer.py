@@ -62,3 +62,12 @@ def test_a_link_is_plain_http_only_on_loopback(tmp_path: Path) -> None:
             Issuer(folder, url).link("1001")
     for url in ("https://proofs.example", "http://localhost", "http://127.0.0.1:7", "http://[::1]"):
         assert Issuer(folder, url).link("1001").startswith(f"{url}/#account=1001&")
+
+
+def test_the_folders_files_may_have_a_byte_order_mark_and_crlf(tmp_path: Path) -> None:
+    folder = init(tmp_path)
+    expected = Issuer(folder).link("1001")
+    for path in [folder / "trust.json", *(folder / "exchange").iterdir()]:
+        path.write_text(path.read_text(), "utf-8-sig", newline="\r\n")
+    assert Issuer(folder).link("1001") == expected == rootbook("link", "-c", folder, "1001")
+    Exchange(folder).close()

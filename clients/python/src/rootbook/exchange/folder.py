@@ -27,6 +27,10 @@ class Folder:
     def __init__(self, cluster: str | os.PathLike[str]) -> None:
         self.path = Path(cluster).absolute() / "exchange"
 
+    def read(self, name: str) -> str:
+        """Without the byte-order mark that some editors add."""
+        return (self.path / name).read_text("utf-8-sig")
+
     def ledger_nodes(self) -> list[Node]:
         members = self._members("ledger")
         require(members, f"{self.path / 'roster.toml'} lists no ledger node")
@@ -48,7 +52,7 @@ class Folder:
 
     def seen(self) -> SignedHeader | None:
         try:
-            return decode(SignedHeader.read, hex_bytes((self.path / "seen").read_text().strip()))
+            return decode(SignedHeader.read, hex_bytes(self.read("seen").strip()))
         except FileNotFoundError:
             return None
         except (OSError, ValueError, Refused) as error:
@@ -75,7 +79,7 @@ class Folder:
     def _members(self, role: str) -> list[dict[str, object]]:
         path = self.path / "roster.toml"
         try:
-            members = array(tomllib.loads(path.read_text("utf-8")).get("members", []))
+            members = array(tomllib.loads(self.read(path.name)).get("members", []))
         except (ValueError, Refused) as error:
             raise Refused(f"{path} is not a roster: {error}") from error
         return [one for one in members if isinstance(one, dict) and one.get("role") == role]

@@ -45,11 +45,10 @@ class Issuer:
             self._url is None or _URL.fullmatch(self._url),
             "give an address such as https://proofs.example, with no # or ?",
         )
-        secret_path = self._folder.path / "secret"
         try:
-            self._secret = hex_bytes(secret_path.read_text("ascii", "replace").strip(), 32)
-        except Refused:
-            raise Refused(f"{secret_path} is not 64 hex digits") from None
+            self._secret = hex_bytes(self._folder.read("secret").strip(), 32)
+        except (Refused, UnicodeDecodeError):
+            raise Refused(f"{self._folder.path / 'secret'} is not 64 hex digits") from None
         self._certifier = self._load_certifier()
 
     def key(self, account: str) -> str:
