@@ -71,7 +71,7 @@ simulated time, over 400 seeds, half on three voters and half on five:
 
 | | Before: median, worst | After |
 |---|---|---|
-| The leader dies, and every disk job takes 1 s: five voters | 10.6, 40.7 | 4.6, under 12.5 |
+| The leader dies, and every disk job takes 1 s: five voters | 10.6, 40.7 | 4.6, 10.6 |
 | The same on three, worst only | 7.5 | 12.5 |
 | Such disks recover in the seventh term that is cut short | 0.01, 5.0 | 0.01, 0.6 |
 | Random splits and slow disks end | 0.2, 1.0 | 0.2, 0.6 |
