@@ -53,6 +53,8 @@ pub enum Fault {
 pub enum Unfounded {
     #[error(transparent)]
     Untrusted(#[from] TrustError),
+    #[error("a certificate is not signed by a trusted ledger key")]
+    Uncertified,
     #[error("its parts do not belong together")]
     Unrelated,
     #[error("the accuser's earlier state is not the one that the ledger signed")]
@@ -101,7 +103,7 @@ impl Evidence {
             Self::TwoKeys(certificates) => {
                 let [first, second] = &**certificates;
                 if !first.is_signed(keyring) || !second.is_signed(keyring) {
-                    return Err(Unfounded::Unrelated);
+                    return Err(Unfounded::Uncertified);
                 }
                 shows(first.account == second.account && first.proof_key != second.proof_key)?;
                 Ok(Finding { batch: None, fault: Fault::TwoKeys })

@@ -172,6 +172,12 @@ fn explain_says_who_is_wrong() {
             wrong
         );
     }
+    // As after a change of key: this may be true evidence, so it is not held against the accuser.
+    let newer = SigningKey::from_seed([7; 32]);
+    let unknown = Credential::issue(trust.ledger, &Secret([2; 32]), "kim".parse().unwrap(), &newer);
+    let evidence = Evidence::TwoKeys(Box::new([certificate(1), unknown.certificate]));
+    shell.write("newer", evidence.encode());
+    shell.run("explain newer --trust c/trust.json").fails_with("give --handovers");
     // A trust file that lies beside the evidence may have come with it.
     assert_eq!(shell.run("explain c/auditor-1/data/evidence").code, Some(64));
     shell.run("explain books.csv --trust c/trust.json").fails_with("not evidence");

@@ -40,7 +40,7 @@ impl Explain {
         let Finding { batch, fault } = match evidence.check(&self.keyring()?) {
             Ok(finding) => finding,
             // A key that we do not know says nothing for or against anyone.
-            Err(Unfounded::Untrusted(error)) => {
+            Err(error @ (Unfounded::Untrusted(_) | Unfounded::Uncertified)) => {
                 let trust = self.trust.display();
                 let hint =
                     format!("cannot judge by {trust} (after a change of key, give --handovers)");
