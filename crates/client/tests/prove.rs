@@ -47,10 +47,18 @@ struct Mock {
     ledger_key: u8,
     /// It hears from one more auditor each time that it is asked, up to this many.
     cosigners: usize,
+    /// Instead, all of them come a moment after each question, so only a caller that waits gets any.
+    is_early: bool,
 }
 
-const HONEST: Mock =
-    Mock { refusal: None, stale: false, claimed: Amount::ONE, ledger_key: 0, cosigners: 3 };
+const HONEST: Mock = Mock {
+    refusal: None,
+    stale: false,
+    claimed: Amount::ONE,
+    ledger_key: 0,
+    cosigners: 3,
+    is_early: false,
+};
 
 impl Mock {
     async fn start(self) -> ProofServer {
@@ -75,6 +83,12 @@ impl Mock {
         let tag = SECRET.tag(&account(), &asset);
         let leaf = Leaf { path: tag.path(), value_hash: value_hash(&tag, Amount::ONE, &asset) };
         let root = Subtree::of(&[leaf], 0).root();
+        if self.is_early
+            && let Some(wait_ms) = query::<u64>(request.uri(), "wait_ms")?
+        {
+            let heard = if wait_ms > 0 { self.cosigners } else { 0 };
+            return Ok(self.attested(root, heard as u8).encode());
+        }
         if query::<usize>(request.uri(), "cosigners")?.is_some() {
             let heard = (heard.fetch_add(1, Ordering::Relaxed) + 1).min(self.cosigners);
             return Ok(self.attested(root, heard as u8).encode());
@@ -148,6 +162,17 @@ async fn it_passes_over_servers_that_refuse_lie_or_are_stale() {
     ];
     let Proven { receipt, .. } = prove(client(&mocks).await, "BTC", None).await.unwrap();
     assert_eq!((receipt.balance, receipt.stale), (Some(Amount::ONE), false));
+}
+
+#[tokio::test]
+async fn a_silent_server_does_not_use_up_the_wait_for_cosignatures() {
+    let patience = Duration::from_secs(3);
+    let never_accepts = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", never_accepts.local_addr().unwrap());
+    let silent = ProofServer::new(Arc::new(Tcp), &url, None).unwrap().with_timeout(patience);
+    let servers = vec![silent, Mock { is_early: true, ..HONEST }.start().await];
+    let client = ProofClient::new(servers, trust()).with_patience(patience);
+    assert_eq!(prove(client, "BTC", None).await.unwrap().statement.cosigners, 3);
 }
 
 #[tokio::test]

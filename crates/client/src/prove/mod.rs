@@ -121,27 +121,36 @@ impl ProofClient {
         let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };
         request.validate().map_err(|_| ProveError::AssetCount { asked: assets.len() })?;
         let deadline = Instant::now() + self.patience;
-        let question = Question { credential, assets, request, deadline };
+        let mut question = Question { credential, assets, request, deadline };
         // An answer is kept while it lacks only cosignatures. Asking afresh each turn would chase
         // a root that is always newer than slow auditors.
         let mut answers = vec![None; self.servers.len()];
         let mut stale: Option<ProvenJointly> = None;
+        let mut is_first_round = true;
         loop {
             let mut failures = Vec::new();
             for (server, answer) in self.servers.iter().zip(&mut answers) {
+                let asked = Instant::now();
                 match self.ask(server, &question, answer).await {
                     Ok(proven) if !proven.receipt.stale => return Ok(proven),
                     Ok(proven) => {
                         stale =
                             stale.into_iter().chain([proven]).max_by_key(|one| one.receipt.batch);
                     }
-                    Err(failure) => failures.push(failure),
+                    Err(failure) => {
+                        // Or silent servers would leave the next no time to get its cosignatures.
+                        if is_first_round && matches!(failure, ProveError::Fetch { .. }) {
+                            question.deadline += asked.elapsed();
+                        }
+                        failures.push(failure);
+                    }
                 }
             }
+            is_first_round = false;
             let fresh_is_due = answers.iter().flatten().any(|answer| !answer.stale);
             let is_worth_waiting =
                 fresh_is_due || (stale.is_none() && failures.iter().any(ProveError::may_pass));
-            if !is_worth_waiting || Instant::now() >= deadline {
+            if !is_worth_waiting || Instant::now() >= question.deadline {
                 let failure = failures.into_iter().max_by_key(ProveError::weight);
                 return stale.ok_or(failure.unwrap_or(ProveError::NoServers));
             }
