@@ -179,6 +179,7 @@ test("a link with no assets asks for them, and a second link in the same tab rep
 
   await visit.open(cluster.link("whale", ...MANY_ASSETS));
   await visit.page.getByText("988 more assets").waitFor();
+  assert.equal(await visit.page.getByLabel("Assets of this account").inputValue(), MANY_ASSETS.join(", "));
   assert.deepEqual(
     await visit.balances(),
     MANY.map((row) => row.slice(1)),

@@ -27,8 +27,9 @@ function show(view: HTMLElement, { subject, trustFile }: State): void {
 }
 
 function openLink(address: string): void {
-  assets.value = "";
   checker.openLink(address);
+  // Only now, since that call still shows the last link's assets.
+  assets.value = "";
 }
 
 /** The key leaves the address bar and the tab's history before anything else happens. */
