@@ -104,6 +104,35 @@ tests:
           - exp_labels: { severity: critical, job: rootbook-cluster }
             exp_annotations: { summary: "The monitor does not answer, so no other alert can fire" }
 
+  - name: a node that answers is still told of if it is cut off, behind or never ready
+    interval: 30s
+    input_series:
+      - { series: 'rootbook_member_state{node="ledger-1",role="ledger",state="stale"}', values: 1x40 }
+      - { series: 'rootbook_member_batches_behind{node="ledger-1",role="ledger"}', values: 0+60x40 }
+      - { series: 'rootbook_member_state{node="ledger-2",role="ledger",state="stale"}', values: 0 0 0 0 1 0x35 }
+      - { series: 'rootbook_member_batches_behind{node="ledger-2",role="ledger"}', values: 1x40 }
+      - { series: 'rootbook_member_state{node="relay-1",role="relay",state="stale"}', values: 1x40 }
+      - { series: 'rootbook_member_batches_behind{node="relay-2",role="relay"}', values: 9x40 }
+      - { series: 'rootbook_member_state{node="relay-3",role="relay",state="halted"}', values: 1x40 }
+      - { series: 'rootbook_member_batches_behind{node="relay-3",role="relay"}', values: 9x40 }
+      - { series: 'rootbook_member_state{node="prover-1",role="prover",state="joining"}', values: 1x40 }
+      - { series: 'rootbook_member_state{node="auditor-1",role="auditor",state="joining"}', values: 0x12 1x27 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: RootbookNodeLagging
+        exp_alerts:
+          - exp_labels: { severity: warning, node: ledger-1, role: ledger }
+            exp_annotations: { summary: ledger-1 is behind the ledger or out of touch with it }
+          - exp_labels: { severity: warning, node: relay-1, role: relay }
+            exp_annotations: { summary: relay-1 is behind the ledger or out of touch with it }
+          - exp_labels: { severity: warning, node: relay-2, role: relay }
+            exp_annotations: { summary: relay-2 is behind the ledger or out of touch with it }
+      - eval_time: 16m
+        alertname: RootbookNodeStillJoining
+        exp_alerts:
+          - exp_labels: { severity: warning, node: prover-1, role: prover, state: joining }
+            exp_annotations: { summary: prover-1 has been joining for 15 minutes }
+
   - name: disks, damage, refusals and certificates
     interval: 30s
     input_series:

@@ -66,6 +66,26 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is {{ $value }} batches behind"
 
+      - alert: RootbookNodeLagging
+        expr: >-
+          count without (state) (
+            rootbook_member_batches_behind{role=~"ledger|relay"} > 4
+            or rootbook_member_state{role=~"ledger|relay", state="stale"} == 1
+          )
+          unless ignoring (state) rootbook_member_state{state="halted"} == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is behind the ledger or out of touch with it"
+
+      # One that holds no batch yet is not behind by any number.
+      - alert: RootbookNodeStillJoining
+        expr: rootbook_member_state{state="joining"} == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has been joining for 15 minutes"
+
       - alert: RootbookProofServerStale
         expr: rootbook_member_state{role="prover", state="stale"} == 1
         for: 15s

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use rootbook_client::status::{ClusterStatus, status};
 use rootbook_feed::recent::{Recent, RecentRoot};
 use rootbook_host::{Clock, SystemClock};
-use rootbook_wire::{NodeStatus, Roster, Transport};
+use rootbook_wire::{NodeStatus, Role, Roster, Transport};
 use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,7 +31,9 @@ impl Survey {
     pub async fn take(transport: &Transport) -> Self {
         let (roster, time_ms) = (transport.roster(), SystemClock.unix_ms());
         let ask = |name| transport.peer(name).get("/v1/recent").timeout(TIMEOUT).json::<Recent>();
-        let hubs = join_all(roster.hubs().map(|hub| ask(&hub.name)));
+        // Ledger nodes too, or roots that reach no relay would never show as lacking cosignatures.
+        let hubs = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
+        let hubs = join_all(hubs.map(|hub| ask(&hub.name)));
         let (status, hubs) = join(status(transport), hubs).await;
         let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
         let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);

@@ -154,6 +154,13 @@ impl<R: Kept> Reader<R> {
         }
     }
 
+    /// For a slice that is not in use, and so needs no repair beyond the restore that found it.
+    pub(crate) fn count_damaged_segment(&self, slice: usize) {
+        if !self.0.damaged.borrow().contains(&slice) {
+            self.0.damaged_count.inc();
+        }
+    }
+
     pub(crate) fn damaged_slices(&self) -> BTreeSet<usize> {
         self.0.damaged.borrow().clone()
     }

@@ -67,13 +67,24 @@ impl Archive {
                 self.0.state.lock().note_handovers(slots.iter().filter_map(Slot::header));
                 let absent = (first..).zip(&slots).filter(|(_, slot)| slot.header().is_none());
                 if let Some((batch, _)) = absent.last() {
-                    self.0.state.lock().absent_headers.insert(batch);
-                    self.0.to_mend.notify_one();
+                    self.found_absent_header(batch, &slots);
                 }
                 self.pace(header_file::bytes(slots.len())).await;
             }
             sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
         }
+    }
+
+    /// Tells the mender. `slots` are those that were read with it, and only a gap is no damage.
+    pub(super) fn found_absent_header(&self, batch: u64, slots: &[Slot]) {
+        if self.0.state.lock().absent_headers.insert(batch)
+            && let Some(Slot::Damaged(damage)) =
+                slots.iter().find(|slot| matches!(slot, Slot::Damaged(_)))
+        {
+            tracing::warn!(%damage, "found damage in the archive");
+            self.0.mending.damaged.inc();
+        }
+        self.0.to_mend.notify_one();
     }
 
     async fn pace(&self, bytes_read: u64) {

@@ -94,6 +94,8 @@ impl Archive {
         };
         let (disk, state) = host.workers.run(Lane::Disk, recover).await?;
         let head = state.head.as_ref().map(|head| head.published.clone());
+        let mending = mend::Meters::new(&host.metrics);
+        mending.damaged.inc_by(state.suspects.len() as u64);
         Ok(Self(Arc::new(Shared {
             disk,
             workers: host.workers.clone(),
@@ -105,7 +107,7 @@ impl Archive {
             durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
             head: watch::Sender::new(head),
             cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
-            mending: mend::Meters::new(&host.metrics),
+            mending,
         })))
     }
 

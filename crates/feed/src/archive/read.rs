@@ -106,8 +106,7 @@ impl Archive {
         let slots = self.slots(Lane::Disk, from..end).await;
         let run: Vec<_> = slots.iter().map_while(Slot::header).copied().collect();
         if run.len() < slots.len() {
-            self.0.state.lock().absent_headers.insert(from + run.len() as u64);
-            self.0.to_mend.notify_one();
+            self.found_absent_header(from + run.len() as u64, &slots);
         }
         match &slots[0] {
             Slot::Filled(_) => Ok(run),

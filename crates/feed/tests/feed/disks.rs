@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_host::{Aftermath, Disk, DiskFault, Host, MemoryDisk, Metrics};
 use rootbook_protocol::Form;
 use tokio::time::timeout;
 
@@ -177,6 +177,23 @@ async fn a_damaged_newest_batch_is_replaced_when_it_is_appended_again() {
     assert_eq!(*kept.archive.durable().borrow(), Some(2));
     kept.add(&chain, 3..=3).await;
     assert_eq!((check(&disk).unwrap(), *kept.archive.durable().borrow()), (vec![], Some(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_a_header_or_found_at_the_start_is_counted_once() {
+    for (file, bit) in [("000000000003.batch", 800), ("000000000000.headers", 4000)] {
+        let (chain, disk) = (Chain::new(3), MemoryDisk::new());
+        Kept::uncached(&disk).await.add(&chain, 0..=3).await;
+        disk.flip_bit(&format!("archive/{file}"), bit);
+
+        let host = Host::inline(disk);
+        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        for _ in 0..2 {
+            archive.headers(0, 10).await.unwrap();
+        }
+        let metrics = Metrics::encode(&[&host.metrics]);
+        assert!(metrics.contains("archive_damaged_batches_total 1\n"), "{file}: {metrics}");
+    }
 }
 
 /// The check once walked every slot up to the highest number in any file's name.

@@ -8,6 +8,7 @@ use rootbook_protocol::Totals;
 use rootbook_store::{Error, Store};
 
 use super::{Goal, History, PieceReader, Setback};
+use crate::Reader;
 use crate::books::{Books, Kept, count_in};
 use crate::slice::Slice;
 
@@ -20,16 +21,26 @@ pub struct Bases<'a> {
 
 impl Bases<'_> {
     /// From the node's own disk. A segment that is damaged, or too old to check, counts as missing.
-    pub async fn open<R: Kept>(&self, slice: usize) -> Result<Option<Slice<R>>, Setback> {
+    pub async fn open<R: Kept>(
+        &self,
+        slice: usize,
+        reader: &Reader<R>,
+    ) -> Result<Option<Slice<R>>, Setback> {
         let unusable = |cause: &dyn std::fmt::Display| {
             tracing::warn!(slice, %cause, "a segment is of no use, so its slice will be fetched");
             Ok(None)
+        };
+        let unread = |error: Error| {
+            if matches!(error, Error::Damaged(_)) {
+                reader.count_damaged_segment(slice);
+            }
+            unusable(&error)
         };
         let store = self.store.clone();
         let batch = match self.workers.run(Lane::Disk, move || store.piece::<R>(slice)).await {
             Ok(piece) => piece.batch(),
             Err(Error::NoSegment { .. }) => return Ok(None),
-            Err(error) => return unusable(&error),
+            Err(error) => return unread(error),
         };
         let edition = match self.history.edition(batch).await {
             Ok(edition) => edition,
@@ -52,7 +63,7 @@ impl Bases<'_> {
                 Ok(Some(Slice::new(tree, Books::new(totals, None), edition)))
             }
             Ok(_) => unusable(&"it is not the slice that the ledger signed"),
-            Err(error) => unusable(&error),
+            Err(error) => unread(error),
         }
     }
 

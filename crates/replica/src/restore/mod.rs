@@ -241,7 +241,8 @@ impl<R: Kept> Restore<'_, R> {
     async fn open_segments(&mut self, bases: &Bases<'_>, range: SliceRange) -> Result<(), Setback> {
         let mut untried = self.missing(range);
         untried.retain(|slice| !self.without_segment.contains(slice));
-        let open = |slice| async move { Ok((slice, bases.open::<R>(slice).await?)) };
+        let reader = &self.replica.reader.clone();
+        let open = |slice| async move { Ok((slice, bases.open(slice, reader).await?)) };
         let at_once = bases.workers.compute_threads() + 1;
         gather(untried.into_iter().map(open).collect(), at_once, |(number, opened)| match opened {
             Some(slice) => self.take(slice, range),

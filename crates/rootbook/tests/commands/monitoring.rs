@@ -148,6 +148,35 @@ fn faults_show_in_readiness_metrics_and_a_watched_status() {
     });
 }
 
+#[test]
+fn roots_that_reach_no_relay_show_as_waiting_for_cosignatures() {
+    let mut watched = Watched::start();
+    watched.stop("relay-1");
+    watched.shell.submit(7, "kim,BTC,1").json(0);
+    eventually("the new root has waited", || {
+        value(&watched.monitor("/metrics").1, "rootbook_cluster_uncosigned_age_seconds") > Some(0.0)
+    });
+    eventually("the survey has the root, not cosigned", || {
+        let survey: Value = serde_json::from_str(&watched.monitor("/status.json").1).unwrap();
+        survey["roots"][0]["id"] == 7 && survey["roots"][0]["is_cosigned"] == false
+    });
+}
+
+#[test]
+fn a_segment_that_was_damaged_while_its_node_was_down_is_counted() {
+    let mut watched = Watched::start();
+    watched.stop("prover-1");
+    let mut segments = std::fs::read_dir(watched.shell.path("c/prover-1/data/segments")).unwrap();
+    let segment = segments.next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&segment).unwrap();
+    bytes[10] ^= 1;
+    std::fs::write(segment, bytes).unwrap();
+    let _again = watched.shell.start("node c/prover-1");
+    watched.shell.wait_for_node("prover-1", "ready", Some(0));
+    let metrics = watched.own("prover-1", "/metrics").1;
+    assert_eq!(value(&metrics, "rootbook_damaged_slices_total"), Some(1.0));
+}
+
 /// Its unit mounts single files, to hide the keys beside them. A link to an open file stands in for
 /// such a mount, since it too stays with the old file.
 #[cfg(target_os = "linux")]
