@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rootbook_client::submit::{Batch, Outcome, Submitter, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_wire::Transport;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Issuer;
@@ -51,7 +52,17 @@ impl Exchange {
     /// Starts to submit `batch` now, and rides through changes of leader. Calling this again before
     /// the first is saved pipelines the two, in that order.
     pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
-        let (exchange, outcome) = (self.clone(), self.submitter().submit(batch));
+        self.submit_since(Instant::now(), batch)
+    }
+
+    /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
+    /// then has ended it.
+    pub fn submit_since(
+        &self,
+        began: Instant,
+        batch: Batch,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
+        let (exchange, outcome) = (self.clone(), self.submitter().submit_since(began, batch));
         async move { exchange.noted(outcome.await).await }
     }
 

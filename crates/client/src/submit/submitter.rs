@@ -103,14 +103,24 @@ impl Submitter {
     /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
     /// that to be saved. Dropping the future stops the retries and leaves the outcome unknown.
     pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
+        // Read here: on a busy runtime, a whole `outcome` can pass before the task first runs.
+        self.submit_since(Instant::now(), batch)
+    }
+
+    /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
+    /// then has ended it.
+    pub fn submit_since(
+        &self,
+        began: Instant,
+        batch: Batch,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
         let (progress, watched) = watch::channel(Progress::default());
         let previous = self.0.newest.lock().replace(Running { id: batch.id, progress: watched });
         let predecessor = previous.filter(|previous| {
             let running = previous.progress.has_changed().is_ok();
             running && batch.after.map_or(previous.id < batch.id, |after| after == previous.id)
         });
-        // Read here: on a busy runtime, a whole `outcome` can pass before the task first runs.
-        let (shared, began) = (self.0.clone(), Instant::now());
+        let shared = self.0.clone();
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let submit = Submit { shared: &shared, batch, predecessor, progress };
             shared.patiently(submit.run(began)).await

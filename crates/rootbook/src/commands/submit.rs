@@ -11,6 +11,7 @@ use rootbook_client::submit::{Batch, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_protocol::Root;
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
@@ -60,10 +61,13 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
+        // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
+        let began = Instant::now();
         let verdict = match self.prepare() {
             Ok((exchange, file)) => {
                 let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-                Verdict::of(exchange.submit(batch).await, |reason| match reason.row() {
+                let outcome = exchange.submit_since(began, batch).await;
+                Verdict::of(outcome, |reason| match reason.row() {
                     Some(_) => format!("{}: {}", name_of(&self.file), file.explain(reason)),
                     None => reason.to_string(),
                 })

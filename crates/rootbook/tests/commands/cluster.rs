@@ -1,6 +1,7 @@
 //! The main path: `init`, `up`, `submit`, `prove`, `verify`.
 
 use std::fs::File;
+use std::io::Write;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -198,4 +199,21 @@ fn a_batch_as_a_spreadsheet_saves_it_is_the_same_batch() {
     let ambiguous =
         shell.pipe("account;asset;change\nkim;ETH;1,200\n", "submit -c c - --id 2 --json");
     assert!(ambiguous.json(1)["reason"].as_str().unwrap().contains("line 2"));
+}
+
+/// The submit once counted as begun only when it had read its file, and so was saved afterwards.
+#[test]
+fn outcome_ends_a_submit_that_is_still_reading_its_file() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let _up = shell.up();
+    rustix::fs::mkfifoat(rustix::fs::CWD, shell.path("slow.csv"), 0o600.into()).unwrap();
+    let submit = shell.start("submit -c c slow.csv --id 1");
+    // This returns once the submit has opened the other end.
+    let mut slow = File::create(shell.path("slow.csv")).unwrap();
+    shell.run("outcome -c c --id 1 --json").json(1);
+
+    slow.write_all(b"account,asset,change\nkim,BTC,1\n").unwrap();
+    drop(slow);
+    assert_eq!(submit.wait(), Some(1));
+    assert_eq!(shell.submit(1, "kim,BTC,2").json(0)["batch"], 1);
 }
