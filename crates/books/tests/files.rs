@@ -154,6 +154,7 @@ fn every_fault_names_its_line_and_cause() {
         (b"account,asset,balance,change\n", 1, "both"),
         (b"account,asset,balance,Balance\n", 1, "more than one"),
         (b"1001,A,1\naccount,asset,balance\nb,A,1\n", 1, "header is below"),
+        (b" kim,A,1\naccount,asset,balance\nb,A,1\n", 1, "header is below"),
         (b"account,asset,balance\n\"a\nb\",A,1\n\nc,A\n", 5, "has 2"),
         (b"account,asset,balance\na,A,1,5\n", 2, "has 4"),
         (b"account,asset,balance,\na,A,1,5\n", 2, "has 4"),

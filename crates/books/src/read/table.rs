@@ -94,6 +94,8 @@ impl Table {
         for line in 1..header_line {
             let (text, rest) = split_line(title);
             let mut is_blank = true;
+            // A padded row sorts first, and its padding must not make it a title.
+            let text = text.trim_start_matches(' ');
             let read = self.rows(text, line, |row| {
                 let is_row = (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
                     && (self.asset.is_none() || row.asset().is_ok());
