@@ -97,11 +97,12 @@ impl Table {
             // A padded row sorts first, and its padding must not make it a title.
             let text = text.trim_start_matches(' ');
             let read = self.rows(text, line, |row| {
-                let is_row = (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
-                    && (self.asset.is_none() || row.asset().is_ok());
-                (is_blank, row_line) = (false, row_line.or(is_row.then_some(line)));
+                (is_blank, row_line) = (false, row_line.or(self.is_row(&row).then_some(line)));
                 Ok(())
             });
+            if read.is_err() && self.is_faulty_row(text) {
+                row_line.get_or_insert(line);
+            }
             // Any text could be an account, but a sort leaves no empty row between two others.
             if self.amount.is_none() && is_blank && read.is_ok() {
                 row_line = None;
@@ -109,6 +110,22 @@ impl Table {
             title = rest;
         }
         row_line.map_or(Ok(()), |line| Err(Cause::RowAboveHeader { header_line }.at(line)))
+    }
+
+    fn is_row(&self, row: &RawRow) -> bool {
+        (self.amount.is_none() || DecimalMark::reads(row.amount.trim()))
+            && (self.asset.is_none() || row.asset().is_ok())
+    }
+
+    /// Whether a line with a stray quote or a spare cell has an asset and an amount in their places.
+    fn is_faulty_row(&self, text: &str) -> bool {
+        let cell = |column: Option<usize>| {
+            text.split(char::from(self.separator)).nth(column?).map(|cell| cell.trim_matches('"'))
+        };
+        let (Some(asset), Some(amount)) = (cell(self.asset), cell(self.amount)) else {
+            return false;
+        };
+        self.is_row(&RawRow { line: 0, account: "", asset, amount })
     }
 
     pub fn rows(
