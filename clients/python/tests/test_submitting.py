@@ -181,6 +181,17 @@ def test_outcome_ends_a_submit_that_has_no_ticket_yet(books: Books, tmp_path: Pa
     books.assert_saved_once(books.submit())
 
 
+def test_outcome_ends_a_submit_that_waits_for_a_busy_loop(books: Books) -> None:
+    async def race() -> list[Outcome]:
+        async with AsyncExchange(books.cluster.folder) as busy:
+            rows = Changes([(books.account, "BTC", 7)])
+            submit = asyncio.create_task(busy.submit(rows, id=books.id, after=books.after))
+            return [books.exchange.outcome(books.id), await submit]
+
+    assert asyncio.run(race()) == [Rejected("fenced")] * 2
+    books.assert_saved_once(books.submit())
+
+
 def test_too_many_rows_never_hides_a_saved_id(books: Books) -> None:
     rows = Changes((str(n), "BTC", 1) for n in range(2001))
     outcome = books.exchange.submit(rows, id=books.id, after=books.after)

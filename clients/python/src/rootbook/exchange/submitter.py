@@ -42,21 +42,26 @@ class AsyncExchange:
     async def close(self) -> None:
         await self._nodes.close()
 
-    async def submit(
+    def submit(
         self,
         rows: Changes | Balances,
         *,
         id: int,
         after: int | None,
         timeout: float = PATIENCE_SECONDS,
-    ) -> Outcome:
+    ) -> Coroutine[object, object, Outcome]:
         """Saves the batch at most once, and only if `after` is the last saved id, or None.
 
         Submits that overlap go one at a time, in the order in which they began. The outcome of
         one that is cancelled is unknown.
         """
+        # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
         began = time.monotonic()
-        return await self._settle(self._submit(Request.of(rows, id, after), began), timeout)
+
+        async def submitting() -> Outcome:
+            return await self._settle(self._submit(Request.of(rows, id, after), began), timeout)
+
+        return submitting()
 
     async def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """Says that the id is saved, with whatever rows, or else ends every submit of it."""
