@@ -30,6 +30,8 @@ export class MockRelay {
   /** How many requests for headers it has answered with 410. */
   headersRefused = 0;
   mostCosignaturesAtOnce = Infinity;
+  /** Posts of cosignatures are answered only once this is settled. */
+  answering: Promise<unknown> = Promise.resolve();
   private readonly server = createServer({ key: SERVER.toPem(), cert: CA_PEM }, (request, response) => {
     this.serve(request, response).catch(() => response.destroy());
   });
@@ -75,11 +77,13 @@ export class MockRelay {
       const posted = decodeJoined(body, readCosignature);
       if (posted.length > this.mostCosignaturesAtOnce) response.writeHead(413);
       else this.cosignatures.push(...posted);
+      await this.answering;
     }
     if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
     if (call === "evidence") this.evidence = body;
     if (call === "head") response.write(this.batches.at(-1)?.published);
     if (call === "batches") response.write(this.batches[Number(first)]?.published);
+    if (call === "handovers") response.write(concat(this.ledger.handovers));
     if (call === "assets") response.write(ASSET_LIST);
     if (call === "pieces") response.write(this.pieces[first as Form][Number(second)]);
     if (call === "headers") {

@@ -15,13 +15,18 @@ const LEDGER_ID = new Uint8Array(32).fill(0x11);
 const KEY = Identity.fromSeed(new Uint8Array(32).fill(0x22));
 
 export const ASSET_LIST = encodeAssets(ASSETS);
-export const TRUST = parseTrust({
-  version: 1,
-  ledger: toHex(LEDGER_ID),
-  ledger_keys: [{ key: toHex(KEY.publicKey) }],
-  auditors: [],
-  require: [],
-});
+export const TRUST = trustUpTo(null);
+
+/** A trust file that retires the first key after `lastBatch`. */
+export function trustUpTo(lastBatch: number | null) {
+  return parseTrust({
+    version: 1,
+    ledger: toHex(LEDGER_ID),
+    ledger_keys: [{ key: toHex(KEY.publicKey), last_batch: lastBatch }],
+    auditors: [],
+    require: [],
+  });
+}
 
 export type Slices = Record<Form, Uint8Array[]>;
 
@@ -61,7 +66,9 @@ function rootOf(hashes: Uint8Array[]): Uint8Array {
 export class ModelLedger {
   readonly batches: { published: Uint8Array; slices: Slices }[] = [];
   private readonly slices: ModelSlice[];
+  readonly handovers: Uint8Array[] = [];
   private previous = { hash: ZEROS, root: ZEROS };
+  private key = KEY;
 
   constructor(
     private readonly sliceBits: number,
@@ -78,7 +85,7 @@ export class ModelLedger {
     );
   }
 
-  publish(amounts: [entry: number, amount: number][]): void {
+  publish(amounts: [entry: number, amount: number][], nextKey = this.key): void {
     const batch = this.batches.length;
     const bySlice = this.slices.map((): OpenChange[] => []);
     for (const change of toChanges(amounts)) bySlice[change.path.charCodeAt(0) >> (8 - this.sliceBits)]?.push(change);
@@ -104,10 +111,13 @@ export class ModelLedger {
         this.previous.root,
       ],
       ...[root, uint(1, this.sliceBits), hash(table), uint(4, ASSETS.length), hash(ASSET_LIST), ZEROS],
-      ...[run(keyIdOf(KEY.publicKey)), KEY.publicKey],
+      ...[run(keyIdOf(this.key.publicKey)), nextKey.publicKey],
     ]);
     this.previous = { hash: hash(header), root };
-    this.batches.push({ published: concat([header, KEY.sign(header), table]), slices });
+    const signed = concat([header, this.key.sign(header)]);
+    this.batches.push({ published: concat([signed, table]), slices });
+    if (nextKey !== this.key) this.handovers.push(signed);
+    this.key = nextKey;
   }
 
   private apply(slice: ModelSlice, changes: OpenChange[]): void {

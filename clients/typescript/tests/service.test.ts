@@ -9,7 +9,7 @@ import { Store } from "../src/auditor/store.js";
 import { verifySignature } from "../src/verifier/index.js";
 import type { Form } from "../src/verifier/trust.js";
 import { CA_PEM, MockRelay } from "./mock-relay.js";
-import { ModelLedger, TRUST } from "./model-ledger.js";
+import { ModelLedger, TRUST, trustUpTo } from "./model-ledger.js";
 
 const identity = Identity.fromSeed(new Uint8Array(32).fill(1));
 
@@ -35,9 +35,18 @@ async function setUp(t: TestContext, form: Form = "blind") {
   const dataFolder = mkdtempSync(join(tmpdir(), "rootbook-"));
   let controller = new AbortController();
   let running = Promise.resolve();
-  const start = () => {
+  const logged: string[] = [];
+  const start = (trust = TRUST) => {
     controller = new AbortController();
-    const options = { relays, caPem: CA_PEM, trust: TRUST, identity, form, dataFolder, log: () => undefined };
+    const options = {
+      relays,
+      caPem: CA_PEM,
+      trust,
+      identity,
+      form,
+      dataFolder,
+      log: (line: string) => logged.push(line),
+    };
     running = runAuditor(options, controller.signal);
   };
   const stop = () => {
@@ -50,7 +59,7 @@ async function setUp(t: TestContext, form: Form = "blind") {
     await stop();
     rmSync(dataFolder, { recursive: true });
   });
-  return { ledger, first, second, dataFolder, start, stop };
+  return { ledger, first, second, dataFolder, logged, start, stop };
 }
 
 for (const form of ["open", "blind"] as const) {
@@ -210,4 +219,33 @@ test("posts cosignatures singly to a relay that finds them too large together", 
   await until(() => cosigned(first, 1n));
   Object.assign(first, { cosignatures: [], mostCosignaturesAtOnce: 1 }).dropConnections();
   await until(() => cosigned(first, 0n) && cosigned(first, 1n));
+});
+
+// Only the last 100 were once kept, sent or not, so a batch that was pinned in a backlog had no receipts.
+test("delivers every cosignature that it makes during one post", async (t) => {
+  const { ledger, first, second, start } = await setUp(t);
+  let answer = (): void => undefined;
+  first.answering = new Promise<void>((resolve) => (answer = resolve));
+  for (let amount = 2; amount < 122; amount++) ledger.publish([[1, amount]]);
+  start();
+  await until(() => cosigned(second, 120n));
+  answer();
+  await until(() => cosigned(first, 120n));
+  assert.equal(new Set(first.cosignatures.map(({ batch }) => batch)).size, 121);
+});
+
+// The saved header once introduced its own signer, whom the trust file no longer led to.
+test("stops following a thief's key once the key that handed over to it is retired", async (t) => {
+  const { ledger, first, second, logged, start, stop } = await setUp(t);
+  ledger.publish([[1, 2]], Identity.fromSeed(new Uint8Array(32).fill(0x44)));
+  ledger.publish([[1, 3]]);
+  start();
+  await until(() => cosigned(first, 2n));
+  await stop();
+
+  for (const relay of [first, second]) relay.pieces = ledger.pieces();
+  ledger.publish([[1, 4]]);
+  start(trustUpTo(1));
+  await until(() => cosigned(first, 3n) ?? logged.some((line) => line.includes("is not trusted")));
+  assert.equal(cosigned(first, 3n), undefined);
 });

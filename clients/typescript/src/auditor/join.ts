@@ -38,6 +38,8 @@ export class Join {
       const head = decode(await relay.get("/v1/head", this.signal), readPublished);
       const handovers = decodeJoined(await relay.get("/v1/handovers", this.signal), readSignedHeader);
       const keyring = Keyring.of(this.trust).withHandovers(handovers);
+      // The trust file may since have retired the key that led to the saved header's signer.
+      if (saved) keyring.checkHeader(saved);
       this.keyring = saved ? keyring.introducedBy(saved) : keyring;
       this.keyring.checkHeader(head.header);
       return head.rows.length;

@@ -1,12 +1,14 @@
 import { concat } from "../verifier/bytes.js";
 import { FeedError, hasStatus, type Relay } from "./relay.js";
 
-const COSIGNATURES_KEPT = 100;
+const COSIGNATURES_RESENT = 100;
+/** A backlog can be replayed during one post, and any batch of it may be pinned later. */
+const MOST_UNSENT = 8192;
 
 /** The cosignatures owed to one relay. Each relay has its own, so a dead one delays no other. */
 export class Outbox {
   private readonly recent: Uint8Array[] = [];
-  private readonly delivered = new WeakSet<Uint8Array>();
+  private unsent: Uint8Array[] = [];
   private isSending = false;
   private hasLostTouch = false;
 
@@ -16,7 +18,8 @@ export class Outbox {
   ) {}
 
   add(cosignature: Uint8Array): void {
-    if (this.recent.push(cosignature) > COSIGNATURES_KEPT) this.recent.shift();
+    if (this.recent.push(cosignature) > COSIGNATURES_RESENT) this.recent.shift();
+    if (this.unsent.push(cosignature) > MOST_UNSENT) this.unsent.shift();
   }
 
   /** The relay may have restarted and forgotten what it was sent. */
@@ -24,15 +27,12 @@ export class Outbox {
     this.hasLostTouch = true;
   }
 
-  /** Sends what is owed. What fails stays owed until the next call. */
+  /** Sends what is owed. After a failure, the next call sends the most recent again. */
   async flush(signal: AbortSignal): Promise<void> {
     if (this.isSending) return;
     this.isSending = true;
     try {
-      for (let owed = this.owed(); owed.length > 0; owed = this.owed()) {
-        await this.post(owed, signal);
-        for (const cosignature of owed) this.delivered.add(cosignature);
-      }
+      for (let owed = this.takeOwed(); owed.length > 0; owed = this.takeOwed()) await this.post(owed, signal);
     } catch (error) {
       if (!(error instanceof FeedError)) throw error;
       this.lostTouch();
@@ -41,10 +41,10 @@ export class Outbox {
     }
   }
 
-  private owed(): Uint8Array[] {
-    if (this.hasLostTouch) for (const cosignature of this.recent) this.delivered.delete(cosignature);
+  private takeOwed(): Uint8Array[] {
+    if (this.hasLostTouch) this.unsent = [...this.recent];
     this.hasLostTouch = false;
-    return this.recent.filter((cosignature) => !this.delivered.has(cosignature));
+    return this.unsent.splice(0, COSIGNATURES_RESENT);
   }
 
   private async post(cosignatures: Uint8Array[], signal: AbortSignal): Promise<void> {
