@@ -19,9 +19,9 @@ use tokio::time::{sleep, timeout};
 
 use super::schedule::Schedule;
 use super::settings::pause;
-use super::{Pin, PinSettings, Pins, Unhurried, folder};
+use super::{Pin, PinSettings, Pins, Unhurried, folder, merge};
 use crate::rebuild::Stored;
-use crate::{Catalog, Front, Past, PastError};
+use crate::{Catalog, Front, Order, Past, PastError};
 
 /// Looks after a proof server's [`Pins`].
 pub struct Keeper {
@@ -43,6 +43,9 @@ pub struct Keeper {
     lost: Mutex<BTreeSet<u64>>,
     /// No pin ends before the others have been asked: it may have been extended meanwhile.
     has_asked_for_orders: AtomicBool,
+    /// Orders of theirs that the disk has not taken. They still keep a pin from ending, and
+    /// others must go on ending, since that is what makes room.
+    unsaved: Mutex<BTreeSet<Order>>,
 }
 
 impl Keeper {
@@ -73,6 +76,7 @@ impl Keeper {
             wanted,
             lost,
             has_asked_for_orders: AtomicBool::new(false),
+            unsaved: Mutex::default(),
         }
     }
 
@@ -112,7 +116,11 @@ impl Keeper {
     }
 
     async fn want(&self, schedule: &Schedule, now_ms: u64) {
-        let orders = self.pins.0.orders.lock().clone().into_values();
+        // In this order, since one leaves `unsaved` only once it is among the saved.
+        let unsaved = self.unsaved.lock().clone();
+        let mut orders = self.pins.0.orders.lock().clone();
+        merge(&mut orders, unsaved);
+        let orders = orders.into_values();
         let ordered = orders.filter(|order| order.until_ms > now_ms).map(|order| (order.batch, 0));
         let wanted: BTreeMap<_, _> = ordered.chain(schedule.marks.clone()).collect();
         let before = std::mem::replace(&mut *self.wanted.lock(), wanted.clone());
@@ -198,9 +206,12 @@ impl Keeper {
     async fn sync(&self) {
         loop {
             let catalogs = self.past.catalogs().await;
-            let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone()).collect();
-            if let Err(error) = self.pins.take_orders(orders).await {
-                tracing::warn!(%error, "cannot save the orders to pin");
+            let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone());
+            self.unsaved.lock().extend(orders);
+            let unsaved = Vec::from_iter(self.unsaved.lock().clone());
+            match self.pins.take_orders(unsaved).await {
+                Ok(()) => self.unsaved.lock().clear(),
+                Err(error) => tracing::warn!(%error, "cannot save the orders to pin"),
             }
             self.has_asked_for_orders.store(true, Release);
             let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();

@@ -119,9 +119,7 @@ impl Pins {
     async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
         let turn = self.0.ordering.clone().lock_owned().await;
         let mut orders = self.0.orders.lock().clone();
-        for order in offered {
-            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
-        }
+        merge(&mut orders, offered);
         if orders == *self.0.orders.lock() {
             return Ok(());
         }
@@ -144,6 +142,12 @@ impl Pins {
     {
         let disk = self.0.disk.clone();
         self.0.workers.run(Lane::Background, move || job(&*disk))
+    }
+}
+
+fn merge(orders: &mut Orders, offered: impl IntoIterator<Item = Order>) {
+    for order in offered {
+        orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
     }
 }
 

@@ -351,6 +351,29 @@ fn a_server_that_was_down_hears_that_a_pin_was_extended_before_it_ends_it() {
     assert_eq!(held.metadata().unwrap().nlink(), 1, "the slice was deleted");
 }
 
+/// It once forgot an order that it could not write down, and deleted the only copy of its range.
+#[test]
+fn a_server_that_cannot_save_an_extension_still_keeps_the_pin() {
+    let shell = cluster(2, "--auditors 0 --prover-ranges 2");
+    let _ledger = start(&shell, "ledger-1");
+    let _servers = ["prover-1", "prover-2"].map(|node| start(&shell, node));
+    submit(&shell, 1..=1);
+    let pin = |batch| shell.run(&format!("pin -c c --batch {batch} --keep 5s --json")).json(0);
+    pin(1);
+    submit(&shell, 2..=2);
+    let ends_ms = pin(2)["until_ms"].as_u64();
+
+    // A folder in the draft's place fails the write, as a full disk does.
+    let file = |name: &str| shell.path(&format!("c/prover-2/data/pins/{name}"));
+    fs::create_dir(file("orders.draft")).unwrap();
+    let _covers_one_range = shell.start("pin -c c --batch 1");
+    eventually("the order is taken", || until_ms(&shell, 1) > ends_ms);
+    sleep(Duration::from_secs(5));
+    submit(&shell, 3..=3);
+    eventually("the other pin goes, which makes room", || !file("2.002.slice").exists());
+    assert!(file("1.002.slice").exists(), "the slice was deleted");
+}
+
 /// The first relay's newest batch was once taken for the ledger's, however far behind it was.
 #[test]
 fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
