@@ -58,7 +58,7 @@ impl Keyring {
             if !signed.header.hands_over() || newest.replace(batch) >= Some(batch) {
                 return Err(TrustError::BadHandover { batch });
             }
-            if self.with_id(key_id).next().is_some() {
+            if self.knows(key_id) {
                 self.check(signed)?;
                 self.introduce(key_id, next_key);
                 if !self.holds(next_key) && is_confirmed(&next_key) {
@@ -82,6 +82,10 @@ impl Keyring {
         if !self.holds(key) {
             self.keys.push(LedgerKey::new(key));
         }
+    }
+
+    pub fn knows(&self, id: KeyId) -> bool {
+        self.with_id(id).next().is_some()
     }
 
     pub fn is_retired(&self, id: KeyId) -> bool {

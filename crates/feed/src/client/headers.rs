@@ -45,8 +45,16 @@ impl FeedClient {
 
     /// The trust file's keys, and those that they are known to have handed over to.
     pub fn keyring(&self) -> Keyring {
-        let mut keyring = self.0.trust.borrow().keyring();
-        self.0.seen.lock().keys.iter().for_each(|&(signer, key)| keyring.introduce(signer, key));
+        let trust = self.0.trust.borrow().clone();
+        let mut keyring = trust.keyring();
+        // A signer was trusted when its header was accepted. Once a key is retired, that may have
+        // been on a thief's word, so the trust file must lead to the signer afresh.
+        let is_none_retired = trust.ledger_keys.iter().all(|key| key.last_batch.is_none());
+        let mut named = Vec::from_iter(self.0.seen.lock().keys.iter().copied());
+        while let Some(at) = named.iter().position(|it| is_none_retired || keyring.knows(it.0)) {
+            let (signer, key) = named.swap_remove(at);
+            keyring.introduce(signer, key);
+        }
         keyring
     }
 
@@ -81,8 +89,10 @@ impl FeedClient {
         source: &Peer,
         signed: &SignedHeader,
     ) -> Result<(), Miss> {
-        let is_known = self.0.seen.lock().headers.get(&signed.header.batch) == Some(signed);
-        if !is_known && self.keyring().check(signed).is_err() {
+        let keyring = self.keyring();
+        let is_seen = self.0.seen.lock().headers.get(&signed.header.batch) == Some(signed);
+        let is_known = is_seen && keyring.knows(signed.header.key_id);
+        if !is_known && keyring.check(signed).is_err() {
             self.learn_handovers(source).await?;
             self.keyring().check(signed).map_err(malformed)?;
         }

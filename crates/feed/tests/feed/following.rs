@@ -1,11 +1,12 @@
 //! A follower against sources that fail, lag and lie. `auditor-1` starts on the first of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rootbook_feed::*;
 use rootbook_protocol::*;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::support::*;
 
@@ -153,6 +154,35 @@ async fn an_old_trust_file_follows_changes_of_key() {
     let newcomer = cluster.client("auditor-2", Sources::Hubs);
     assert_eq!(newcomer.head().await.unwrap().signed, chain.signed(8));
     assert_eq!(newcomer.handovers().await.unwrap(), [chain.signed(3), chain.signed(4)]);
+}
+
+/// A header that had been accepted once vouched for its own signer, even after a restart.
+#[tokio::test(start_paused = true)]
+async fn a_key_that_only_a_retired_key_named_is_followed_no_further() {
+    let (cluster, mut chain) = (Cluster::new(1, 0), Chain::new(2));
+    chain.hand_over(1);
+    chain.hand_over(2);
+    let chain = chain.grown_to(8);
+    let hub = cluster.hub("ledger-1", &chain, 0..=6).await;
+    let mut running = follow(&cluster, &chain, 0);
+    expect_batches(&mut running, &chain, 1..=6).await;
+
+    cluster.trust.send_modify(|trust| Arc::make_mut(trust).ledger_keys[0].last_batch = Some(3));
+    hub.kept.add(&chain, 7..=8).await;
+    let mut restarted = follow(&cluster, &chain, 6);
+    for follower in [&mut running, &mut restarted] {
+        assert!(timeout(Duration::from_secs(30), follower.next()).await.is_err());
+    }
+    let client = cluster.client("auditor-2", Sources::Hubs);
+    client.remember(&chain.signed(6)).unwrap();
+    assert!(client.headers(6, 3).await.is_err());
+
+    // An honest `retire` lists the next key, which leads to those after it.
+    let next = LedgerKey::new(key(1).public());
+    cluster.trust.send_modify(|trust| Arc::make_mut(trust).ledger_keys.push(next));
+    expect_batches(&mut running, &chain, 7..=8).await;
+    expect_batches(&mut restarted, &chain, 7..=8).await;
+    assert_eq!(client.headers(6, 3).await.unwrap().len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
