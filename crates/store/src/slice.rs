@@ -195,8 +195,8 @@ impl<R: Hashable> Slice<R> {
         drop(history);
 
         let lists = [
-            (&mut self.replaced_outlines, reach.oldest_version),
             (&mut self.replaced_details, reach.oldest_in_full),
+            (&mut self.replaced_outlines, reach.oldest_version),
         ];
         for (replaced, oldest_read) in lists {
             let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= oldest_read;
