@@ -118,7 +118,7 @@ impl Node {
         tokio::spawn(reload::membership(self.folder.clone(), transport.clone()));
         tokio::spawn(reload::trust(self.folder.clone(), trust));
         if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
-            tokio::spawn(reload::public_certificate(&self.folder, public, exposure));
+            tokio::spawn(reload::public_certificate(&self.folder, public, exposure, &host.metrics));
         }
         tokio::spawn(service::report(transport.vitals().clone()));
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_host::Metrics;
 use rootbook_protocol::Trust;
 use rootbook_wire::{Exposure, NodeKey, Roster, Transport};
 use tokio::sync::watch;
@@ -106,17 +107,22 @@ pub fn public_certificate(
     folder: &Folder,
     public: &Public,
     exposure: &Exposure,
+    metrics: &Metrics,
 ) -> impl Future<Output = ()> + Send + use<> {
     let paths = public.certificate.as_ref().zip(public.key.as_ref());
     let paths = paths.map(|(chain, key)| [chain, key].map(|path| folder.0.join(path)));
-    let exposure = exposure.clone();
+    let (exposure, metrics) = (exposure.clone(), metrics.clone());
     async move {
         let (Exposure::Tls(served), Some([chain, key])) = (exposure, paths) else { return };
+        // Not the file's: a renewal that is refused must not silence the alert.
+        let help = "When the chain that users are served expires, or 0 if it was never valid";
+        let expiry = metrics.gauge("certificate_expiry_time_seconds", help);
         on_change([chain.clone(), key.clone()], move || {
             let chain_pem = files::read(&chain)?;
             let until =
                 valid_until(&chain_pem).with_context(|| format!("in {}", chain.display()))?;
             served.renew(&chain_pem, &files::read(&key)?)?;
+            expiry.set(chain::expiry(&chain_pem).unwrap_or(0) as f64);
             tracing::info!(until, "serving the public certificate");
             Ok(())
         })
@@ -158,5 +164,41 @@ async fn on_change<const N: usize>(
         };
         let Ok(again) = tokio::task::spawn_blocking(job).await else { return };
         look = again;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_wire::Authority;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// The gauge once read the file, so a renewal with the wrong key looked like a fresh certificate.
+    #[tokio::test]
+    async fn only_a_certificate_that_is_served_sets_the_expiry() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder(scratch.path().to_owned());
+        let issue = || Authority::new(NodeKey::generate()).issue("a", &[], &NodeKey::generate());
+        let (first, mut second) = (issue().unwrap(), issue().unwrap());
+        let (mut public, metrics) = (Public::new(String::new(), false), Metrics::default());
+        public.write_certificate(&folder, &first).unwrap();
+        let exposure = public.exposure(&folder).unwrap();
+        let is_unset = || Metrics::encode(&[&metrics]).contains("expiry_time_seconds 0");
+
+        let right_key = std::mem::replace(&mut second.key_pem, first.key_pem);
+        public.write_certificate(&folder, &second).unwrap();
+        tokio::spawn(public_certificate(&folder, &public, &exposure, &metrics));
+        sleep(3 * PERIOD).await;
+        assert!(is_unset());
+
+        second.key_pem = right_key;
+        public.write_certificate(&folder, &second).unwrap();
+        let until_set = async {
+            while is_unset() {
+                sleep(PERIOD).await;
+            }
+        };
+        timeout(Duration::from_secs(60), until_set).await.unwrap();
     }
 }

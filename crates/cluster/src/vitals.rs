@@ -10,10 +10,10 @@ use rootbook_wire::{Exposure, Limits, Probe, PublicServer, Refusal, Request, Vit
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio_util::sync::CancellationToken;
 
+use crate::Cluster;
 use crate::addresses::{LOOPBACK, address, is_loopback, parse_address};
 use crate::config::{Config, Monitor};
 use crate::folder::{self, Folder};
-use crate::{Cluster, chain, files};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const CONNECTIONS: usize = 64;
@@ -72,7 +72,6 @@ struct Sampler {
     system: Option<System>,
     resident: Gauge,
     cpu: Counter,
-    certificate: Option<(PathBuf, Gauge)>,
 }
 
 impl Sampler {
@@ -84,11 +83,6 @@ impl Sampler {
         let budget = metrics.gauge("memory_share_bytes", "The node's part of its machine's memory");
         budget.set((config.machine.memory_mib() << 20) as f64);
 
-        let certificate = config.public.as_ref().and_then(|public| public.certificate.as_ref());
-        let certificate = certificate.map(|path| {
-            let help = "When the chain for the users' port expires, or 0 if it cannot be read";
-            (folder.0.join(path), metrics.gauge("certificate_expiry_time_seconds", help))
-        });
         let sampler = Self {
             data: folder.file(folder::DATA),
             disk_free: metrics.gauge("disk_free_bytes", "Free on the disk that holds data/"),
@@ -96,7 +90,6 @@ impl Sampler {
             system: System::new().ok(),
             resident: metrics.gauge("memory_resident_bytes", "In memory, mapped files included"),
             cpu: metrics.counter("cpu_milliseconds", "Processor time, user and system"),
-            certificate,
         };
         sampler.sample()
     }
@@ -114,10 +107,6 @@ impl Sampler {
                 self.resident.set(process.memory() as f64);
                 self.cpu.inc_by(process.accumulated_cpu_time().saturating_sub(self.cpu.get()));
             }
-        }
-        if let Some((path, gauge)) = &self.certificate {
-            let expiry = files::read(path).ok().and_then(|pem| chain::expiry(&pem));
-            gauge.set(expiry.unwrap_or(0) as f64);
         }
         self
     }
