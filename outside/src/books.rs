@@ -1,13 +1,16 @@
 //! The made-up exchange. Every account and asset that it will ever hold has a number.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::spec::{self, Hash};
 
 pub const ASSETS: usize = 200;
 const ENTRIES_IN_AN_ACCOUNT: u32 = 8;
+const ROWS_IN_A_TASK: usize = 1 << 14;
+const TASKS_AT_ONCE: usize = 64;
 const UNIT: u128 = 10u128.pow(18);
 
 /// One account's holding of one asset, which may be zero.
@@ -72,11 +75,20 @@ pub fn units(decimal: &str) -> Option<u128> {
     format!("{whole}{fraction:0<18}").parse().ok()
 }
 
-pub fn dump(balances: &[u128], out: impl Write) -> io::Result<()> {
-    let mut out = BufWriter::new(out);
+pub fn dump(balances: &[u128], mut out: impl Write) -> io::Result<()> {
     writeln!(out, "account,asset,balance")?;
-    for (entry, &balance) in (0..).map(Entry).zip(balances).filter(|(_, balance)| **balance > 0) {
-        writeln!(out, "{},{},{}", entry.account(), entry.asset(), decimal(balance))?;
+    let tasks: Vec<_> =
+        (0..).step_by(ROWS_IN_A_TASK).zip(balances.chunks(ROWS_IN_A_TASK)).collect();
+    let row = |(entry, &balance): (Entry, &u128)| {
+        format!("{},{},{}\n", entry.account(), entry.asset(), decimal(balance))
+    };
+    let rows = |&(first, balances): &(u32, &[u128])| -> String {
+        (first..).map(Entry).zip(balances).filter(|(_, balance)| **balance > 0).map(row).collect()
+    };
+    for tasks in tasks.chunks(TASKS_AT_ONCE) {
+        for text in tasks.par_iter().map(rows).collect::<Vec<_>>() {
+            out.write_all(text.as_bytes())?;
+        }
     }
     out.flush()
 }

@@ -30,6 +30,8 @@ pub struct Setup {
     /// When the run began, in milliseconds since 1970. The recorder's clock must be right.
     pub began_ms: u64,
     pub entries: u32,
+    /// Nothing was pinned, backed up or reconciled.
+    pub no_copies: bool,
     pub secret: [u8; 32],
     pub trust: String,
     pub hubs: Vec<String>,
@@ -153,6 +155,8 @@ pub enum Purpose {
     Status,
     Prove(Entry),
     ProvePinned(Entry, u64),
+    /// Checks an early receipt with the trust file as it is at the end.
+    VerifyReceipt(Entry),
     Drain {
         last_id: u64,
     },

@@ -76,7 +76,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
         if let Some(last) = header.batch.checked_sub(1) {
             apply(&mut model, dealings, &chain.headers[last as usize], &what, report);
         }
-        if model.tree.hash() != header.post_root {
+        if model.tree.hash != header.post_root {
             report.breach(Rule::WrongRoot, what.clone());
         }
         if let Some(sample) = samples.get(&header.batch) {
@@ -92,7 +92,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
         }
         replayed.push(Replayed {
             first_sent: dealings.submits.iter().map(|submit| submit.span.began).min().unwrap_or(0),
-            entries: model.tree.count(),
+            entries: model.tree.count,
             totals: model.totals_by_asset(),
         });
     }

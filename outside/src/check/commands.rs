@@ -24,6 +24,7 @@ pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
     let (name, rule) = match purpose {
         Purpose::Status => return check_status(&json, &what(), facts, report),
         Purpose::Prove(_) | Purpose::ProvePinned(..) => ("receipts", Rule::WrongReceipt),
+        Purpose::VerifyReceipt(_) => ("early receipts that still hold", Rule::WrongReceipt),
         Purpose::Drain { .. } => ("spools drained", Rule::SpoolBroken),
         Purpose::Pin(_) | Purpose::PinAgain(_) => ("pins", Rule::WrongPin),
         Purpose::RebuildAt { .. } => ("batches found by time", Rule::WrongTime),
@@ -62,6 +63,10 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
         Purpose::ProvePinned(entry, batch) => {
             ensure!(stated()?.batch == batch, "another batch");
             check_receipt(json, entry, stated()?, facts)?;
+        }
+        Purpose::VerifyReceipt(entry) => {
+            stated()?;
+            ensure!(names(json, entry), "for another entry");
         }
         Purpose::Drain { last_id } => {
             ensure!(facts.chain.header_of_id(last_id).is_some(), "id {last_id} was not saved");

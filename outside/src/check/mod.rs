@@ -19,6 +19,8 @@ use self::{batches::Replayed, chain::Chain};
 use crate::event::{Ask, Command, Event, Garbled, Purpose, Setup, Time};
 
 const EXAMPLES: usize = 5;
+/// The target for the next root after a leader is killed: a period and a second.
+const LONG_GAP_US: Time = 1_500_000;
 /// The ledger takes clocks that are this close to agree.
 const MOST_SKEW_MS: u64 = 5000;
 
@@ -60,6 +62,8 @@ pub enum Rule {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub figures: BTreeMap<String, u64>,
+    /// The start and length of each long gap, to hold against the times of the faults.
+    pub gaps: BTreeMap<String, Vec<String>>,
     pub violations: BTreeMap<Rule, Violations>,
 }
 
@@ -91,8 +95,8 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     let chain = Chain::assemble(story, &setup.trust, &mut report)?;
     let replayed = batches::check(story, setup, &chain, &mut report);
     let seen_under_load = chain.seen_at.partition_point(|&seen| seen < Time::MAX);
-    report.note_longest_gap("longest gap between roots, ms", &chain.seen_at[..seen_under_load]);
-    let facts = Facts { setup, chain, replayed, pins: pins(story), closing };
+    report.note_gaps("roots", &chain.seen_at[..seen_under_load]);
+    let facts = Facts { setup, chain, replayed, pins: pins(story, setup), closing };
 
     check_times(&facts, &mut report);
     proofs::check(asks, &facts, &mut report)?;
@@ -140,7 +144,7 @@ fn check_garbled(garbled: &Garbled, report: &mut Report) {
     }
 }
 
-fn pins(story: &[Event]) -> Vec<(u64, Time)> {
+fn pins(story: &[Event], setup: &Setup) -> Vec<(u64, Time)> {
     let ordered = story.iter().filter_map(|event| match event {
         Event::Command(Command { purpose: Purpose::Pin(batch), span, exit: Some(0), .. }) => {
             Some((*batch, span.ended))
@@ -148,7 +152,7 @@ fn pins(story: &[Event]) -> Vec<(u64, Time)> {
         _ => None,
     });
     // Proof servers pin genesis unasked.
-    ordered.chain([(0, 0)]).collect()
+    ordered.chain((!setup.no_copies).then_some((0, 0))).collect()
 }
 
 /// Gives the proof servers that held every auditor's cosignature for the last batch.
@@ -181,11 +185,14 @@ impl Report {
         }
     }
 
-    fn note_longest_gap(&mut self, figure: &str, times: &[Time]) {
-        self.count(
-            figure,
-            times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0) / 1000,
-        );
+    fn note_gaps(&mut self, between: &str, times: &[Time]) {
+        let gaps = times.windows(2).map(|pair| (pair[0], pair[1] - pair[0]));
+        let longest = gaps.clone().map(|(_, length)| length).max().unwrap_or(0);
+        self.count(&format!("longest gap between {between}, ms"), longest / 1000);
+        let long = gaps
+            .filter(|(_, length)| *length > LONG_GAP_US)
+            .map(|(from, length)| format!("{} ms from {} ms", length / 1000, from / 1000));
+        self.gaps.insert(between.into(), long.collect());
     }
 
     fn breach(&mut self, rule: Rule, example: String) {

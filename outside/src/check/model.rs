@@ -12,7 +12,8 @@ use crate::{
     spec::{self, Claim, Hash, Header, Reader, SIGNED_HEADER_BYTES, sha256},
 };
 
-const GENESIS_STEP: usize = 1 << 22;
+/// Genesis is loaded a range of paths at a time, which bounds memory and hashes each bucket once.
+const GENESIS_STEP_BITS: u8 = 6;
 
 pub struct Model {
     secret: Hash,
@@ -41,11 +42,15 @@ impl Model {
             balances: vec![0; genesis.len()],
             totals: vec![[0; ASSETS]; 1 << slice_bits],
             delta: Vec::new(),
-            tree: Tree::Empty,
+            tree: Tree::default(),
         };
-        let mut entries = (0..).map(Entry).zip(genesis).peekable();
-        while entries.peek().is_some() {
-            model.set(entries.by_ref().take(GENESIS_STEP).collect());
+        let entries = || (0..genesis.len() as u32).into_par_iter().map(Entry);
+        let step_of =
+            |entry: Entry| sha256(&[&entry.tag(&setup.secret)])[0] >> (8 - GENESIS_STEP_BITS);
+        let steps: Vec<_> = entries().map(step_of).collect();
+        for step in 0..1 << GENESIS_STEP_BITS {
+            let in_step = entries().filter(|entry| steps[entry.index()] == step);
+            model.set(in_step.map(|entry| (entry, genesis[entry.index()])).collect());
         }
         model
     }
@@ -80,7 +85,12 @@ impl Model {
             *total = *total - *balance + change.amount;
             *balance = change.amount;
         }
-        self.tree.apply(&self.delta.iter().map(|change| change.claim).collect::<Vec<_>>(), 0);
+        let changes: Vec<_> =
+            self.delta.iter().map(|change| (change.entry, change.claim)).collect();
+        let claim_of = |entry: Entry| {
+            Claim::new(&entry.tag(&self.secret), self.balances[entry.index()], &entry.asset())
+        };
+        self.tree.apply(&changes, &claim_of, 0);
     }
 
     fn slice_of(&self, change: &Change) -> usize {
@@ -104,7 +114,7 @@ impl Model {
             let mut path = spec::ZEROS;
             path[0] = (slice << (8 - self.slice_bits)) as u8;
             let subtree = self.tree.under(&path, self.slice_bits.into());
-            ensure!((hash, count) == (subtree.hash(), subtree.count()), "slice {slice}'s subtree");
+            ensure!((hash, count) == (subtree.hash, subtree.count), "slice {slice}'s subtree");
 
             let changes: Vec<_> =
                 self.delta.iter().filter(|change| self.slice_of(change) == slice).collect();

@@ -45,7 +45,7 @@ pub fn check(
         }
     }
     answered_at.par_sort_unstable();
-    report.note_longest_gap("longest gap between proofs, ms", &answered_at);
+    report.note_gaps("proofs", &answered_at);
 
     let newest = facts.chain.newest();
     for (number, prover) in facts.setup.provers.iter().enumerate() {

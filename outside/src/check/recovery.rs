@@ -33,7 +33,7 @@ pub fn check(story: &[Event], cosigned: &BTreeSet<&str>, facts: &Facts, report: 
     for prover in facts.setup.provers.iter().filter(|name| !cosigned.contains(name.as_str())) {
         lacks(format!("{prover} lacks cosignatures for the last batch"));
     }
-    if facts.pins.len() < 2 {
+    if !facts.setup.no_copies && facts.pins.len() < 2 {
         lacks("no batch could be pinned".into());
     }
     match whole_at(story, facts) {

@@ -1,103 +1,108 @@
-//! The sparse Merkle tree, as plainly as it can be written: one box for every node.
+//! The sparse Merkle tree. It ends in buckets that hold only entries' numbers, so that 300 million
+//! fit in memory. A bucket that changes is hashed from the definition.
 
 use std::mem;
 
-use crate::spec::{self, Claim, Hash, ZEROS};
+use crate::{
+    books::Entry,
+    spec::{self, Claim, Hash, ZEROS},
+};
 
+const MOST_IN_A_BUCKET: usize = 12;
+/// No entry lies above this depth, so that every slice is a subtree of its own.
+const MOST_SLICE_BITS: usize = 8;
 /// Fewer changes than this are not worth a second thread.
 const PARALLEL_CHANGES: usize = 512;
 
 #[derive(Default)]
-pub enum Tree {
-    #[default]
-    Empty,
-    Leaf(Box<Leaf>),
-    Inner(Box<Inner>),
+pub struct Tree {
+    pub hash: Hash,
+    pub count: u64,
+    below: Below,
 }
 
-pub struct Leaf {
-    path: Hash,
-    hash: Hash,
+enum Below {
+    Bucket(Box<[Entry]>),
+    Halves(Box<[Tree; 2]>),
 }
 
-pub struct Inner {
-    hash: Hash,
-    count: u64,
-    left: Tree,
-    right: Tree,
+impl Default for Below {
+    fn default() -> Self {
+        Self::Bucket(Box::default())
+    }
 }
+
+type Change = (Entry, Claim);
 
 impl Tree {
-    pub fn hash(&self) -> Hash {
-        match self {
-            Self::Empty => ZEROS,
-            Self::Leaf(leaf) => leaf.hash,
-            Self::Inner(inner) => inner.hash,
-        }
-    }
-
-    pub fn count(&self) -> u64 {
-        match self {
-            Self::Empty => 0,
-            Self::Leaf(_) => 1,
-            Self::Inner(inner) => inner.count,
-        }
-    }
-
-    /// Makes the claims true. Their paths must rise strictly.
-    pub fn apply(&mut self, changes: &[Claim], depth: usize) {
-        let is_replaced = |change: &Claim| match &*self {
-            Self::Empty => true,
-            Self::Leaf(leaf) => leaf.path == change.path,
-            Self::Inner(_) => false,
-        };
-        *self = match changes {
-            [] => return,
-            [change] if is_replaced(change) && change.value_hash == ZEROS => Self::Empty,
-            [change @ Claim { path, value_hash }] if is_replaced(change) => {
-                Self::Leaf(Box::new(Leaf { path: *path, hash: spec::leaf(path, value_hash) }))
-            }
-            _ => {
-                let mut inner = mem::take(self).into_inner(depth);
-                let middle = changes.partition_point(|change| spec::goes_left(&change.path, depth));
-                let mut on_left = || inner.left.apply(&changes[..middle], depth + 1);
-                let mut on_right = || inner.right.apply(&changes[middle..], depth + 1);
+    /// Makes the claims true. Their paths must rise strictly. `claim_of` gives those of other entries.
+    pub fn apply(
+        &mut self,
+        changes: &[Change],
+        claim_of: &(impl Fn(Entry) -> Claim + Sync),
+        depth: usize,
+    ) {
+        match &mut self.below {
+            _ if changes.is_empty() => {}
+            Below::Halves(halves) => {
+                let [left, right] = &mut **halves;
+                let (to_left, to_right) = halve(changes, depth);
+                let mut on_left = || left.apply(to_left, claim_of, depth + 1);
+                let mut on_right = || right.apply(to_right, claim_of, depth + 1);
                 if changes.len() < PARALLEL_CHANGES {
                     on_left();
                     on_right();
                 } else {
                     rayon::join(on_left, on_right);
                 }
-                Self::lift_or_hash(inner)
+                self.count = left.count + right.count;
+                self.hash = match (left.count, right.count) {
+                    (0 | 1, 0) => left.hash,
+                    (0, 1) => right.hash,
+                    _ => spec::inner(&left.hash, &right.hash),
+                };
+            }
+            Below::Bucket(entries) => {
+                let untouched = mem::take(entries)
+                    .into_iter()
+                    .filter(|entry| changes.iter().all(|change| change.0 != *entry));
+                let present = changes.iter().filter(|change| change.1.value_hash != ZEROS);
+                let mut all: Vec<_> = untouched
+                    .map(|entry| (entry, claim_of(entry)))
+                    .chain(present.copied())
+                    .collect();
+                all.sort_unstable_by_key(|change| change.1.path);
+                if all.len() > MOST_IN_A_BUCKET || depth < MOST_SLICE_BITS {
+                    *self = Self { below: Below::Halves(Box::default()), ..Self::default() };
+                    self.apply(&all, claim_of, depth);
+                } else {
+                    let below = Below::Bucket(all.iter().map(|change| change.0).collect());
+                    *self = Self { hash: hash_of(&all, depth), count: all.len() as u64, below };
+                }
             }
         }
     }
 
-    fn into_inner(self, depth: usize) -> Box<Inner> {
-        let (left, right) = match self {
-            Self::Inner(inner) => return inner,
-            Self::Leaf(ref leaf) if spec::goes_left(&leaf.path, depth) => (self, Self::Empty),
-            _ => (Self::Empty, self),
-        };
-        Box::new(Inner { hash: ZEROS, count: 0, left, right })
-    }
-
-    fn lift_or_hash(mut inner: Box<Inner>) -> Self {
-        inner.count = inner.left.count() + inner.right.count();
-        if inner.count <= 1 {
-            return if inner.left.count() == 1 { inner.left } else { inner.right };
-        }
-        inner.hash = spec::inner(&inner.left.hash(), &inner.right.hash());
-        Self::Inner(inner)
-    }
-
-    /// The subtree of the entries that share their first `bits` with `path`.
+    /// The subtree of the entries that share their first `bits` with `path`, for up to 8 bits.
     pub fn under(&self, path: &Hash, bits: usize) -> &Self {
-        (0..bits).fold(self, |tree, depth| match (tree, spec::goes_left(path, depth)) {
-            (Self::Inner(inner), true) => &inner.left,
-            (Self::Inner(inner), false) => &inner.right,
-            (Self::Leaf(leaf), left) if spec::goes_left(&leaf.path, depth) == left => tree,
-            _ => &Self::Empty,
+        (0..bits).fold(self, |tree, depth| match &tree.below {
+            Below::Halves(halves) => &halves[usize::from(!spec::goes_left(path, depth))],
+            Below::Bucket(_) => tree,
         })
+    }
+}
+
+fn halve(sorted: &[Change], depth: usize) -> (&[Change], &[Change]) {
+    sorted.split_at(sorted.partition_point(|change| spec::goes_left(&change.1.path, depth)))
+}
+
+fn hash_of(sorted: &[Change], depth: usize) -> Hash {
+    match sorted {
+        [] => ZEROS,
+        [(_, Claim { path, value_hash })] => spec::leaf(path, value_hash),
+        _ => {
+            let (left, right) = halve(sorted, depth);
+            spec::inner(&hash_of(left, depth + 1), &hash_of(right, depth + 1))
+        }
     }
 }

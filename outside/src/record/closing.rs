@@ -69,33 +69,40 @@ async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
     }
 }
 
-/// Reconciles a dump with one false balance, asks about the past, and backs up.
+/// Asks about the past, and at the same time takes the copies.
 async fn audit_the_books(run: &Run, exchange: Exchange) -> Result<()> {
+    let pins = run.pins();
+    let stated = pins.get(1).or(pins.first()).copied().unwrap_or(run.newest());
+    let totals = [Purpose::Totals(stated), Purpose::VerifyTotals(stated)];
+    let mut past = vec![Purpose::RebuildAt { time_ms: late_in_the_load(run) }];
+    for &batch in pins.iter().skip(1) {
+        let entry = Entry(fastrand::u32(..run.entry_count));
+        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(entry, batch)]);
+    }
+    let kept = *run.kept_receipts.lock().expect("no holder panics");
+    past.extend(kept.into_iter().flatten().map(Purpose::VerifyReceipt));
+    tokio::join!(take_copies(run, exchange), in_turn(run, &totals), in_turn(run, &past)).0
+}
+
+/// Reconciles a dump with one false balance, and backs up.
+async fn take_copies(run: &Run, exchange: Exchange) -> Result<()> {
+    if run.options.no_copies {
+        return Ok(());
+    }
     let Exchange { mut balances, last_id, .. } = exchange;
     let falsified = balances.iter().position(|balance| *balance > 0).unwrap_or(0);
     balances[falsified] += 1;
     books::dump(&balances, File::create(commands::dump_path(run))?)?;
     let reconcile = Purpose::Reconcile { id: last_id, falsified: Entry(falsified as u32) };
-    let in_turn = async |purposes: &[Purpose]| {
-        for &purpose in purposes {
-            commands::run(run, purpose).await;
-        }
-    };
-    let pins = run.pins();
-    let pinned = pins.get(1).copied().unwrap_or(0);
-    let totals = [Purpose::Totals(pinned), Purpose::VerifyTotals(pinned)];
-    let mut past = vec![Purpose::RebuildAt { time_ms: late_in_the_load(run) }];
-    for &batch in &pins[1..] {
-        let entry = Entry(fastrand::u32(..run.entry_count));
-        past.extend([Purpose::PinAgain(batch), Purpose::ProvePinned(entry, batch)]);
-    }
-    tokio::join!(
-        commands::run(run, reconcile),
-        in_turn(&totals),
-        in_turn(&past),
-        in_turn(&[Purpose::Backup, Purpose::VerifyBackup]),
-    );
+    let backup = [Purpose::Backup, Purpose::VerifyBackup];
+    tokio::join!(commands::run(run, reconcile), in_turn(run, &backup));
     Ok(())
+}
+
+async fn in_turn(run: &Run, purposes: &[Purpose]) {
+    for &purpose in purposes {
+        commands::run(run, purpose).await;
+    }
 }
 
 fn late_in_the_load(run: &Run) -> u64 {

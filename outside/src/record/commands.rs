@@ -1,6 +1,7 @@
 //! What people do with the `rootbook` command.
 
 use std::{
+    fs, iter,
     path::PathBuf,
     process::Stdio,
     sync::Arc,
@@ -17,15 +18,19 @@ use crate::{
     event::{Command, Event, Purpose},
 };
 
-const LIMIT_MS: u64 = 300_000;
+const LEAST_LIMIT_MS: u64 = 300_000;
 
 pub fn dump_path(run: &Run) -> PathBuf {
     run.options.record.join("dump.csv")
 }
 
+fn receipt_path(run: &Run, entry: Entry) -> PathBuf {
+    run.options.record.join(format!("receipt-{}.json", entry.0))
+}
+
 /// Gives the command's JSON, if it succeeded.
 pub async fn run(run: &Run, purpose: Purpose) -> Option<Value> {
-    run_for(run, purpose, LIMIT_MS).await
+    run_for(run, purpose, LEAST_LIMIT_MS.max(run.options.recovery_seconds * 1000)).await
 }
 
 /// Kills the command when its time is up.
@@ -64,6 +69,9 @@ fn command_line(run: &Run, purpose: Purpose) -> process::Command {
         Purpose::ProvePinned(entry, batch) => {
             command.args(["prove", &entry.account(), &entry.asset(), "--batch", &batch.to_string()])
         }
+        Purpose::VerifyReceipt(entry) => {
+            command.arg("verify").arg(receipt_path(run, entry)).arg("--trust").arg(trust)
+        }
         Purpose::Drain { .. } => command.args(["spool", "drain", "--delete"]).arg(file("spool")),
         Purpose::Pin(batch) => {
             command.args(["pin", "--keep=7years", "--batch", &batch.to_string()])
@@ -100,9 +108,21 @@ pub async fn statuses(run: Arc<Run>) {
 }
 
 pub async fn receipts(run: Arc<Run>) {
-    loop {
-        self::run(&run, Purpose::Prove(Entry(fastrand::u32(..run.entry_count)))).await;
+    // Entry 15 starts at zero, so both kinds are kept before any key changes.
+    let first = [Entry(0), Entry(15)].into_iter();
+    for entry in first.chain(iter::repeat_with(|| Entry(fastrand::u32(..run.entry_count)))) {
+        if let Some(receipt) = self::run(&run, Purpose::Prove(entry)).await {
+            keep_if_first(&run, entry, &receipt);
+        }
         pause(250).await;
+    }
+}
+
+fn keep_if_first(run: &Run, entry: Entry, receipt: &Value) {
+    let mut kept = run.kept_receipts.lock().expect("no holder panics");
+    let place = &mut kept[usize::from(receipt["balance"].is_null())];
+    if place.is_none() && fs::write(receipt_path(run, entry), receipt.to_string()).is_ok() {
+        *place = Some(entry);
     }
 }
 

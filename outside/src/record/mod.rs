@@ -60,6 +60,9 @@ pub struct Options {
     pub proofs: u64,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// For disks with no room for a second copy of the books: no pins, backup or reconciliation
+    #[arg(long)]
+    pub no_copies: bool,
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -89,8 +92,11 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     watchers.spawn(commands::statuses(run.clone()));
     watchers.spawn(commands::receipts(run.clone()));
     let users = tokio::spawn(users::load(run.clone()));
-    let keeper = tokio::spawn(commands::pin_and_back_up(run.clone()));
-    let latecomer = tokio::spawn(commands::pin_late(run.clone()));
+    let (mut keeper, mut latecomer) = (JoinSet::new(), JoinSet::new());
+    if !run.options.no_copies {
+        keeper.spawn(commands::pin_and_back_up(run.clone()));
+        latecomer.spawn(commands::pin_late(run.clone()));
+    }
     let ledger = Ledger::new(run.clone());
     let prober = tokio::spawn(exchange::probe_fences(run.clone(), ledger.clone()));
 
@@ -99,11 +105,10 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     users.await?;
     prober.await?;
     // Full disks may have cost that batch its deltas or its cosignatures, so it is not waited for.
-    latecomer.abort();
-    let _ = latecomer.await;
+    latecomer.shutdown().await;
     run.tell(Event::Closing { at: run.now() });
     exchange.close().await;
-    keeper.await?;
+    keeper.join_all().await;
     closing::inspect(&run, exchange).await
 }
 
@@ -119,6 +124,8 @@ struct Run {
     began: Instant,
     newest_batch: AtomicU64,
     pinned_batches: Mutex<Vec<u64>>,
+    /// The entries of the first receipts for a balance and for an absence.
+    kept_receipts: Mutex<[Option<Entry>; 2]>,
     /// Some entries of the latest submit, which users ask about more than others.
     touched: Mutex<Vec<Entry>>,
     story: mpsc::Sender<Event>,
@@ -148,7 +155,8 @@ impl Run {
             provers: provers.collect::<Result<_>>()?,
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
-            pinned_batches: Mutex::new(vec![0]),
+            pinned_batches: Mutex::new(if options.no_copies { vec![] } else { vec![0] }),
+            kept_receipts: Mutex::default(),
             touched: Mutex::new(vec![Entry(0)]),
             story,
             asks,
@@ -158,6 +166,7 @@ impl Run {
         run.tell(Event::Setup(Setup {
             began_ms: wall_clock_ms(),
             entries: run.options.entries,
+            no_copies: run.options.no_copies,
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
             hubs: names(&run.hubs),

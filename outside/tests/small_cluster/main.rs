@@ -34,12 +34,14 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
         period_ms: 50,
         proofs: 500,
         seed: 1,
+        no_copies: false,
     };
     let load_ends = Instant::now() + Duration::from_secs(SECONDS);
     let recorder = thread::spawn(|| record::run(options));
     let pause = || thread::sleep(Duration::from_secs(1));
     pause();
-    for step in ["signing-key use", "certificates add", "certificates use", "certificates retire"] {
+    let certificates = ["certificates add", "certificates use", "certificates retire"];
+    for step in ["signing-key use"].into_iter().chain(certificates).chain(["signing-key retire"]) {
         cluster.operate(step)?;
     }
     for name in ["ledger-1", "prover-1", "ledger-2", "relay-1", "auditor-1", "ledger-3"] {
@@ -58,6 +60,7 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
     println!("{report:#?}");
     assert!(report.violations.is_empty());
     assert_eq!(report.figures["handovers"], 1);
+    assert!(report.figures["early receipts that still hold"] > 0);
 
     tampering::all().into_par_iter().try_for_each(|(rule, tamper)| {
         let mut record = tampering::Record { story: story.clone(), asks: asks.clone() };

@@ -133,6 +133,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         }),
         (WrongReceipt, |record| record.print(is_receipt, "/balance", json!("1"))),
         (WrongReceipt, |record| record.print(is_receipt, "/cosignatures", json!([]))),
+        (WrongReceipt, |record| {
+            record.command(|it| matches!(it, Purpose::VerifyReceipt(_))).map(|it| it.exit = Some(1))
+        }),
         (SpoolBroken, |record| {
             let drain = record.command(|it| matches!(it, Purpose::Drain { .. }))?;
             drain.purpose = Purpose::Drain { last_id: 5_000_000 };
