@@ -1,11 +1,11 @@
 //! The books as they should be, worked out from the rows that were sent.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, mem};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
-use super::tree::Tree;
+use super::tree::{Leaf, Tree};
 use crate::{
     books::{self, ASSETS, Entry},
     event::{Rows, Sample, Setup},
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Genesis is loaded a range of paths at a time, which bounds memory and hashes each bucket once.
-const GENESIS_STEP_BITS: u8 = 6;
+const GENESIS_STEP_BITS: u8 = 7;
 
 pub struct Model {
     secret: Hash,
@@ -28,6 +28,7 @@ pub struct Model {
 
 struct Change {
     entry: Entry,
+    old: u128,
     amount: u128,
     tag: Hash,
     claim: Claim,
@@ -35,22 +36,21 @@ struct Change {
 
 impl Model {
     pub fn at_genesis(setup: &Setup, slice_bits: u8) -> Self {
-        let genesis = books::genesis(setup.entries);
         let mut model = Self {
             secret: setup.secret,
             slice_bits,
-            balances: vec![0; genesis.len()],
+            balances: books::genesis(setup.entries),
             totals: vec![[0; ASSETS]; 1 << slice_bits],
             delta: Vec::new(),
             tree: Tree::default(),
         };
-        let entries = || (0..genesis.len() as u32).into_par_iter().map(Entry);
+        let entries = (0..model.balances.len() as u32).into_par_iter().map(Entry);
         let step_of =
             |entry: Entry| sha256(&[&entry.tag(&setup.secret)])[0] >> (8 - GENESIS_STEP_BITS);
-        let steps: Vec<_> = entries().map(step_of).collect();
+        let steps: Vec<_> = entries.clone().map(step_of).collect();
         for step in 0..1 << GENESIS_STEP_BITS {
-            let in_step = entries().filter(|entry| steps[entry.index()] == step);
-            model.set(in_step.map(|entry| (entry, genesis[entry.index()])).collect());
+            let in_step = entries.clone().filter(|entry| steps[entry.index()] == step);
+            model.apply(in_step.map(|entry| (entry, 0, model.balances[entry.index()])).collect());
         }
         model
     }
@@ -69,28 +69,31 @@ impl Model {
     }
 
     pub fn set(&mut self, balances: Vec<(Entry, u128)>) {
-        self.delta = balances
+        let replace = |(entry, amount): (Entry, u128)| {
+            (entry, mem::replace(&mut self.balances[entry.index()], amount), amount)
+        };
+        let moves = balances.into_iter().map(replace).collect();
+        self.apply(moves);
+    }
+
+    /// Brings the delta, totals and tree into line with each entry's old and new balance.
+    fn apply(&mut self, moves: Vec<(Entry, u128, u128)>) {
+        self.delta = moves
             .into_par_iter()
-            .filter(|(entry, amount)| self.balances[entry.index()] != *amount)
-            .map(|(entry, amount)| {
+            .filter(|(_, old, amount)| old != amount)
+            .map(|(entry, old, amount)| {
                 let tag = entry.tag(&self.secret);
-                Change { entry, amount, tag, claim: Claim::new(&tag, amount, &entry.asset()) }
+                Change { entry, old, amount, tag, claim: Claim::new(&tag, amount, &entry.asset()) }
             })
             .collect();
-        self.delta.par_sort_unstable_by_key(|change| change.claim.path);
+        self.delta.par_sort_unstable_by(|one, other| one.claim.path.cmp(&other.claim.path));
         for change in &self.delta {
             let slice = self.slice_of(change);
             let total = &mut self.totals[slice][change.entry.asset_number()];
-            let balance = &mut self.balances[change.entry.index()];
-            *total = *total - *balance + change.amount;
-            *balance = change.amount;
+            *total = *total - change.old + change.amount;
         }
-        let changes: Vec<_> =
-            self.delta.iter().map(|change| (change.entry, change.claim)).collect();
-        let claim_of = |entry: Entry| {
-            Claim::new(&entry.tag(&self.secret), self.balances[entry.index()], &entry.asset())
-        };
-        self.tree.apply(&changes, &claim_of, 0);
+        let leaves: Vec<_> = self.delta.par_iter().map(|change| Leaf::new(&change.claim)).collect();
+        self.tree.apply(&leaves, 0);
     }
 
     fn slice_of(&self, change: &Change) -> usize {
@@ -116,15 +119,16 @@ impl Model {
             let subtree = self.tree.under(&path, self.slice_bits.into());
             ensure!((hash, count) == (subtree.hash, subtree.count), "slice {slice}'s subtree");
 
-            let changes: Vec<_> =
-                self.delta.iter().filter(|change| self.slice_of(change) == slice).collect();
+            let end_of =
+                |slices| self.delta.partition_point(|change| self.slice_of(change) < slices);
+            let changes = &self.delta[end_of(slice)..end_of(slice + 1)];
             let front = |kind| {
                 let count = (changes.len() as u64).to_be_bytes();
                 [&[b'R', b'B', kind, 1][..], &header.batch.to_be_bytes(), &[slice as u8], &count]
                     .concat()
             };
             let mut expected = front(b'B');
-            for Change { claim, .. } in &changes {
+            for Change { claim, .. } in changes {
                 expected.extend([claim.path, claim.value_hash].as_flattened());
             }
             ensure!(blind == sha256(&[&expected]), "slice {slice}'s blind digest");
@@ -133,7 +137,7 @@ impl Model {
                 ensure!(open == sha256(&[&sample.open]), "slice {slice}'s open digest");
                 let open =
                     sample.open.strip_prefix(&*front(b'O')).context("an open slice's front")?;
-                self.compare_open(sample, Reader(open), &changes, &totals)?;
+                self.compare_open(sample, Reader(open), changes, &totals)?;
             }
         }
         Ok(())
@@ -143,7 +147,7 @@ impl Model {
         &self,
         sample: &Sample,
         mut open: Reader,
-        changes: &[&Change],
+        changes: &[Change],
         commitment: &Hash,
     ) -> Result<()> {
         let assets = asset_numbers(&sample.assets)?;

@@ -1,14 +1,11 @@
-//! The sparse Merkle tree. It ends in buckets that hold only entries' numbers, so that 300 million
-//! fit in memory. A bucket that changes is hashed from the definition.
+//! The sparse Merkle tree. It ends in buckets of leaves, so that 300 million fit in 32 GiB.
+//! A bucket that changes is hashed from the definition.
 
 use std::mem;
 
-use crate::{
-    books::Entry,
-    spec::{self, Claim, Hash, ZEROS},
-};
+use crate::spec::{self, Claim, Hash, ZEROS};
 
-const MOST_IN_A_BUCKET: usize = 12;
+const MOST_IN_A_BUCKET: usize = 16;
 /// No entry lies above this depth, so that every slice is a subtree of its own.
 const MOST_SLICE_BITS: usize = 8;
 /// Fewer changes than this are not worth a second thread.
@@ -22,7 +19,7 @@ pub struct Tree {
 }
 
 enum Below {
-    Bucket(Box<[Entry]>),
+    Bucket(Box<[Leaf]>),
     Halves(Box<[Tree; 2]>),
 }
 
@@ -32,23 +29,33 @@ impl Default for Below {
     }
 }
 
-type Change = (Entry, Claim);
+/// With a hash of zeros, a delete.
+#[derive(Clone, Copy)]
+pub struct Leaf {
+    /// Half of the path tells made-up entries apart, and `hash` covers all of it.
+    half_path: u128,
+    hash: Hash,
+}
+
+impl Leaf {
+    pub fn new(Claim { path, value_hash }: &Claim) -> Self {
+        Self {
+            half_path: u128::from_be_bytes(*path.first_chunk().expect("a path has 32 bytes")),
+            hash: if *value_hash == ZEROS { ZEROS } else { spec::leaf(path, value_hash) },
+        }
+    }
+}
 
 impl Tree {
-    /// Makes the claims true. Their paths must rise strictly. `claim_of` gives those of other entries.
-    pub fn apply(
-        &mut self,
-        changes: &[Change],
-        claim_of: &(impl Fn(Entry) -> Claim + Sync),
-        depth: usize,
-    ) {
+    /// The changes' paths must rise strictly.
+    pub fn apply(&mut self, changes: &[Leaf], depth: usize) {
         match &mut self.below {
             _ if changes.is_empty() => {}
             Below::Halves(halves) => {
                 let [left, right] = &mut **halves;
                 let (to_left, to_right) = halve(changes, depth);
-                let mut on_left = || left.apply(to_left, claim_of, depth + 1);
-                let mut on_right = || right.apply(to_right, claim_of, depth + 1);
+                let mut on_left = || left.apply(to_left, depth + 1);
+                let mut on_right = || right.apply(to_right, depth + 1);
                 if changes.len() < PARALLEL_CHANGES {
                     on_left();
                     on_right();
@@ -62,22 +69,15 @@ impl Tree {
                     _ => spec::inner(&left.hash, &right.hash),
                 };
             }
-            Below::Bucket(entries) => {
-                let untouched = mem::take(entries)
-                    .into_iter()
-                    .filter(|entry| changes.iter().all(|change| change.0 != *entry));
-                let present = changes.iter().filter(|change| change.1.value_hash != ZEROS);
-                let mut all: Vec<_> = untouched
-                    .map(|entry| (entry, claim_of(entry)))
-                    .chain(present.copied())
-                    .collect();
-                all.sort_unstable_by_key(|change| change.1.path);
-                if all.len() > MOST_IN_A_BUCKET || depth < MOST_SLICE_BITS {
-                    *self = Self { below: Below::Halves(Box::default()), ..Self::default() };
-                    self.apply(&all, claim_of, depth);
+            Below::Bucket(bucket) => {
+                let leaves = mem::take(bucket);
+                if leaves.len() + changes.len() > MOST_IN_A_BUCKET || depth < MOST_SLICE_BITS {
+                    self.below = Below::Halves(Box::default());
+                    self.apply(&leaves, depth);
+                    self.apply(changes, depth);
                 } else {
-                    let below = Below::Bucket(all.iter().map(|change| change.0).collect());
-                    *self = Self { hash: hash_of(&all, depth), count: all.len() as u64, below };
+                    *bucket = merge(leaves.into_vec(), changes);
+                    (self.hash, self.count) = (hash_of(bucket, depth), bucket.len() as u64);
                 }
             }
         }
@@ -92,14 +92,30 @@ impl Tree {
     }
 }
 
-fn halve(sorted: &[Change], depth: usize) -> (&[Change], &[Change]) {
-    sorted.split_at(sorted.partition_point(|change| spec::goes_left(&change.1.path, depth)))
+fn merge(mut leaves: Vec<Leaf>, changes: &[Leaf]) -> Box<[Leaf]> {
+    for (done, change) in changes.iter().enumerate() {
+        let place = leaves.binary_search_by_key(&change.half_path, |leaf| leaf.half_path);
+        match (place, change.hash == ZEROS) {
+            (Ok(place), true) => drop(leaves.remove(place)),
+            (Ok(place), false) => leaves[place] = *change,
+            (Err(_), true) => {}
+            (Err(place), false) => {
+                leaves.reserve_exact(changes.len() - done);
+                leaves.insert(place, *change);
+            }
+        }
+    }
+    leaves.into()
 }
 
-fn hash_of(sorted: &[Change], depth: usize) -> Hash {
+fn halve(sorted: &[Leaf], depth: usize) -> (&[Leaf], &[Leaf]) {
+    sorted.split_at(sorted.partition_point(|leaf| leaf.half_path >> (127 - depth) & 1 == 0))
+}
+
+fn hash_of(sorted: &[Leaf], depth: usize) -> Hash {
     match sorted {
         [] => ZEROS,
-        [(_, Claim { path, value_hash })] => spec::leaf(path, value_hash),
+        [leaf] => leaf.hash,
         _ => {
             let (left, right) = halve(sorted, depth);
             spec::inner(&hash_of(left, depth + 1), &hash_of(right, depth + 1))
