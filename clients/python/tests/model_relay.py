@@ -53,6 +53,7 @@ class ModelRelay(ThreadingHTTPServer):
         self.piece_batches = [0 for _ in SLICES]
         self.oldest_delta = 1
         self.damages_slices = False
+        self.stalls_within_batches = False
         self.down = threading.Event()
         self.cosignatures: dict[int, Cosignature] = {}
         self.report: dict[str, Any] = {}
@@ -118,6 +119,8 @@ class _Handler(BaseHTTPRequestHandler):
                 self._frame(1, relay.ledger.batches[batch].published)
                 if form == "open" and batch == start:
                     self._frame(2, ASSET_LIST)
+                while relay.stalls_within_batches and not relay.down.wait(0.01):
+                    self._frame(0, batch.to_bytes(8))
                 for data in relay.ledger.slices(form, batch)[first : last + 1]:
                     self._frame(0, batch.to_bytes(8))
                     self._frame(3, data[::-1] if relay.damages_slices else data)

@@ -9,6 +9,8 @@ from model_ledger import KEYRING, SLICES, ModelLedger
 from model_relay import ModelRelay, server_context, write_key
 
 from rootbook import Refused, verify_evidence
+from rootbook.auditor import Auditor
+from rootbook.errors import StateDamaged
 from rootbook.follower import Follower, Settings
 from rootbook.headers import SignedHeader
 from rootbook.identity import client_context
@@ -113,6 +115,16 @@ def test_damaged_slices_are_fetched_elsewhere(cluster: Cluster) -> None:
         assert store.evidence() is None
 
 
+def test_a_relay_that_sends_only_heartbeats_within_a_batch_is_left(cluster: Cluster) -> None:
+    cluster.relays[0].stalls_within_batches = True
+    cluster.grow(2)
+    with cluster.auditing():
+        try:
+            cluster.await_cosignature(2)
+        finally:
+            cluster.relays[0].stalls_within_batches = False
+
+
 def test_it_starts_again_from_pieces_when_its_batch_is_gone(cluster: Cluster) -> None:
     with cluster.auditing():
         cluster.await_cosignature(0)
@@ -125,6 +137,35 @@ def test_it_starts_again_from_pieces_when_its_batch_is_gone(cluster: Cluster) ->
             relay.down.clear()
         cluster.await_cosignature(6)
     assert cluster.relays[0].cosignatures[6].since == 4
+
+
+def test_a_restart_during_a_repair_skips_no_batch(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def offer_pieces(batch: int) -> None:
+        for relay in cluster.relays:
+            relay.piece_batches = [batch for _ in SLICES]
+
+    def find_damage(*_: object) -> None:
+        eventually(lambda: len(cluster.ledger.batches) == 3)
+        offer_pieces(2)
+        raise StateDamaged("a flipped bit")
+
+    def is_waiting() -> bool:
+        return "a repair needs pieces" in str(cluster.relays[0].report.get("detail"))
+
+    with cluster.auditing(), monkeypatch.context() as patch:
+        cluster.await_cosignature(0)
+        patch.setattr(Auditor, "accept", find_damage)
+        cluster.grow(2)
+        eventually(is_waiting)
+    cluster.relays[0].report = {}
+    with cluster.auditing() as store:
+        eventually(is_waiting)
+        assert sorted(cluster.relays[0].cosignatures) == [0]
+        offer_pieces(0)
+        cluster.await_cosignature(2)
+        assert store.repair_limit() is None
 
 
 def test_a_halt_outlasts_a_restart(cluster: Cluster) -> None:

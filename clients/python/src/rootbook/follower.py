@@ -52,7 +52,7 @@ class Follower:
         self._stopping = threading.Event()
         self._durable = store.last_header()
         self._auditor: Auditor | None = None
-        self._repair_to: int | None = None
+        self._repair_to = store.repair_limit()
         self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
         self._gone_from: set[Relay] = set()
         self._observed: dict[Courier, SignedHeader] = {}
@@ -99,7 +99,9 @@ class Follower:
                         self._auditor = None
                     self._gone_from.add(relay)
             except StateDamaged as damage:
-                self._repair_to = self._auditor.last.header.batch if self._auditor else None
+                if self._auditor:
+                    self._repair_to = self._auditor.last.header.batch
+                    self._store.begin_repair(self._repair_to)
                 self._auditor = None
                 self._report("joining", f"repairing its own state: {damage}")
             if self._stopping.wait(_RETRY_SECONDS):
@@ -157,6 +159,7 @@ class Follower:
     def _cosign_last(self, auditor: Auditor) -> None:
         header = auditor.last.header
         if self._repair_to is not None and header.batch > self._repair_to:
+            self._store.end_repair()
             self._repair_to = None
         if header.batch < auditor.since:
             return
@@ -211,12 +214,15 @@ def _read_delta(
     frames: Iterator[tuple[int, bytes]], slice_count: int, asset_list: bytes | None
 ) -> tuple[bytes | None, list[bytes]]:
     slices: list[bytes] = []
+    sent_at = time.monotonic()
     while len(slices) < slice_count:
         kind, payload = next(frames)
         if kind == _SLICE:
             slices.append(payload)
+            sent_at = time.monotonic()
         elif kind == _ASSETS and not slices:
             asset_list = payload
         else:
             require(kind == _HEARTBEAT, f"a frame of kind {kind} is out of place")
+            require(time.monotonic() - sent_at < _STALL_SECONDS, "it has stalled within a batch")
     return asset_list, slices

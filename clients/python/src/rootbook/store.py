@@ -16,6 +16,7 @@ class Store:
         self.folder = folder
         self.evidence_path = folder / "evidence.bin"
         self._header_path = folder / "last-header.bin"
+        self._repair_path = folder / "repairing"
         # Two processes on one folder could each cosign a side of a fork.
         self._lock = (folder / "lock").open("w")
         try:
@@ -37,6 +38,17 @@ class Store:
 
     def save_header(self, header: SignedHeader) -> None:
         self._replace_durably(self._header_path, header.encoded)
+
+    def repair_limit(self) -> int | None:
+        """The batch that a repair under way must not pass without replaying the next."""
+        return int(self._repair_path.read_text()) if self._repair_path.exists() else None
+
+    def begin_repair(self, limit: int) -> None:
+        self._replace_durably(self._repair_path, b"%d\n" % limit)
+
+    def end_repair(self) -> None:
+        self._repair_path.unlink(missing_ok=True)
+        sync_folder(self.folder)
 
     def evidence(self) -> bytes | None:
         return self.evidence_path.read_bytes() if self.evidence_path.exists() else None
