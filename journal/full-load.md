@@ -14,8 +14,8 @@ I made one cluster with `--max-rows 500000` for both shapes of load, expecting t
 I first blamed folding, since the proof server was writing 525 MB a second. But a batch took 64 ms to hash, against 28 on nodes sized for the default: room for 100 of the largest
 batches had left a coarse tree. Sized for the default, the same machines kept up for 120 s, with as much folding.
 
-Large batches need that room, so at 300 million entries in 32 GiB they reached only 880,000 a second. At 100 million they kept up. Sizing the tree by the batches
-that really arrive would serve both, and was not built.
+Large batches need that room, so at 300 million entries in 32 GiB they reached only 880,000 a second. At 100 million they kept up. [Outlines](outlines.md) have since
+done away with most of that room.
 
 ## Joining
 
