@@ -66,6 +66,19 @@ async fn until_most_peers_vouch(node: &Node) {
     }
 }
 
+/// An old or empty disk may have forgotten what its peers remember, so only a majority can say no.
+async fn was_followed(node: &Node) -> bool {
+    let rest_of_majority = node.log.peers().len().div_ceil(2);
+    loop {
+        if node.witnesses.is_relayed() || enough_peers(node, 1, |peer| peer.relayed).await {
+            return true;
+        } else if enough_peers(node, rest_of_majority, |peer| !peer.relayed).await {
+            return false;
+        }
+        pause(node).await;
+    }
+}
+
 async fn enough_peers(node: &Node, enough: usize, holds: fn(Status) -> bool) -> bool {
     let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>();
     let answers: FuturesUnordered<_> = node.transport.peers(Role::Ledger).iter().map(ask).collect();
@@ -110,9 +123,7 @@ impl<'a> Hearing<'a> {
 
     async fn until_satisfied(&mut self) {
         let node = self.node;
-        // An old or empty disk may have forgotten what its peers remember.
-        let was_followed =
-            node.witnesses.is_relayed() || enough_peers(node, 1, |peer| peer.relayed).await;
+        let was_followed = was_followed(node).await;
         while let Err(doubt) = self.weigh(was_followed).await {
             *node.witnesses.doubt.lock() = doubt;
             pause(node).await;

@@ -257,6 +257,21 @@ async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority()
     assert_eq!(cluster.leader().await, 2);
 }
 
+/// It asked them once, took their silence to mean that no follower had ever existed, and went on
+/// with no witness.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed() {
+    let mut cluster = once_followed().await;
+    cluster.kill_all();
+    rootbook_host::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
+    cluster.machines[0].settings.canvass_ms = 8;
+    cluster.wires.delay_all(Duration::from_millis(5));
+    cluster.nodes().for_each(|node| cluster.boot(node));
+    cluster.until(0, "at the newest batch", |status| status.node.batch == Some(2)).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!cluster.status(0).await.unwrap().witnessed);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_header_that_is_shown_to_the_leader_alone_ends_the_wait_after_a_restart() {
     let mut cluster = once_followed().await;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -22,6 +23,7 @@ pub struct Wires {
     doors: Arc<Mutex<BTreeMap<String, Door>>>,
     /// Bytes from or to these hosts are held, and delivered late.
     cut_off: watch::Sender<BTreeSet<String>>,
+    delay: Arc<Mutex<Option<Duration>>>,
 }
 
 impl Wires {
@@ -32,6 +34,10 @@ impl Wires {
 
     pub fn cut_off(&self, name: &str) {
         self.cut_off.send_modify(|names| _ = names.insert(name.into()));
+    }
+
+    pub fn delay_all(&self, delay: Duration) {
+        *self.delay.lock() = Some(delay);
     }
 
     pub fn heal(&self) {
@@ -48,6 +54,10 @@ impl Wires {
         loop {
             let length = from.read(&mut buffer).await?;
             drop(cut_off.wait_for(|names| !ends.iter().any(|end| names.contains(end))).await);
+            let delay = *self.delay.lock();
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
             if length == 0 {
                 return to.shutdown().await;
             }
