@@ -136,6 +136,8 @@ impl Courier {
     async fn send_reports(&self) -> Infallible {
         let mut progress = self.outbox.progress.clone();
         let position = |progress: &Progress| (progress.phase, progress.accepted);
+        // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+        let _ = progress.wait_for(|now| now.has_read_logbook || now.phase == Phase::Halted).await;
         let mut was_failing = false;
         loop {
             let reported = position(&progress.borrow());

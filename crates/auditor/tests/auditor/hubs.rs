@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootbook_protocol::{Encoded, Form, LedgerId, Published, SigningKey};
+use rootbook_replica::ACCEPTED_FILE;
 use rootbook_wire::State;
 
 use crate::support::*;
@@ -52,6 +53,22 @@ async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     rig.world.hub().cosignatures.clear();
     rig.start();
     until("they outlast the auditor", || rig.world.hub().cosignatures == first).await;
+}
+
+/// A report with no batch would count as a witness who holds no header.
+#[tokio::test(start_paused = true)]
+async fn an_auditor_reports_nothing_until_it_has_read_its_headers() {
+    let mut rig = Rig::following(Form::Blind, 3).await;
+    rig.cut_power(1).await;
+    rig.disk.set_unreadable(ACCEPTED_FILE, Some(0));
+    rig.world.hub().reports.clear();
+    rig.start();
+    settle().await;
+    assert!(rig.world.hub().reports.is_empty());
+
+    rig.disk.set_unreadable(ACCEPTED_FILE, None);
+    until("it reports", || !rig.world.hub().reports.is_empty()).await;
+    assert_eq!(rig.world.hub().reports[0].batch, Some(3));
 }
 
 /// Only the newest hundred were once kept, so an auditor that caught up faster than a distant hub
