@@ -87,6 +87,17 @@ That alone failed when only the leader's archive was stuck. Its log was the quic
 terms in 20 batches. Keeping it from campaigning was not enough either: it granted the other follower's trial vote, which split the real one, and
 6.4 s became 9.6 to 11.4. So a leader whose heir has not won in 320 ms stops its Raft for two of their syncs. A majority has just answered without it.
 
+That test then failed once, in a run on two cores. The cores were not the cause: in 400 runs with 2,500 ms jobs it failed 5 times. The heir asks for votes only after
+its own sync. Now and then another follower passed a trial vote meanwhile, and split the real one.
+
+| Runs with a split vote | Three voters, 2,500 ms | Five, 900 ms |
+|---|---|---|
+| At first | 5 of 400 | not counted |
+| The old leader refuses trial votes | 0 of 1,500 | 8 of 700: the followers grant each other's |
+| **Instead, followers that hear of an heir wait for twice their slowest recent sync** | 0 of 1,000 | 0 of 1,000 |
+
+Real syncs, as after a split vote, were set aside here, since the vote for the heir would queue behind one. The test's limit is unchanged.
+
 ### What is left
 
 - If the followers' own syncs take over 3 s, a leader keeps the lead even with a hung disk. No vote would be in time anyway.

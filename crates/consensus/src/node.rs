@@ -35,6 +35,8 @@ pub struct Node {
     pub streams: Mutex<BTreeMap<String, DropGuard>>,
     /// When a leader last sent a heartbeat or entries.
     pub last_led: Arc<Mutex<Instant>>,
+    /// Until when a leader's chosen heir may still be saving its own vote.
+    pub heir_due: Mutex<Instant>,
     /// Present only between the roll call and the next trouble.
     raft: Mutex<Option<Raft>>,
 }
@@ -64,6 +66,7 @@ impl Node {
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             last_led: Arc::new(Mutex::new(Instant::now())),
+            heir_due: Mutex::new(Instant::now()),
             raft: Mutex::default(),
         })
     }

@@ -90,7 +90,12 @@ impl Node {
     /// A hand-over makes its target campaign even when elections are switched off.
     async fn take_over(&self, HandOver { leader, to, last }: HandOver) -> Result<(), Refusal> {
         let raft = self.raft()?;
-        if to == *raft.node_id() && !self.may_lead() {
+        if to != *raft.node_id() {
+            // The heir asks for votes only after a sync, and a rival who began meanwhile would split
+            // them. This node's own syncs are the best guess at how long that takes.
+            let sync = self.pace.longest_of_late().min(self.settings.stall());
+            *self.heir_due.lock() = Instant::now() + 2 * sync;
+        } else if !self.may_lead() {
             return Err(Refusal::unavailable("this node is not ready to lead"));
         }
         let request = TransferLeaderRequest::new(leader.into(), to, last.map(Into::into));
