@@ -138,6 +138,7 @@ pub async fn run_on(
     if let Some(halt) = remembered {
         node.halt(&halt);
     }
+    witness::recall_mark(&node).await;
     let watched = node.clone();
     let _answering =
         node.transport.vitals().answer_from(move || ready(status::status(&watched).node));

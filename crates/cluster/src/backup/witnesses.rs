@@ -37,6 +37,9 @@ impl Testimony {
             match (node.state, node.role) {
                 (State::Down, Role::Ledger) => {}
                 (State::Down, _) => testimony.silent.push(node.name),
+                _ if node.role.is_auditor() && !node.knows_its_position() => {
+                    testimony.silent.push(node.name);
+                }
                 _ => testimony.positions.push(node),
             }
         }

@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use rootbook_client::status::status;
 use rootbook_feed::hub::newest_seen;
 use rootbook_feed::witness::followers;
@@ -25,11 +25,14 @@ const RELAYED_FILE: &str = "relayed";
 /// A node that nobody has vouched for asks again this often in each `canvass_ms`.
 const ROUNDS_PER_CANVASS: u32 = 4;
 
-pub async fn canvass(node: &Node) -> Infallible {
+/// To be done before the node answers anybody, since its peers go by what it says.
+pub async fn recall_mark(node: &Node) {
     let disk = node.host.disk.clone();
     let mark = node.host.workers.run(Lane::Disk, move || disk.read(RELAYED_FILE)).await;
     node.witnesses.is_relayed.store(!matches!(mark, Ok(None)), SeqCst);
+}
 
+pub async fn canvass(node: &Node) -> Infallible {
     let mut hearing = Hearing::new(node);
     let mut log = node.log.status();
     tokio::select! {
@@ -59,35 +62,33 @@ pub async fn canvass(node: &Node) -> Infallible {
 /// Every published batch is on one node of any majority, and the roll call has heard that node.
 /// Fewer would not do: they may be the ones that were left behind.
 async fn until_most_peers_vouch(node: &Node) {
-    let vouches = |peer: Status| peer.witnessed && peer.node.state != State::Halted;
+    let vouches = |peer: &Status| ready(peer.witnessed && peer.node.state != State::Halted);
     let majority = node.log.peers().len().div_ceil(2) + 1;
-    while !enough_peers(node, majority, vouches).await {
+    while statuses(node).filter(vouches).take(majority).count().await < majority {
         pause(node).await;
     }
 }
 
 /// An old or empty disk may have forgotten what its peers remember, so only a majority can say no.
-async fn was_followed(node: &Node) -> bool {
-    let rest_of_majority = node.log.peers().len().div_ceil(2);
-    loop {
-        if node.witnesses.is_relayed() || enough_peers(node, 1, |peer| peer.relayed).await {
-            return true;
-        } else if enough_peers(node, rest_of_majority, |peer| !peer.relayed).await {
-            return false;
-        }
-        pause(node).await;
+async fn was_followed(node: &Node) -> Option<bool> {
+    if node.witnesses.is_relayed() {
+        return Some(true);
     }
+    let (mut peers, mut noes) = (statuses(node), 0);
+    while let Some(peer) = peers.next().await {
+        if peer.relayed {
+            return Some(true);
+        }
+        noes += 1;
+    }
+    (noes >= node.log.peers().len().div_ceil(2)).then_some(false)
 }
 
-async fn enough_peers(node: &Node, enough: usize, holds: fn(Status) -> bool) -> bool {
+/// Of the other ledger nodes that answer in time, as they come.
+fn statuses(node: &Node) -> impl Stream<Item = Status> + Unpin {
     let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>();
     let answers: FuturesUnordered<_> = node.transport.peers(Role::Ledger).iter().map(ask).collect();
-    answers
-        .filter_map(|answer| ready(answer.is_ok_and(holds).then_some(())))
-        .take(enough)
-        .count()
-        .await
-        == enough
+    answers.filter_map(|answer| ready(answer.ok()))
 }
 
 struct Hearing<'a> {
@@ -123,8 +124,12 @@ impl<'a> Hearing<'a> {
 
     async fn until_satisfied(&mut self) {
         let node = self.node;
-        let was_followed = was_followed(node).await;
-        while let Err(doubt) = self.weigh(was_followed).await {
+        let mut answer = None;
+        loop {
+            if answer.is_none() {
+                answer = was_followed(node).await;
+            }
+            let Err(doubt) = self.weigh(answer.unwrap_or(true)).await else { return };
             *node.witnesses.doubt.lock() = doubt;
             pause(node).await;
         }
@@ -216,7 +221,7 @@ async fn ask_peers(node: &Node) -> Vec<SignedHeader> {
 async fn unheard_auditors(node: &Node, newest: u64) -> Vec<String> {
     let members = status(&node.transport).await.nodes.into_iter();
     let auditors = members.filter(|member| member.role.is_auditor());
-    let unheard = auditors.filter(|it| it.state == State::Down || it.batch > Some(newest));
+    let unheard = auditors.filter(|it| !it.knows_its_position() || it.batch > Some(newest));
     unheard.map(|auditor| auditor.name).collect()
 }
 

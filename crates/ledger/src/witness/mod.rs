@@ -18,7 +18,7 @@ use rootbook_wire::{Method, Refusal, Role};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::canvass::canvass;
+pub use self::canvass::{canvass, recall_mark};
 use crate::halt::Halt;
 use crate::node::Node;
 

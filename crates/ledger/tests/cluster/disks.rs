@@ -262,6 +262,7 @@ async fn a_node_that_was_left_behind_does_not_vouch_for_a_rolled_back_majority()
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed() {
     let mut cluster = once_followed().await;
+    let newest = cluster.submitter.newest_header().unwrap();
     cluster.kill_all();
     rootbook_host::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
     cluster.machines[0].settings.canvass_ms = 8;
@@ -270,6 +271,10 @@ async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed()
     cluster.until(0, "at the newest batch", |status| status.node.batch == Some(2)).await;
     sleep(Duration::from_secs(10)).await;
     assert!(!cluster.status(0).await.unwrap().witnessed);
+
+    let call = cluster.peer(0).post_json(TICKET_PATH, &TicketQuery { id: 3, term: None });
+    let _may_not_lead = call.header("rootbook-seen", newest.to_string()).send().await;
+    cluster.until(0, "vouched for", |status| status.witnessed).await;
 }
 
 #[tokio::test(start_paused = true)]
