@@ -97,6 +97,7 @@ its own sync. Now and then another follower passed a trial vote meanwhile, and s
 | **Instead, followers that hear of an heir wait for twice their slowest recent sync** | 0 of 1,000 | 0 of 1,000 |
 
 Real syncs, as after a split vote, were set aside here, since the vote for the heir would queue behind one. The test's limit is unchanged.
+The first version of the wait outlived the election, and so delayed the next if the heir died at once. It now ends with the term.
 
 ### What is left
 

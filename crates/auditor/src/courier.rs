@@ -137,7 +137,10 @@ impl Courier {
         let mut progress = self.outbox.progress.clone();
         let position = |progress: &Progress| (progress.phase, progress.accepted);
         // Any sooner, a ledger on old disks would take it for a witness that holds no header.
-        let _ = progress.wait_for(|now| now.has_read_logbook || now.phase == Phase::Halted).await;
+        let may_speak = |now: &Progress| now.has_read_logbook || now.phase == Phase::Halted;
+        if progress.wait_for(may_speak).await.is_err() {
+            return std::future::pending().await;
+        }
         let mut was_failing = false;
         loop {
             let reported = position(&progress.borrow());

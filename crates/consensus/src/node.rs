@@ -35,8 +35,8 @@ pub struct Node {
     pub streams: Mutex<BTreeMap<String, DropGuard>>,
     /// When a leader last sent a heartbeat or entries.
     pub last_led: Arc<Mutex<Instant>>,
-    /// Until when a leader's chosen heir may still be saving its own vote.
-    pub heir_due: Mutex<Instant>,
+    /// The term whose leader has chosen an heir, and until when that may still be saving its vote.
+    pub heir_due: Mutex<(u64, Instant)>,
     /// Present only between the roll call and the next trouble.
     raft: Mutex<Option<Raft>>,
 }
@@ -66,9 +66,14 @@ impl Node {
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             last_led: Arc::new(Mutex::new(Instant::now())),
-            heir_due: Mutex::new(Instant::now()),
+            heir_due: Mutex::new((0, Instant::now())),
             raft: Mutex::default(),
         })
+    }
+
+    pub fn awaits_heir(&self) -> bool {
+        let (term, due) = *self.heir_due.lock();
+        Instant::now() < due && self.log.look(|state| state.term) <= term
     }
 
     pub async fn run(&self, proposals: mpsc::UnboundedReceiver<Proposal>) {

@@ -28,9 +28,8 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
     let mut outpaced = pin!(pace::until_outpaced(node, raft, voters));
     loop {
         let Orders { may_lead, purge_index } = *orders.borrow_and_update();
-        let awaits_heir = Instant::now() < *node.heir_due.lock();
         let may_campaign =
-            !stalemate.holds_back(&metrics.borrow_watched()) && may_lead && !awaits_heir;
+            !stalemate.holds_back(&metrics.borrow_watched()) && may_lead && !node.awaits_heir();
         if raft.runtime_config().is_elect_enabled() != may_campaign {
             raft.runtime_config().elect(may_campaign);
         }

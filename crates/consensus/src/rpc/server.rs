@@ -94,7 +94,7 @@ impl Node {
             // The heir asks for votes only after a sync, and a rival who began meanwhile would split
             // them. This node's own syncs are the best guess at how long that takes.
             let sync = self.pace.longest_of_late().min(self.settings.stall());
-            *self.heir_due.lock() = Instant::now() + 2 * sync;
+            *self.heir_due.lock() = (leader.term, Instant::now() + 2 * sync);
         } else if !self.may_lead() {
             return Err(Refusal::unavailable("this node is not ready to lead"));
         }

@@ -80,6 +80,26 @@ async fn a_hung_disk_gives_way_to_slow_ones() {
     }
 }
 
+/// The time that followers leave an heir must end with its election.
+#[tokio::test(start_paused = true)]
+async fn an_heir_that_dies_at_once_is_replaced_as_quickly_as_any_leader() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.trade(3).await;
+    cluster.nodes().for_each(|node| set_disk_time(&cluster, node, Duration::from_secs(2)));
+    cluster.trade(1).await;
+    cluster.nodes().for_each(|node| set_disk_time(&cluster, node, Duration::ZERO));
+    sleep(Duration::from_secs(3)).await;
+
+    let hung = cluster.leader().await;
+    set_disk_time(&cluster, hung, FOR_EVER);
+    let mut heir = hung;
+    while heir == hung {
+        heir = trade_within(&mut cluster, 1, 10 * LONGEST_GAP).await[0];
+    }
+    cluster.kill(heir);
+    trade_within(&mut cluster, 1, LONGEST_GAP).await;
+}
+
 /// Gives the leader, whose archive is stuck from now on.
 async fn with_a_stuck_archive() -> (Cluster, usize) {
     let mut cluster = Cluster::found(3);
