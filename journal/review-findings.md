@@ -60,6 +60,32 @@ These held, by reading.
 - **An auditor filling a hub's disk by posting again.** The window refuses a batch older than all that it holds, so no cosignature
   is filed twice that way.
 
+## Holding each sentence against the code
+
+By then the outside check had passed several times, and the simulator some 200,000 seeds. We took the product for sound, and were wrong. Five fresh readings each took one
+area, held every sentence of the manual and the spec against the code, and wrote a failing test before calling anything a bug. They found about 30, and no area was clean.
+The changelog lists them all. These gave a wrong answer or lost something.
+
+| Bug | Why we think that no test saw it |
+|---|---|
+| `restore` could sign a second header, or stop short of a published batch. | Tests always left a relay alive, and it asked only relays. It compared roots, which repeat when a batch is sent again. |
+| With most disks old, four ways remained to pass for a witness: a stream opened at genesis, a proof server or an auditor that had not yet read its disk, and slow peers. | Each needs most disks old and one more fault at a start. Random faults keep bad disks a minority. |
+| An open auditor cosigned a header with a wrong count of assets. | The check ran only when a new list arrived. |
+| `auditor compare` said `agreed` of a forked header. | No test's file had both a forked header and a true later one. |
+| Followers went on under a thief's key after `retire`. | No test had a follower accept the thief's handover first. |
+| `outcome` said `rejected`, and a submit that was still reading its file was saved. Python had the same gap on a busy loop. | Tests raced the call to the ledger, and not the work before it. |
+| A stopped spool saved up to seven later batches. | A file that differs from its saved batch was never followed by new ones. |
+| Auditors in Rust and TypeScript dropped cosignatures in a backlog. | It takes over 100 batches during one post, and tests post over loopback. |
+| A pin was deleted when the order to extend it could not be saved. | It takes a full disk at that moment. |
+| `signing-key add` wrote over the key in force. | Tests ran it only with a current `exchange/`. |
+| A faulty row above the header passed for a title. | Tests sorted only sound rows. |
+
+Many have one shape: **"I do not know yet" was given, or taken, as "there is none."** That covers the witnesses, the new proof server that called a pinned batch
+not pinned, and the damaged `exchange/seen`. Fault injection seldom finds these, since the window is a few milliseconds at a start.
+
+The rate of finds did not fall from the first reading to the last, so more are likely left. The fixes brought five faults of their own. Four were caught
+by a second reading, and one by the test of the three implementations together.
+
 ## Suspicions that did not hold
 
 One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
@@ -92,4 +118,11 @@ The rest were settled by reading.
 - If the exchange's clock alone is slow, and by less than one pause between batches, [headers follow it](header-time.md#clocks-outside-the-ledger)
   for as long as it stays slow.
 - Nodes that share a machine each keep to their `memory_share`, so a window can be cut short while the machine has room.
+- A hub that was out of touch is sent only an auditor's last 100 cosignatures. If a post fails at every hub during a fast backlog, older ones may be lost.
+- A pin can end although it was extended, if the only proof server that knows so stays silent.
+- A second writer that saves an id in the middle of a spool's burst can let later batches past the stop.
+- Repeating `spool add` while `follow --delete` runs can leave a lone checksum, which stops the spool until it is removed.
+- An I/O error in the Raft log at a start stops the node, and is not repaired as damage.
+- A retired key's handover is matched by its id of 8 bytes. About 2^64 work would let its thief show a false absence.
+- A follower that has followed a thief stops once the key is retired. Starting it afresh has not been tried.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.
