@@ -9,7 +9,7 @@ use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{Form, OpenRecord, SliceRange, decode_slice};
 use tokio::time::timeout;
 
-use super::Entry;
+use super::{Entry, range_of};
 use crate::{Past, PastError};
 
 /// The feed's client waits for ever for a source to come back, which a rebuild must not.
@@ -24,6 +24,25 @@ const LEAST_TO_SETTLE: usize = 1 << 16;
 pub struct Changes {
     pub after: u64,
     pub entries: Arc<Vec<Entry>>,
+}
+
+impl Changes {
+    /// These, on top of those since the earlier batch `after`.
+    pub async fn reach_back(
+        &self,
+        past: &Past,
+        slice: usize,
+        after: u64,
+    ) -> Result<Self, PastError> {
+        let older = fetch(past, range_of(slice, slice), after, self.after).await?.remove(0);
+        let newer = self.entries.clone();
+        let join = move || {
+            let mut pile = Pile { entries: [&older.entries[..], &newer[..]].concat(), settled: 0 };
+            pile.settle();
+            Self { after, entries: Arc::new(pile.entries) }
+        };
+        Ok(past.workers.run(Lane::Compute, join).await)
+    }
 }
 
 /// The changes of each slice in `range`, from one pass over the deltas up to batch `last`.

@@ -226,11 +226,11 @@ impl Rebuild {
             PastError::Unavailable(format!("cannot rebuild slice {slice}: {cause}"))
         };
         let mut reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
-        if reading.batch() < changes.after {
+        // A relay asks the ledger's nodes in turn, so each piece may be older than the last.
+        while reading.batch() < changes.after {
             // A download that is left unread for this long would be cut off.
             let after = { reading }.batch();
-            let range = range_of(slice, slice);
-            *changes = changes::fetch(&self.past, range, after, self.batch()).await?.remove(0);
+            *changes = changes.reach_back(&self.past, slice, after).await?;
             reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
         }
         let from = reading.batch();

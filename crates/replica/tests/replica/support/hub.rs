@@ -1,6 +1,6 @@
 //! A hub that serves whatever chain it is given, and keeps whatever it is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub struct HubState {
     pub kept_from: u64,
     /// The batch of each slice's piece.
     pub pieces: Vec<u64>,
+    /// The batches of the next pieces to be asked for, of whichever slice, in place of those.
+    pub next_pieces: VecDeque<u64>,
     pub tamper: Option<Tamper>,
     /// The slices whose pieces have been asked for.
     pub pieces_served: Vec<usize>,
@@ -51,6 +53,7 @@ impl Hub {
             refusal: None,
             refused: 0,
             kept_from: 0,
+            next_pieces: VecDeque::new(),
             tamper: None,
             pieces_served: Vec::new(),
             posting_time: Duration::ZERO,
@@ -161,7 +164,8 @@ impl HubState {
             ["pieces", form, slice] => {
                 let slice: usize = parse(slice, "slice")?;
                 self.pieces_served.push(slice);
-                let piece = self.chain.piece(self.pieces[slice], parse(form, "form")?, slice);
+                let batch = self.next_pieces.pop_front().unwrap_or(self.pieces[slice]);
+                let piece = self.chain.piece(batch, parse(form, "form")?, slice);
                 Ok(self.send(&format!("piece {slice}"), piece))
             }
             _ => Err(Refusal::no_route()),

@@ -1,5 +1,5 @@
 //! A made-up ledger behind mock hubs, on pipes in memory and a paused clock.
-#![allow(dead_code, reason = "the replica's and the auditor's tests each use a part")]
+#![allow(dead_code, reason = "three crates' tests each use a part")]
 
 mod chain;
 mod hub;
@@ -18,6 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 #[allow(unused_imports)]
 pub use chain::{Chain, Draft, LEDGER, SECRET, Unsigned, commitment, ledger_key};
+#[allow(unused_imports)]
 pub use hub::{Hub, HubState};
 
 pub struct World {
