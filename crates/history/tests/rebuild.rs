@@ -5,20 +5,38 @@ mod support;
 
 use std::sync::Arc;
 
-use rootbook_history::Past;
+use rootbook_history::{Past, PastError};
 use rootbook_host::Inline;
 
 use support::*;
 
-/// A relay asks the ledger's nodes in turn, and they fold at different batches. When the piece that
-/// came was older than the one for which deltas had been fetched, it was blamed for the wrong root.
+/// A relay asks the ledger's nodes in turn, and they fold at different batches.
+async fn rebuilds(batch: u64, kept_from: u64, pieces: &[u64]) -> Result<(), PastError> {
+    let world = World::new(Chain::new(1, 200), 1).await;
+    world.grow(12);
+    world.hub().next_pieces = pieces.iter().copied().collect();
+    world.hub().kept_from = kept_from;
+    let past = Past::new(Arc::new(Inline), world.transport(), trust());
+    let entries = past.rebuild(batch).await?.entries(0).await?;
+    let records = Vec::from_iter(entries.into_iter().map(|(_, record)| record));
+    assert_eq!(records, world.chain().entries(batch, 0));
+    Ok(())
+}
+
+/// One that was older than the deltas fetched so far was once blamed for the wrong root.
 #[tokio::test(start_paused = true)]
 async fn each_piece_may_be_older_than_the_last() {
-    let world = World::new(Chain::new(1, 200), 1).await;
-    let head = world.grow(12);
-    world.hub().next_pieces = [11, 10, 8, 7, 5, 4, 2].into();
-    let past = Past::new(Arc::new(Inline), world.transport(), trust());
-    let entries = past.rebuild(head).await.unwrap().entries(0).await.unwrap();
-    let records = Vec::from_iter(entries.into_iter().map(|(_, record)| record));
-    assert_eq!(records, world.chain().entries(head, 0));
+    rebuilds(12, 0, &[11, 10, 8, 7, 5, 4, 2]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pieces_that_are_later_than_the_batch_are_passed_over() {
+    rebuilds(10, 0, &[12, 12, 8, 12, 12, 8]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_piece_from_before_the_archive_does_not_end_the_search() {
+    rebuilds(12, 7, &[8, 2, 9]).await.unwrap();
+    let hopeless = rebuilds(12, 7, &[8, 2, 2]).await;
+    assert!(matches!(hopeless, Err(PastError::Gone { batch: 12 })), "{hopeless:?}");
 }

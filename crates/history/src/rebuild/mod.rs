@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use rootbook_feed::FeedError;
 use rootbook_host::Lane;
 use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
 use rootbook_wire::Peer;
@@ -26,8 +27,11 @@ use crate::{Catalog, Front, Past, PastError};
 /// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
 /// rebuild keeps in memory, at 96 bytes each.
 const GROUP_ENTRIES: u64 = 4_000_000;
-/// The ledger's nodes fold at their own pace, so a second try may find an earlier piece.
+/// A piece that fails is asked for again from another source.
 const SNAPSHOT_ATTEMPTS: usize = 2;
+/// The ledger's nodes fold at their own pace, and a relay asks them in turn for all its callers. So
+/// after a piece that is too late, one of the next may do.
+const ASKS_FOR_AN_EARLIER_PIECE: usize = 10;
 /// With a base this near, the ledger's nodes are not troubled for a piece, which is about as old.
 const NEAR_BATCHES: u64 = 1_000;
 
@@ -190,11 +194,22 @@ impl Rebuild {
 
     /// The ledger's piece, if it has not moved past the batch.
     async fn snapshots(&self, slice: usize) -> Vec<Base> {
-        let seen = Base::Snapshot { attempt: 0, batch: 0 }.open(&self.past, slice).await;
-        let batch = seen.ok().map(|piece| piece.batch()).filter(|&batch| batch <= self.batch());
+        let seen = self.open(&Base::Snapshot { attempt: 0, batch: 0 }, slice).await;
+        let batch = seen.ok().map(|piece| piece.batch());
         let attempts =
             |batch| (0..SNAPSHOT_ATTEMPTS).map(move |attempt| Base::Snapshot { attempt, batch });
         batch.into_iter().flat_map(attempts).collect()
+    }
+
+    /// A copy that is no later than the batch.
+    async fn open(&self, base: &Base, slice: usize) -> Result<Reading, FeedError> {
+        for _ in 0..ASKS_FOR_AN_EARLIER_PIECE {
+            let reading = base.open(&self.past, slice).await?;
+            if reading.batch() <= self.batch() {
+                return Ok(reading);
+            }
+        }
+        Err(FeedError::Unavailable(format!("every copy is later than batch {}", self.batch())))
     }
 
     async fn carry_out<S: Sink>(
@@ -207,8 +222,10 @@ impl Rebuild {
             match self.try_base(slice, &base, &mut changes, start(slice)).await {
                 Ok(sink) => return Ok((slice, sink)),
                 Err(error @ PastError::Unavailable(_)) => _ = first_failure.get_or_insert(error),
-                // The other bases are older still, so their deltas are gone too.
-                Err(gone @ PastError::Gone { .. }) => return Err(first_failure.unwrap_or(gone)),
+                // It names the last delta that was wanted, which may be an earlier batch's.
+                Err(PastError::Gone { .. }) => {
+                    first_failure.get_or_insert(PastError::Gone { batch: self.batch() });
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -225,13 +242,13 @@ impl Rebuild {
         let unusable = |cause: &dyn std::fmt::Display| {
             PastError::Unavailable(format!("cannot rebuild slice {slice}: {cause}"))
         };
-        let mut reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
+        let mut reading = self.open(base, slice).await.map_err(|error| unusable(&error))?;
         // A relay asks the ledger's nodes in turn, so each piece may be older than the last.
         while reading.batch() < changes.after {
             // A download that is left unread for this long would be cut off.
             let after = { reading }.batch();
             *changes = changes.reach_back(&self.past, slice, after).await?;
-            reading = base.open(&self.past, slice).await.map_err(|error| unusable(&error))?;
+            reading = self.open(base, slice).await.map_err(|error| unusable(&error))?;
         }
         let from = reading.batch();
         let merge = Merge::new(&self.front, slice, changes.entries.clone(), sink);
