@@ -89,3 +89,13 @@ slices and no cosignatures is now dropped until some server has part of it.
   which is right but replays up to a day.
 - The effect of writing a pin on roots and proofs has not been measured. On cores with ten times as many runnable threads,
   writing slowed to about 4 MB/s, from 46 on quiet ones: it yields, as folding does.
+
+## Pieces from a relay
+
+The [outside check](outside-check.md) at 300 million entries could not get `totals`: "its copy at batch 1415 does not lead to what the ledger signed". The copy was sound.
+A rebuild opened a piece to learn its batch, fetched the deltas since, and opened it again. We had assumed that it would get the same piece or a later one. But a relay asks the
+ledger's nodes in turn, and after faults they had folded over 600 batches apart. One older piece was allowed for, by fetching all the deltas again, and a second was not.
+
+A rebuild now fetches only the deltas that it lacks, until they reach the piece in hand. It passes over a piece that is later than the batch, or older than the archive.
+Holding the first download open was set aside, since a server drops a reader who pauses. The result was always checked against the header, so this gave a false
+refusal and never a wrong total.

@@ -43,6 +43,8 @@ lost that answer, met a full disk on its retry and reported that. A later `outco
 which the rule allowed only after an unknown outcome. It now allows it after a full disk too, and still requires it to fit that
 submit's rows. The change had a second reading. Both seeds pass under it; the others were not run again.
 
+At `d7f9744`, 16,000 new seeds pass, and 3,000 with key ranges. At `5862473`, so do another 12,000 and 2,000.
+
 ## Wrong guesses
 
 - *The checker was strict.* It passed 1,000 of 1,000 seeds with fences switched off altogether. Its exchange asked
