@@ -27,6 +27,9 @@ use crate::{Catalog, Front, Past, PastError};
 /// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
 /// rebuild keeps in memory, at 96 bytes each.
 const GROUP_ENTRIES: u64 = 4_000_000;
+/// In a large ledger each slice is a group, and one download does not fill a link.
+const GROUPS_DOWNLOADED_AT_ONCE: usize = 4;
+const GROUPS_PLANNED_AT_ONCE: usize = 2;
 /// A piece that fails is asked for again from another source.
 const SNAPSHOT_ATTEMPTS: usize = 2;
 /// The ledger's nodes fold at their own pace, and a relay asks them in turn for all its callers. So
@@ -119,23 +122,19 @@ impl Rebuild {
         slices: Vec<usize>,
         start: impl Fn(usize) -> S + Clone + Send + Sync + 'static,
     ) -> BoxStream<'static, Result<(usize, S), PastError>> {
-        let this = self.clone();
-        let rebuild_group = move |group| {
-            let (this, start) = (this.clone(), start.clone());
-            async move {
-                let (plans, at_once) = (this.plan(group).await?, this.at_once);
-                // Each has a task, or its download would stand still, and be cut off, for as long as
-                // our caller takes over an earlier slice.
-                let carry_out = move |plan| {
-                    let task = tokio::spawn(this.clone().carry_out(plan, start.clone()));
-                    AbortOnDropHandle::new(task).map(|ended| {
-                        ended.map_err(|stop| PastError::Unavailable(stop.to_string()))?
-                    })
-                };
-                Ok::<_, PastError>(stream::iter(plans).map(carry_out).buffered(at_once))
-            }
-        };
-        stream::iter(self.groups(slices)).then(rebuild_group).try_flatten().boxed()
+        let groups = self.groups(slices);
+        let in_a_group = groups.first().map_or(1, Vec::len);
+        let planned_at_once = (self.at_once / in_a_group).clamp(1, GROUPS_PLANNED_AT_ONCE);
+        let at_once = self.at_once.min(GROUPS_DOWNLOADED_AT_ONCE * in_a_group);
+        let (planner, worker) = (self.clone(), self.clone());
+        stream::iter(groups)
+            .map(move |group| in_a_task(planner.clone().plan(group)))
+            .buffered(planned_at_once)
+            .map_ok(|plans| stream::iter(plans).map(Ok::<_, PastError>))
+            .try_flatten()
+            .map_ok(move |plan| in_a_task(worker.clone().carry_out(plan, start.clone())))
+            .try_buffered(at_once)
+            .boxed()
     }
 
     fn batch(&self) -> u64 {
@@ -156,7 +155,7 @@ impl Rebuild {
         groups
     }
 
-    async fn plan(&self, group: Vec<usize>) -> Result<Vec<Plan>, PastError> {
+    async fn plan(self, group: Vec<usize>) -> Result<Vec<Plan>, PastError> {
         let range = range_of(group[0], group[group.len() - 1]);
         let found = stream::iter(group.clone()).map(|slice| self.bases(slice));
         let bases: Vec<_> = found.buffered(self.at_once).try_collect().await?;
@@ -283,6 +282,15 @@ impl Rebuild {
         }
         Ok(workers.run(Lane::Compute, move || merge.finish()).await)
     }
+}
+
+/// Otherwise its download would stand still, and be cut off, for as long as our caller takes over an
+/// earlier slice.
+fn in_a_task<T: Send + 'static>(
+    work: impl Future<Output = Result<T, PastError>> + Send + 'static,
+) -> impl Future<Output = Result<T, PastError>> {
+    AbortOnDropHandle::new(tokio::spawn(work))
+        .map(|ended| ended.map_err(|stop| PastError::Unavailable(stop.to_string()))?)
 }
 
 fn range_of(first: usize, last: usize) -> SliceRange {
