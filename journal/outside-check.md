@@ -93,7 +93,11 @@ came from the machines' host, and the rest from a seeded timetable on each machi
 | Faults | 159 | 169 |
 | Leader killed, paused, stopped | 8, 13, 10 | 13, 12, 6 |
 | Slow disks | 5 | 15 |
-| Other faults | [as in the manual](../docs/guarantees.md#from-outside) | as many of each kind |
+| Other processes killed, paused, stopped | 25, 9, 9 | the same |
+| Power cuts: one machine, all relays, all ledger nodes, everything | 6, 1, 1, 1 | the same |
+| Partitions: one-way, two-way; a lossy link | 6, 6; 1 | the same |
+| Disks: full, wiped, rolled back, damaged | 11, 9, 7, 12 | the same |
+| Clock jumps; a ledger node moved; a proof server short of memory | 17; 1; 1 | the same |
 | Batches, changes | 2,221, 75,084,956 | the same |
 | Proofs, and those that said `stale` | 12,932,318, 692,426 | 13,017,212, 575,037 |
 | Requests refused with 503, and of those for lack of memory | 264,181, 14,135 | 219,621, 5,621 |
@@ -167,3 +171,55 @@ So a stalled proxy or a slow shared disk would each explain the gaps, and the re
 commit within 1 s of the end of splits and slow disks, and the simulator a batch within 10 s.
 
 Nor does the run show that the race is gone, since no rule objects to an unanswered request during faults. The unit test in `party.rs` covers that.
+
+## Third round: 300 million entries
+
+**The checker's tree had to shrink.** A box for each node would have taken about 60 GB, and the largest machine had 32 GiB. Both of these
+gave the same report for one record, on 8 cores:
+
+| Buckets hold | Memory | A check |
+|---|---|---|
+| Entries' numbers, so that every neighbour's tag is derived again | 22 GiB | 13.5 minutes |
+| Half of each path, and the leaf's hash. This was kept. | 26 GiB | 9 minutes |
+
+**No room for a second copy.** A machine's disk had 24 GB, so `--no-copies` leaves out pins, backups and reconciling. Only 8 GiB of it could
+lose unsynced writes. That part held the log, the archive and the followers' headers, and the segments lay outside it.
+
+**New in the check:** receipts from before the old signing key was retired must still verify, and the report lists every gap of over 1.5 s.
+
+Each run lasted 720 s at the full rates, was made once, and saved 2,221 batches with 75,084,956 changes.
+
+| | Seed 5, `a8978e4` | Seed 6, `e6f2fd2` | Seed 7, `e6f2fd2` | Seed 7, `904b91f` |
+|---|---|---|---|---|
+| Entries, auditors, machines | 300 million, 6, 18 | 300 million, 30, 44 | 20 million, 30, 20 | the same |
+| Faults | about 110 | 173 | 181 | 180 |
+| Proofs, and those that said `stale` | 12,990,810, 98,329 | 13,229,986, 252,630 | 13,098,289, 411,280 | 13,172,855, 536,927 |
+| Requests refused with 503, and unanswered | 261,403, 22,073 | 279,113, 29,776 | 233,765, 34,526 | 249,802, 39,391 |
+| Receipts, cosignatures | 3,342, 18,863 | 3,572, 114,268 | 1,957, 62,186 | 1,897, 58,618 |
+| Longest gap in roots, in proofs | 21.7 s, 53.3 s | 24.3 s, 35.4 s | 16.4 s, 34.4 s | 16.1 s, 28.7 s |
+| From the end of the load until every node was level | 41 s | 68 s | 0.4 s | 0.4 s |
+| Violations | 0 | **3** | 0 | 0 |
+
+Seed 7 was run again only because the code had changed. The two runs of `e6f2fd2` were side by side. Lifting the cap on their auditors' disks timed out, so some of those were slow for longer than planned, and the host's later faults came
+28 s late. The auditors' machines were given up once every node was level. Seed 6's genesis was made by `6a28eea`, and most
+of its auditors started from a copy of another's data.
+
+**`totals` could fail on a sound cluster.** Seed 6's three violations are `totals`, `verify` of the statement that it never wrote, and `rebuild --at`. The recorder
+killed both downloads after 600 s, where seed 5's had taken 430. That looked like a limit set too low. But when they were run again, `rebuild`
+took 452 s, and `totals` failed after 63 s: "its copy at batch 1415 does not lead to what the ledger signed". That piece and the deltas since gave another node's piece at
+batch 2047, record for record, so the data was sound and the command was at fault. A relay passes each request for a piece to the next ledger
+node, and the command failed if its second piece was older than its first. `904b91f` fixed that.
+
+**They were also too slow.** With `904b91f`'s commands on the same cluster, both were killed at 600 s again. Alone, `totals` took 409 s, and its statement verified.
+It fetched one piece at a time at 37 MB/s, and `curl` got 36 to 46. `775682e` takes four slices at once. That cluster was given up by mistake before the
+new commands were tried on it, so they ran on a fresh and smaller one.
+
+**A submitter's start waits 2 s for a silent node.** Many gaps of 2.2 to 2.5 s fell 12 s apart, where the recorder starts `spool drain`. With one follower paused, draining
+one row took 2.02 s in place of 0.02, and `submit` was unaffected. It waits so that a deposed leader cannot pass for genesis, so the manual now says so.
+
+**The long gap after a split did not recur.** These four runs had 27 splits, ten of them during or just after slow disks on every ledger node. Roots were back at most 2.4 s after a heal.
+The slowest were those in which the disks were still capped at 15 operations a second. In the runs of `e6f2fd2`, the other gaps of over 5 s came when
+the recorder was cut off, or overlapping faults left no majority that held a tree and had a working disk. A restart takes about 17 s at 300 million entries.
+
+**Most disks old,** as in the second round, was tried after seed 7 at `e6f2fd2`. The nodes now say `joining` while they wait. `submit` and `outcome` said `unknown`, and when the relays
+returned, three ledger nodes halted and two had no leader.
