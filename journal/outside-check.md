@@ -212,7 +212,8 @@ node, and the command failed if its second piece was older than its first. `904b
 
 **They were also too slow.** With `904b91f`'s commands on the same cluster, both were killed at 600 s again. Alone, `totals` took 409 s, and its statement verified.
 It fetched one piece at a time at 37 MB/s, and `curl` got 36 to 46. `775682e` takes four slices at once. That cluster was given up by mistake before the
-new commands were tried on it, so they ran on a fresh and smaller one.
+new commands were tried on it, so they ran on a fresh and smaller one, whose links may have been faster.
+[The manual](../docs/guarantees.md#from-outside) has that run, and seed 7's at `775682e`.
 
 **A submitter's start waits 2 s for a silent node.** Many gaps of 2.2 to 2.5 s fell 12 s apart, where the recorder starts `spool drain`. With one follower paused, draining
 one row took 2.02 s in place of 0.02, and `submit` was unaffected. It waits so that a deposed leader cannot pass for genesis, so the manual now says so.
