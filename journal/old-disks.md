@@ -120,3 +120,15 @@ A folder from `init --no-data` refused to start, so that a new cluster would not
 possible disk, which unlike an empty one cannot be seen to be old. The node now asks its peers. If one is past batch 0, or a majority
 of the voters has data, it removes the file and starts empty. One peer at batch 0 is not enough, since two such nodes of three would
 then wait for an operator with no way left to make their genesis.
+
+## Silence is not a no
+
+A node without `data/relayed` asked its peers once whether a follower had ever existed, and took a time-out for a no. It then went on with no witness. A test with slow peers showed it.
+
+| Option | Why, or why not |
+|---|---|
+| Wait until a peer says yes, or a majority no | Built first. With `canvass_ms` below the round trip it waited for ever, even when a witness showed the newest header. |
+| **Ask each round, and count "unknown" as followed** | Chosen. A witness still ends the wait. |
+
+The mark is now read before the port opens, or a starting peer would say no. For the same reason an auditor reports nothing until it has read its headers. The price is that one
+whose disk fails at a start shows as `down`, and only its log says why. A new state in its report was set aside, since the released spec fixes the states.

@@ -99,3 +99,8 @@ ledger's nodes in turn, and after faults they had folded over 600 batches apart.
 A rebuild now fetches only the deltas that it lacks, until they reach the piece in hand. It passes over a piece that is later than the batch, or older than the archive.
 Holding the first download open was set aside, since a server drops a reader who pauses. The result was always checked against the header, so this gave a false
 refusal and never a wrong total.
+
+**Four slices at once.** We took the repeated fetching of deltas for the cause of the slowness too, and were wrong: with it gone, `totals` and `rebuild` side by side still passed 600 s.
+At 300 million entries each slice is a group of its own, and groups went one at a time, at one connection's 37 MB/s. Now two groups are planned while four download, and
+the two commands took 298 and 291 s. That was on other machines, so it is not a comparison in turn. Four is a guess, from the 130 MB/s that followers reached; no other number was
+tried. Eight was set aside for memory, since each slice in flight holds its changes. That memory was not measured.
