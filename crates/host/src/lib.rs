@@ -5,6 +5,7 @@
 
 mod damage;
 mod disk;
+mod knowledge;
 #[allow(unsafe_code)]
 mod linux;
 #[allow(unsafe_code)]
@@ -16,6 +17,7 @@ mod os_disk;
 mod ownership;
 mod pipes;
 mod public;
+mod reached;
 mod read_only_disk;
 mod scheduling;
 mod turns;
@@ -28,6 +30,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use damage::Damage;
 pub use disk::{Disk, File};
+pub use knowledge::Knowledge;
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
 pub use network::{Listener, Network, Placed, Stream, Tcp};
@@ -37,6 +40,8 @@ pub use pipes::Pipes;
 pub use public::PublicTcp;
 pub use read_only_disk::ReadOnlyDisk;
 pub use scheduling::take_short_turns;
+#[doc(hidden)]
+pub use tracing;
 pub use turns::Turns;
 pub use workers::{Inline, Job, Lane, Threads, Workers};
 
