@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
-use rootbook_host::Tcp;
 use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::{Account, Credential, Secret, SignedHeader, SigningKey, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
@@ -16,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::fields;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
+use crate::{Platform, RealPlatform};
 
 pub(crate) const EXCHANGE: &str = "exchange";
 pub(crate) const TERMS: &str = "exchange.toml";
@@ -41,6 +41,7 @@ fn default_slice_bits() -> u8 {
 #[derive(Clone, Debug)]
 pub struct Cluster {
     path: PathBuf,
+    platform: Arc<dyn Platform>,
 }
 
 impl Cluster {
@@ -51,7 +52,16 @@ impl Cluster {
              trust.json and exchange/",
             path.display()
         );
-        Ok(Self { path: path.to_owned() })
+        Ok(Self { path: path.to_owned(), platform: Arc::new(RealPlatform) })
+    }
+
+    /// For fault tests. No configuration leads here.
+    pub fn on(self, platform: Arc<dyn Platform>) -> Self {
+        Self { platform, ..self }
+    }
+
+    pub fn platform(&self) -> &Arc<dyn Platform> {
+        &self.platform
     }
 
     pub fn path(&self) -> &Path {
@@ -109,11 +119,12 @@ impl Cluster {
 
     /// A way in with the exchange's rights.
     pub fn transport(&self) -> Result<Transport> {
-        self.folder(EXCHANGE).transport(EXCHANGE)
+        self.folder(EXCHANGE).transport(&*self.platform, EXCHANGE)
     }
 
     pub fn submitter(&self) -> Result<Submitter> {
-        Ok(Submitter::new(self.transport()?, SubmitterSettings::default()))
+        let settings = SubmitterSettings::default();
+        Ok(Submitter::with_clock(self.transport()?, settings, self.platform.clock()))
     }
 
     /// The newest header that a command was answered with, if there is one that can be read. One
@@ -156,7 +167,10 @@ impl Cluster {
         let authority =
             authority.transpose().with_context(|| format!("`public_authority` in {TERMS}"))?;
         let server = |(name, url): (String, String)| {
-            Ok((name, ProofServer::behind_proxy(Arc::new(Tcp), &url, authority.as_deref())?))
+            Ok((
+                name,
+                ProofServer::behind_proxy(self.platform.network(), &url, authority.as_deref())?,
+            ))
         };
         self.proof_urls()?.into_iter().map(server).collect()
     }

@@ -2,16 +2,14 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rootbook_host::Tcp;
 use rootbook_protocol::{Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
 
 use crate::files::{self, Readers};
-use crate::{chain, fields};
+use crate::{Platform, chain, fields};
 
 pub const CONFIG: &str = "node.toml";
 pub const ROSTER: &str = "roster.toml";
@@ -131,8 +129,9 @@ impl Folder {
         }
     }
 
-    pub fn transport(&self, name: &str) -> Result<Transport> {
-        Transport::tls(Arc::new(Tcp), name, &self.credentials()?, self.roster()?)
+    pub fn transport(&self, platform: &dyn Platform, name: &str) -> Result<Transport> {
+        platform
+            .transport(name, &self.credentials()?, self.roster()?)
             .with_context(|| format!("in {}", self.0.display()))
     }
 }

@@ -11,6 +11,7 @@ use rootbook_protocol::{Encoded, Evidence, Finding, Keyring, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
 use tokio::sync::watch;
 
+use crate::RealPlatform;
 use crate::config::Config;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
@@ -109,7 +110,8 @@ impl Heads {
 
     fn feed(&self) -> Result<FeedClient> {
         let (host, trust) = (Host::inline(MemoryDisk::new()), Arc::new(self.folder.trust()?));
-        let (transport, trust) = (self.folder.transport(&self.name)?, watch::channel(trust).1);
+        let (transport, trust) =
+            (self.folder.transport(&RealPlatform, &self.name)?, watch::channel(trust).1);
         Ok(FeedClient::new(&host, transport, trust, Sources::Hubs, ClientSettings::default()))
     }
 

@@ -26,10 +26,3 @@ pub fn trusted_auditor(member: &Member) -> Option<Auditor> {
     let (name, key) = (member.auditor_name().to_owned(), PublicKey(member.key));
     Some(Auditor { name, key, form: form_of(member.role)?, groups: Vec::new(), last_batch: None })
 }
-
-/// For a new key, secret or ledger id.
-pub fn random() -> [u8; 32] {
-    let mut bytes = [0; 32];
-    getrandom::fill(&mut bytes).expect("the operating system has a random source");
-    bytes
-}

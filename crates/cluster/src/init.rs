@@ -1,11 +1,11 @@
 //! Writes a new cluster's folder, whole or not at all.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
 use rootbook_books::{Commitment, Dump, Loading};
-use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
 use rootbook_wire::{Authority, NodeKey, Role, Roster};
 
@@ -13,10 +13,10 @@ use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Charter};
-use crate::identity::{dialling_member, random, trusted_auditor};
+use crate::identity::{dialling_member, trusted_auditor};
 use crate::plan::Plan;
 use crate::seat::Seat;
-use crate::vitals;
+use crate::{Platform, RealPlatform, vitals};
 
 /// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
 const FOLDERS_AT_ONCE: usize = 64;
@@ -36,9 +36,20 @@ pub fn init(path: &Path, plan: &Plan, dump: Dump) -> Result<Founded> {
 
 /// Like [`init`], with a say in how the load runs. Rows spill inside the new folder.
 pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Result<Founded> {
+    init_on(Arc::new(RealPlatform), path, plan, dump, loading)
+}
+
+/// Like [`init_with`], with the keys and the time that `platform` gives. For fault tests.
+pub fn init_on(
+    platform: Arc<dyn Platform>,
+    path: &Path,
+    plan: &Plan,
+    dump: Dump,
+    loading: Loading,
+) -> Result<Founded> {
     let seats = plan.seats()?;
     let draft = Draft::of(path)?;
-    let founding = Founding::new(plan, &seats, draft.path())?;
+    let founding = Founding::new(platform, plan, &seats, draft.path())?;
     founding.write_exchange()?;
     let write_node = |(seat, key)| founding.write_node(seat, key);
     let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
@@ -54,6 +65,7 @@ pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Resu
 
 /// A new cluster's keys and lists, on their way to disk.
 struct Founding<'a> {
+    platform: Arc<dyn Platform>,
     plan: &'a Plan,
     path: &'a Path,
     secret: Secret,
@@ -67,24 +79,30 @@ struct Founding<'a> {
 }
 
 impl<'a> Founding<'a> {
-    fn new(plan: &'a Plan, seats: &[Seat], path: &'a Path) -> Result<Self> {
-        let keys: Vec<_> = seats.iter().map(|_| NodeKey::generate()).collect();
-        let exchange_key = NodeKey::generate();
+    fn new(
+        platform: Arc<dyn Platform>,
+        plan: &'a Plan,
+        seats: &[Seat],
+        path: &'a Path,
+    ) -> Result<Self> {
+        let keys: Vec<_> = seats.iter().map(|_| platform.new_key()).collect();
+        let exchange_key = platform.new_key();
         let mut members: Vec<_> =
             seats.iter().zip(&keys).map(|(seat, key)| seat.member(key)).collect();
         members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
-        let signing_key = SigningKey::from_seed(random());
+        let signing_key = SigningKey::from_seed(platform.random());
         let auditors = members.iter().filter_map(trusted_auditor).collect();
         Ok(Self {
             plan,
             path,
-            secret: plan.secret.unwrap_or_else(|| Secret(random())),
-            trust: Trust::new(LedgerId(random()), signing_key.public(), auditors),
+            secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),
+            trust: Trust::new(LedgerId(platform.random()), signing_key.public(), auditors),
             signing_key,
-            authority: Authority::new(NodeKey::generate()),
+            authority: Authority::new(platform.new_key()),
             exchange_key,
             keys,
             roster: Roster::new(members)?,
+            platform,
         })
     }
 
@@ -128,7 +146,7 @@ impl<'a> Founding<'a> {
         let voters = self.roster.with_role(Role::Ledger).map(|member| member.name.clone());
         let charter = Charter {
             id: self.plan.genesis_id,
-            time_ms: SystemClock.unix_ms(),
+            time_ms: self.platform.clock().unix_ms(),
             slicing: Slicing::new(self.plan.slice_bits)?,
             max_rows: self.plan.max_rows,
             voters: voters.collect(),

@@ -18,6 +18,7 @@ mod fields;
 mod files;
 mod folder;
 mod identity;
+mod platform;
 
 // Founding a cluster.
 mod follower_genesis;
@@ -60,11 +61,12 @@ pub use folder::{read_secret, read_trust};
 pub use follower_genesis::FollowerGenesis;
 pub use genesis::make_genesis;
 pub use heads::{Compared, Heads};
-pub use init::{Founded, init, init_with};
+pub use init::{Founded, init, init_on, init_with};
 pub use members::make_auditor;
 pub use node::Node;
 pub use open_auditor::OpenAuditor;
 pub use plan::Plan;
+pub use platform::{Platform, RealPlatform};
 pub use process::{raise_file_limit, stop_signal};
 pub use supervisor::Supervisor;
 pub use vitals::plain_port;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_host::{Host, PublicTcp};
+use rootbook_host::{Host, reached};
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -15,7 +15,7 @@ use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
 use crate::retention::Retention;
 use crate::roles::Part;
-use crate::{genesis, reload, service, vitals};
+use crate::{Platform, RealPlatform, genesis, reload, service, vitals};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -27,11 +27,8 @@ pub struct Node {
     config: Config,
     retention: Retention,
     absent_voters: Vec<String>,
-    wrap_host: WrapHost,
+    platform: Arc<dyn Platform>,
 }
-
-/// Given a node's folder and its real host, gives the host that it runs on.
-pub type WrapHost = fn(&Path, Host) -> Result<Host>;
 
 impl Node {
     pub fn open(path: &Path) -> Result<Self> {
@@ -48,7 +45,7 @@ impl Node {
             retention,
             folder,
             absent_voters: Vec::new(),
-            wrap_host: |_, real| Ok(real),
+            platform: Arc::new(RealPlatform),
         })
     }
 
@@ -57,8 +54,8 @@ impl Node {
     }
 
     /// For fault tests. No configuration leads here.
-    pub fn with_wrapped_host(self, wrap_host: WrapHost) -> Self {
-        Self { wrap_host, ..self }
+    pub fn on(self, platform: Arc<dyn Platform>) -> Self {
+        Self { platform, ..self }
     }
 
     /// The operator's override: finish this start's roll call without these ledger nodes.
@@ -93,41 +90,53 @@ impl Node {
             .enable_all()
             .build()?;
         // Spawned, so that the role runs beside its own tasks and not across a thread from them.
-        let ended = runtime.block_on(runtime.spawn(self.run_until_stopped()));
+        let ended = runtime.block_on(runtime.spawn(async {
+            let signal = stop_signal()?;
+            self.run_until(async {
+                tokio::select! {
+                    () = signal => tracing::info!("stopping"),
+                    () = supervisor_gone() => tracing::warn!("stopping, because the supervisor is gone"),
+                }
+            }).await
+        }));
         runtime.shutdown_background();
         ended?
     }
 
-    async fn run_until_stopped(self) -> Result<()> {
-        let signal = stop_signal()?;
-        let transport = self.transport()?;
+    /// Like [`Self::run`], on a runtime that is the node's alone and ends with it.
+    pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
+        let (platform, transport) = (&self.platform, self.transport()?);
         genesis::forgo_if_founded(&self.folder, &transport).await?;
         let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
         let host = self.folder.claim_data(|data| {
-            Host::real(data, self.config.machine.compute_threads(self.config.role))
+            platform.host(data, self.config.machine.compute_threads(self.config.role))
         })?;
+        reached!("start: data claimed");
         self.retention.note(&self.folder);
         let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
         if self.config.role == Role::Prover {
             // For the users' port. The members' is the transport's, and stays on this runtime.
-            host.network = Arc::new(PublicTcp { loops: self.config.machine.public_loops() });
+            host.network = platform.public_network(self.config.machine.public_loops());
         }
-        let host = (self.wrap_host)(&self.folder.0, host)?;
-        vitals::start(&self.folder, &self.config, transport.vitals()).await?;
+        vitals::start(platform.clone(), &self.folder, &self.config, transport.vitals()).await?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
-        tokio::spawn(reload::membership(self.folder.clone(), transport.clone()));
-        tokio::spawn(reload::trust(self.folder.clone(), trust));
+        tokio::spawn(reload::membership(platform.clone(), self.folder.clone(), transport.clone()));
+        tokio::spawn(reload::trust(platform.clone(), self.folder.clone(), trust));
         if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
-            tokio::spawn(reload::public_certificate(&self.folder, public, exposure, &host.metrics));
+            let (folder, metrics) = (&self.folder, &host.metrics);
+            tokio::spawn(reload::public_certificate(
+                platform.clone(),
+                folder,
+                public,
+                exposure,
+                metrics,
+            ));
         }
         tokio::spawn(service::report(transport.vitals().clone()));
 
         let shutdown = CancellationToken::new();
         let overdue = async {
-            tokio::select! {
-                () = signal => tracing::info!("stopping"),
-                () = supervisor_gone() => tracing::warn!("stopping, because the supervisor is gone"),
-            }
+            stop.await;
             shutdown.cancel();
             tokio::time::sleep(STOP_LIMIT).await;
         };
@@ -149,7 +158,7 @@ impl Node {
             "{} is missing: copy in ca.pem, roster.toml and trust.json from the exchange's enrolment",
             roster_path.display()
         );
-        let transport = self.folder.transport(name)?;
+        let transport = self.folder.transport(&*self.platform, name)?;
         let roster = transport.roster();
         let member = roster.named(name);
         let member = member

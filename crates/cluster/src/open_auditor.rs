@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use rootbook_protocol::{SigningKey, Trust};
 use rootbook_wire::{Role, Transport};
 
+use crate::RealPlatform;
 use crate::config::Config;
 use crate::folder::{self, Folder};
 
@@ -24,6 +25,6 @@ impl OpenAuditor {
             "{name} has the role {role}, and is not an open auditor"
         );
         let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
-        Ok(Self { transport: folder.transport(&name)?, trust: folder.trust()?, key })
+        Ok(Self { transport: folder.transport(&RealPlatform, &name)?, trust: folder.trust()?, key })
     }
 }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use crate::cluster::EXCHANGE;
 use crate::config::Public;
 use crate::folder::{self, Folder};
-use crate::{Cluster, chain, files};
+use crate::{Cluster, Platform, chain, files};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
 const MEMBERSHIP: [&str; 4] = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
@@ -23,7 +23,7 @@ impl Cluster {
     /// Keeps a long-lived [transport](Self::transport) in step with the exchange's roster and
     /// certificates. It never ends.
     pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
-        membership(self.folder(EXCHANGE), transport)
+        membership(self.platform().clone(), self.folder(EXCHANGE), transport)
     }
 
     /// A file that a sandbox mounts by itself never shows its replacement. This ends with the first
@@ -43,9 +43,9 @@ impl Cluster {
 }
 
 /// The roster, and the member's own key and certificates.
-pub async fn membership(folder: Folder, transport: Transport) {
+pub async fn membership(platform: Arc<dyn Platform>, folder: Folder, transport: Transport) {
     let mut in_force = folder.credentials().ok();
-    on_change(MEMBERSHIP.map(|name| folder.file(name)), move || {
+    on_change(platform, MEMBERSHIP.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
         let name = transport.name();
         require_whole(&roster, name)?;
@@ -89,8 +89,8 @@ pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
     Ok(())
 }
 
-pub async fn trust(folder: Folder, trust: watch::Sender<Arc<Trust>>) {
-    on_change([folder.file(folder::TRUST)], move || {
+pub async fn trust(platform: Arc<dyn Platform>, folder: Folder, trust: watch::Sender<Arc<Trust>>) {
+    on_change(platform, [folder.file(folder::TRUST)], move || {
         let (old, new) = (trust.borrow().clone(), folder.trust()?);
         ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
         if new != *old {
@@ -104,6 +104,7 @@ pub async fn trust(folder: Folder, trust: watch::Sender<Arc<Trust>>) {
 
 /// A proof server's HTTPS certificate, which is renewed in place or behind a link.
 pub fn public_certificate(
+    platform: Arc<dyn Platform>,
     folder: &Folder,
     public: &Public,
     exposure: &Exposure,
@@ -117,7 +118,7 @@ pub fn public_certificate(
         // Not the file's: a renewal that is refused must not silence the alert.
         let help = "When the chain that users are served expires, or 0 if it was never valid";
         let expiry = metrics.gauge("certificate_expiry_time_seconds", help);
-        on_change([chain.clone(), key.clone()], move || {
+        on_change(platform, [chain.clone(), key.clone()], move || {
             let chain_pem = files::read(&chain)?;
             let until =
                 valid_until(&chain_pem).with_context(|| format!("in {}", chain.display()))?;
@@ -140,6 +141,7 @@ fn valid_until(chain_pem: &str) -> Result<String> {
 
 /// Calls `take_up`, which may block, once soon and then whenever any of the files has changed.
 async fn on_change<const N: usize>(
+    platform: Arc<dyn Platform>,
     paths: [PathBuf; N],
     take_up: impl FnMut() -> Result<()> + Send + 'static,
 ) {
@@ -162,7 +164,7 @@ async fn on_change<const N: usize>(
             look();
             look
         };
-        let Ok(again) = tokio::task::spawn_blocking(job).await else { return };
+        let Ok(again) = platform.blocking(job).await else { return };
         look = again;
     }
 }
@@ -188,7 +190,13 @@ mod tests {
 
         let right_key = std::mem::replace(&mut second.key_pem, first.key_pem);
         public.write_certificate(&folder, &second).unwrap();
-        tokio::spawn(public_certificate(&folder, &public, &exposure, &metrics));
+        tokio::spawn(public_certificate(
+            Arc::new(crate::RealPlatform),
+            &folder,
+            &public,
+            &exposure,
+            &metrics,
+        ));
         sleep(3 * PERIOD).await;
         assert!(is_unset());
 

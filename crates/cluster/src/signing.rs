@@ -6,7 +6,6 @@ use rootbook_wire::Role;
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
-use crate::identity::random;
 
 const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
 
@@ -19,7 +18,7 @@ impl Cluster {
         let (number, newest) = self.newest_signing_key()?;
         let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
         let (number, key) = if is_listed {
-            (number + 1, SigningKey::from_seed(random()))
+            (number + 1, SigningKey::from_seed(self.platform().random()))
         } else {
             (number, newest)
         };

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -10,16 +11,21 @@ use rootbook_wire::{Exposure, Limits, Probe, PublicServer, Refusal, Request, Vit
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio_util::sync::CancellationToken;
 
-use crate::Cluster;
 use crate::addresses::{LOOPBACK, address, is_loopback, parse_address};
 use crate::config::{Config, Monitor};
 use crate::folder::{self, Folder};
+use crate::{Cluster, Platform};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const CONNECTIONS: usize = 64;
 
 /// Both go on for as long as the runtime does, so the port answers while the role starts and stops.
-pub(crate) async fn start(folder: &Folder, config: &Config, vitals: &Vitals) -> Result<()> {
+pub(crate) async fn start(
+    platform: Arc<dyn Platform>,
+    folder: &Folder,
+    config: &Config,
+    vitals: &Vitals,
+) -> Result<()> {
     if let Some(monitor) = &config.monitor {
         let port = plain_port(&monitor.listen).await.context("`monitor.listen`")?;
         let vitals = vitals.clone();
@@ -32,7 +38,7 @@ pub(crate) async fn start(folder: &Folder, config: &Config, vitals: &Vitals) -> 
     let mut sampler = Sampler::new(folder, config, vitals.metrics());
     // Off the network threads, and apart from any scrape, because a stuck disk blocks a sample.
     tokio::spawn(async move {
-        while let Ok(idle) = tokio::task::spawn_blocking(move || sampler.sample()).await {
+        while let Ok(idle) = platform.blocking(move || sampler.sample()).await {
             sampler = idle;
             tokio::time::sleep(SAMPLE_PERIOD).await;
         }

@@ -38,10 +38,15 @@ impl Exchange {
 
     /// Calls keep trying for `patience`, in place of 30 s, before the outcome is unknown.
     pub fn with_patience(folder: impl AsRef<Path>, patience: Duration) -> Result<Self> {
-        let cluster = Cluster::open(folder.as_ref())?;
-        let transport = cluster.transport()?;
         let settings = SubmitterSettings { patience, ..SubmitterSettings::default() };
-        let submitter = Submitter::new(transport.clone(), settings);
+        Self::of(Cluster::open(folder.as_ref())?, settings)
+    }
+
+    /// For a folder that is open already, with a say in every setting.
+    pub fn of(cluster: Cluster, settings: SubmitterSettings) -> Result<Self> {
+        let transport = cluster.transport()?;
+        let submitter =
+            Submitter::with_clock(transport.clone(), settings, cluster.platform().clock());
         if let Some(seen) = cluster.seen() {
             submitter.remember(seen);
         }
@@ -85,7 +90,8 @@ impl Exchange {
     /// The outcome stands even if `seen` cannot be written.
     async fn noted(&self, outcome: Outcome) -> Outcome {
         let exchange = self.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || exchange.keep_seen()).await {
+        if let Ok(Err(error)) = self.cluster.platform().blocking(move || exchange.keep_seen()).await
+        {
             tracing::warn!("{error:#}");
         }
         outcome

@@ -13,4 +13,4 @@ mod sabotage;
 mod workload;
 
 pub use command::Torture;
-pub use sabotage::sabotage;
+pub use sabotage::Sabotaged;

@@ -13,7 +13,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::guarded::Guarded;
 use crate::peer::{Pool, Target};
-use crate::{CredentialError, Credentials, Member, Peer, Role, Roster, Server, Vitals, tls};
+use crate::{
+    CredentialError, Credentials, Member, NodeKey, Peer, Role, Roster, Server, Vitals, tls,
+};
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
 const READ_AHEAD_BYTES: usize = 128 * 1024;
@@ -38,7 +40,21 @@ struct Shared {
 #[derive(Clone)]
 enum Security {
     Mutual(TlsAcceptor, TlsConnector),
+    /// The public key that this member states.
+    Stated([u8; 32]),
     Plain,
+}
+
+impl Security {
+    fn mutual(credentials: &Credentials) -> Result<Self, CredentialError> {
+        tls::mutual(credentials).map(|(acceptor, connector)| Self::Mutual(acceptor, connector))
+    }
+
+    fn stated(credentials: &Credentials) -> Result<Self, CredentialError> {
+        // What TLS would refuse is refused here too.
+        Self::mutual(credentials)?;
+        Ok(Self::Stated(NodeKey::from_pem(&credentials.key_pem)?.public()))
+    }
 }
 
 impl Transport {
@@ -49,12 +65,22 @@ impl Transport {
         credentials: &Credentials,
         roster: Roster,
     ) -> Result<Self, CredentialError> {
-        let (acceptor, connector) = tls::mutual(credentials)?;
-        Ok(Self::new(network, name, Security::Mutual(acceptor, connector), roster))
+        Ok(Self::new(network, name, Security::mutual(credentials)?, roster))
     }
 
-    /// No security at all: a caller states its name and is believed. For simulations, which TLS's
-    /// randomness would keep from replaying, and for tests. No configuration leads here.
+    /// Like [`Self::tls`] with no security: each side states its key and is believed. For
+    /// simulations, which read all that is sent and must replay. No configuration leads here.
+    pub fn in_the_clear(
+        network: Arc<dyn Network>,
+        name: &str,
+        credentials: &Credentials,
+        roster: Roster,
+    ) -> Result<Self, CredentialError> {
+        Ok(Self::new(network, name, Security::stated(credentials)?, roster))
+    }
+
+    /// No security at all: a caller states its name and is believed. For tests. No configuration
+    /// leads here.
     pub fn plain(network: Arc<dyn Network>, name: &str, roster: Roster) -> Self {
         Self::new(network, name, Security::Plain, roster)
     }
@@ -106,8 +132,10 @@ impl Transport {
 
     /// Makes later handshakes with `credentials`. Connections under way go on.
     pub fn set_credentials(&self, credentials: &Credentials) -> Result<(), CredentialError> {
-        let (acceptor, connector) = tls::mutual(credentials)?;
-        *self.shared.security.lock() = Security::Mutual(acceptor, connector);
+        *self.shared.security.lock() = match self.security() {
+            Security::Stated(_) => Security::stated(credentials)?,
+            _ => Security::mutual(credentials)?,
+        };
         Ok(())
     }
 
@@ -158,19 +186,28 @@ impl Transport {
     pub(crate) async fn dial(&self, name: &str) -> io::Result<(Box<dyn Stream>, Member)> {
         let (member, address) = self.find(name)?;
         let mut stream = self.vitals().meter(self.shared.network.connect(&address).await?);
-        let Security::Mutual(_, connector) = self.security() else {
-            let own_name = self.name().as_bytes();
-            stream.write_all(&[&[own_name.len() as u8], own_name].concat()).await?;
-            return Ok((Box::new(stream), member));
+        // The authority cannot take a certificate back, but the roster can.
+        let holder = |key: Option<[u8; 32]>| {
+            let holder = key.and_then(|key| self.roster().admit(&key));
+            let holder = holder.filter(|holder| holder.name == name);
+            holder.ok_or_else(|| io::Error::other("the server's key is not the one in the roster"))
+        };
+        let connector = match self.security() {
+            Security::Mutual(_, connector) => connector,
+            Security::Stated(own) => {
+                let member = holder(Some(swap_keys(&mut stream, own).await?))?;
+                return Ok((Box::new(stream), member));
+            }
+            Security::Plain => {
+                let own_name = self.name().as_bytes();
+                stream.write_all(&[&[own_name.len() as u8], own_name].concat()).await?;
+                return Ok((Box::new(stream), member));
+            }
         };
         let server_name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let stream = BufReader::with_capacity(READ_AHEAD_BYTES, stream);
         let mut stream = connector.connect(server_name, stream).await?;
-        // The authority cannot take a certificate back, but the roster can.
-        let holder = tls::peer_key(stream.get_ref().1).and_then(|key| self.roster().admit(&key));
-        let Some(member) = holder.filter(|holder| holder.name == name) else {
-            return Err(io::Error::other("the server's key is not the one in the roster"));
-        };
+        let member = holder(tls::peer_key(stream.get_ref().1))?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
         Ok((Box::new(stream), member))
     }
@@ -181,11 +218,18 @@ impl Transport {
         stream: Guarded,
     ) -> io::Result<(Box<dyn Stream>, Option<Member>)> {
         let mut stream = self.vitals().meter(stream);
-        let Security::Mutual(acceptor, _) = self.security() else {
-            let mut name = vec![0; stream.read_u8().await?.into()];
-            stream.read_exact(&mut name).await?;
-            let member = self.roster().named(&String::from_utf8_lossy(&name)).cloned();
-            return Ok((Box::new(stream), member));
+        let acceptor = match self.security() {
+            Security::Mutual(acceptor, _) => acceptor,
+            Security::Stated(own) => {
+                let key = swap_keys(&mut stream, own).await?;
+                return Ok((Box::new(stream), self.roster().admit(&key)));
+            }
+            Security::Plain => {
+                let mut name = vec![0; stream.read_u8().await?.into()];
+                stream.read_exact(&mut name).await?;
+                let member = self.roster().named(&String::from_utf8_lossy(&name)).cloned();
+                return Ok((Box::new(stream), member));
+            }
         };
         let mut stream = acceptor.accept(Box::new(stream) as Box<dyn Stream>).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_AHEAD_BYTES));
@@ -199,6 +243,13 @@ impl Transport {
         }
         Ok((Box::new(stream), member))
     }
+}
+
+async fn swap_keys(stream: &mut impl Stream, own: [u8; 32]) -> io::Result<[u8; 32]> {
+    let mut theirs = [0; 32];
+    stream.write_all(&own).await?;
+    stream.read_exact(&mut theirs).await?;
+    Ok(theirs)
 }
 
 pub(crate) async fn listen(network: &dyn Network, address: &str) -> io::Result<Box<dyn Listener>> {

@@ -92,7 +92,7 @@ impl Node {
 
     pub fn run_tortured(self, output: Output) -> Result<ExitCode> {
         let node = rootbook_cluster::Node::open(&self.path)?;
-        self.play(node.with_wrapped_host(rootbook_torture::sabotage), output)
+        self.play(node.on(std::sync::Arc::new(rootbook_torture::Sabotaged)), output)
     }
 
     fn play(&self, node: rootbook_cluster::Node, output: Output) -> Result<ExitCode> {

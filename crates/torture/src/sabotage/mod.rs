@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use fastrand::Rng;
 use parking_lot::Mutex;
+use rootbook_cluster::{Platform, RealPlatform};
 use rootbook_host::{Clock, Host};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
@@ -84,8 +85,17 @@ struct Saboteur {
     mailbox: Mailbox,
 }
 
-/// Wraps the host of the node in the folder `node`.
-pub fn sabotage(node: &Path, host: Host) -> Result<Host> {
+/// A real machine whose disk and clock fail on the torture's orders.
+pub struct Sabotaged;
+
+impl Platform for Sabotaged {
+    fn host(&self, data: &Path, compute_threads: usize) -> io::Result<Host> {
+        let node = data.parent().expect("data/ is in a node's folder");
+        sabotage(node, RealPlatform.host(data, compute_threads)?).map_err(io::Error::other)
+    }
+}
+
+fn sabotage(node: &Path, host: Host) -> Result<Host> {
     let mailbox = Mailbox::of(node);
     let orders = mailbox.receive().context("only `rootbook torture` starts nodes this way")?;
     let _missing_at_first = fs::remove_dir_all(mailbox.limbo());
