@@ -78,7 +78,8 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Cuts the file, or extends it with zeros.
     fn resize(&self, size: u64) -> io::Result<()>;
-    /// After an error, earlier writes may be gone for good even if a later sync succeeds.
+    /// After an error, earlier writes may be gone for good even if a later sync succeeds. It is an
+    /// error if the name that the file was opened by no longer leads to it.
     fn sync(&self) -> io::Result<()>;
     /// The contents of a file that will not change while they are held, without copying them. A page
     /// that the disk cannot read turns to zeros, even after it was first read, so copy first and

@@ -12,6 +12,7 @@ mod linux;
 mod mapping;
 mod memory_disk;
 mod metrics;
+mod named;
 mod network;
 mod os_disk;
 mod ownership;

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::mapping::Mapping;
+use crate::named::Named;
 use crate::{Disk, File, inherit_owner, linux};
 
+/// Every call fails once the folder's path leads elsewhere, and so does a file's sync.
 pub struct OsDisk {
-    path: PathBuf,
+    folder: Named,
     /// The top folder's lock, which lasts as long as any subfolder is in use.
     lock: Arc<fs::File>,
 }
@@ -21,14 +23,23 @@ impl OsDisk {
     /// Opens a folder, made if it is missing, and keeps other processes out of it.
     pub fn lock(path: &Path) -> io::Result<Self> {
         make_folder(path)?;
-        let lock = fs::File::open(path)?;
+        // A relative path would follow the working folder under a mount. But a user may be allowed
+        // into that folder and not into those above it.
+        let folder =
+            Named::open(std::path::absolute(path)?).or_else(|_| Named::open(path.into()))?;
+        let lock = folder.handle.try_clone()?;
         lock.try_lock().map_err(|error| lock_failure(path, error))?;
-        Ok(Self { path: path.to_owned(), lock: Arc::new(lock) })
+        Ok(Self { folder, lock: Arc::new(lock) })
+    }
+
+    fn path_of(&self, name: &str) -> io::Result<PathBuf> {
+        self.folder.check().map(|()| self.folder.path.join(name))
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<OsFile>> {
-        let file = options.read(true).write(true).mode(0o600).open(self.path.join(name))?;
-        Ok(Arc::new(OsFile(file)))
+        let path = self.path_of(name)?;
+        let handle = options.read(true).write(true).mode(0o600).open(&path)?;
+        Ok(Arc::new(OsFile(Named { handle, path })))
     }
 }
 
@@ -68,7 +79,7 @@ impl Disk for OsDisk {
             _ => {}
         }
         let file = self.open_with(name, OpenOptions::new().create_new(true))?;
-        inherit_owner(&file.0, &self.path.join(name))?;
+        inherit_owner(&file.0.handle, &file.0.path)?;
         Ok(file)
     }
 
@@ -78,26 +89,27 @@ impl Disk for OsDisk {
 
     fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
         // A symbolic link is another name too.
-        if !fs::symlink_metadata(self.path.join(name))?.is_file() {
+        if !fs::symlink_metadata(self.path_of(name)?)?.is_file() {
             return Ok(None);
         }
         let file = self.open_with(name, &mut OpenOptions::new())?;
-        let is_unshared = linux::is_open_only_here(&file.0) && file.0.metadata()?.nlink() == 1;
+        let handle = &file.0.handle;
+        let is_unshared = linux::is_open_only_here(handle) && handle.metadata()?.nlink() == 1;
         Ok(is_unshared.then_some(file))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        file_names(&self.path)
+        file_names(&self.path_of(".")?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.path_of(from)?, self.path_of(to)?)
     }
 
     #[cfg(target_os = "linux")]
     fn swap(&self, one: &str, other: &str) -> io::Result<()> {
         use rustix::fs::{CWD, RenameFlags, renameat_with};
-        let (one, other) = (self.path.join(one), self.path.join(other));
+        let (one, other) = (self.path_of(one)?, self.path_of(other)?);
         match renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE) {
             // This is how a file system says that it cannot.
             Err(rustix::io::Errno::INVAL) => Err(io::ErrorKind::Unsupported.into()),
@@ -106,31 +118,33 @@ impl Disk for OsDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.path_of(name)?)
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.path)?.sync_all()
+        self.folder.handle.sync_all()?;
+        self.folder.check()
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        let path = self.path.join(name);
+        let path = self.path_of(name)?;
         make_folder(&path)?;
-        inherit_owner(&fs::File::open(&path)?, &path)?;
-        Ok(Arc::new(Self { path, lock: self.lock.clone() }))
+        let folder = Named::open(path)?;
+        inherit_owner(&folder.handle, &folder.path)?;
+        Ok(Arc::new(Self { folder, lock: self.lock.clone() }))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(&self.path)?;
+        let stats = rustix::fs::fstatvfs(&self.folder.handle)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 }
 
-pub struct OsFile(pub fs::File);
+pub struct OsFile(pub Named);
 
 impl File for OsFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.0.handle.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]
@@ -138,31 +152,33 @@ impl File for OsFile {
         // A length of zero would mean the whole rest of the file.
         if let Some(length) = std::num::NonZero::new(length) {
             let advice = rustix::fs::Advice::WillNeed;
-            let _best_effort = rustix::fs::fadvise(&self.0, offset, Some(length), advice);
+            let _best_effort = rustix::fs::fadvise(&self.0.handle, offset, Some(length), advice);
         }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.0.handle.write_all_at(bytes, offset)
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.0.handle.metadata()?.len())
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.0.handle.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.handle.sync_data()?;
+        // Afterwards, so that a loss during the sync shows too.
+        self.0.check()
     }
 
     fn map(&self) -> io::Result<Bytes> {
-        Ok(Bytes::from_owner(Mapping::new(&self.0)?))
+        Ok(Bytes::from_owner(Mapping::new(&self.0.handle)?))
     }
 
     fn start_writeback(&self, offset: u64, length: u64) {
-        linux::start_writeback(&self.0, offset, length);
+        linux::start_writeback(&self.0.handle, offset, length);
     }
 }

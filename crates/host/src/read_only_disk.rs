@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::named::Named;
 use crate::os_disk::{OsFile, file_names, lock_failure};
 use crate::{Disk, File};
 
@@ -33,7 +34,7 @@ impl Disk for ReadOnlyDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OsFile(fs::File::open(self.path.join(name))?)))
+        Ok(Arc::new(OsFile(Named::open(self.path.join(name))?)))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

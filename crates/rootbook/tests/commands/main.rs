@@ -6,6 +6,7 @@ mod conform;
 mod disputes;
 mod forgery;
 mod issuing;
+mod lost_folders;
 mod members;
 mod monitoring;
 mod offline;
