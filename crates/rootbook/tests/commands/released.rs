@@ -1,4 +1,4 @@
-//! What earlier releases stored still opens. `../fixtures/README.md` tells each fixture's story.
+//! What release 0.3.0 stored still opens. `../fixtures/README.md` tells the fixture's story.
 
 use std::fs;
 use std::ops::Range;
@@ -10,18 +10,16 @@ use serde_json::json;
 
 use crate::shell::{Shell, eventually, own_ports};
 
-/// A folder under `fixtures`, and the ports that its cluster had.
-struct Fixture(&'static str, Range<u16>);
-
-const FIRST: Fixture = Fixture("0.1", 26000..26006);
-const SECOND: Fixture = Fixture("0.2", 23800..23804);
-const THIRD: Fixture = Fixture("0.3", 21300..21304);
-const ROOT_AT_130: &str = "e0932f16160bbcbc3b2631bf345315f34bc012baf9e857ff54f0bf5b4d922472";
+/// The ports that the fixture's cluster had.
+const PORTS: Range<u16> = 26000..26006;
+const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+const FOLLOWERS: [&str; 4] = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
+const ROOT_AT_130: &str = "f257be65fca452b543f68bee79d6159fe4006fe904b8fb25e07c2bd7ad023a41";
 
 /// The fixture's files, with its cluster moved to free ports.
-fn unpacked(Fixture(name, ports): Fixture) -> Shell {
+fn unpacked() -> Shell {
     let shell = Shell::new();
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.3.0");
     for file in fs::read_dir(folder).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), shell.path("").join(file.file_name())).unwrap();
     }
@@ -33,10 +31,9 @@ fn unpacked(Fixture(name, ports): Fixture) -> Shell {
     for folder in shell.list("c") {
         for file in ["node.toml", "roster.toml"].map(|name| format!("c/{folder}/{name}")) {
             if shell.path(&file).exists() {
-                let moved =
-                    ports.clone().zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
-                        text.replace(&format!(":{old}"), &format!(":{new}"))
-                    });
+                let moved = PORTS.zip(first_port..).fold(shell.read(&file), |text, (old, new)| {
+                    text.replace(&format!(":{old}"), &format!(":{new}"))
+                });
                 shell.write(&file, moved);
             }
         }
@@ -46,8 +43,8 @@ fn unpacked(Fixture(name, ports): Fixture) -> Shell {
 
 #[test]
 fn old_receipts_verify_under_old_trust_files() {
-    let shell = unpacked(FIRST);
-    for trust in ["trust.json", "trust-before-handover.json"] {
+    let shell = unpacked();
+    for trust in ["trust-before-theft.json", "trust-before-handover.json"] {
         let verify =
             |name| shell.run(&format!("verify receipt-{name}.json --trust {trust} --json"));
         assert_eq!(verify("first-key").json(0)["balance"], "20");
@@ -61,7 +58,7 @@ fn old_receipts_verify_under_old_trust_files() {
 
 #[test]
 fn the_old_books_give_the_old_root() {
-    let root = unpacked(FIRST).run("root books.csv --secret-file secret --json").json(0);
+    let root = unpacked().run("root books.csv --secret-file secret --json").json(0);
     assert_eq!(root["root"], ROOT_AT_130);
 }
 
@@ -69,10 +66,9 @@ fn the_old_books_give_the_old_root() {
 /// a broken format. With the ledger down there are no pieces to fetch.
 #[test]
 fn old_followers_resume_from_their_own_disks() {
-    let shell = unpacked(FIRST);
+    let shell = unpacked();
     assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
-    let followers = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
-    let _running = followers.map(|name| shell.start(&format!("node c/{name}")));
+    let _running = FOLLOWERS.map(|name| shell.start(&format!("node c/{name}")));
     for auditor in ["auditor-1", "auditor-2"] {
         shell.wait_for_node(auditor, "ready", Some(130));
     }
@@ -84,7 +80,7 @@ fn old_followers_resume_from_their_own_disks() {
 
 #[test]
 fn an_old_cluster_remembers_its_history_and_goes_on() {
-    let shell = unpacked(FIRST);
+    let shell = unpacked();
     let _up = shell.up();
     let saved = shell.run("outcome -c c --id 1300 --json").json(0);
     assert_eq!((&saved["batch"], &saved["root"]), (&json!(130), &json!(ROOT_AT_130)));
@@ -96,15 +92,17 @@ fn an_old_cluster_remembers_its_history_and_goes_on() {
 
     let roster = shell.read("c/exchange/roster.toml");
     let url = roster.split('"').find(|text| text.starts_with("http://")).unwrap();
-    let as_user = format!("--url {url} --trust trust-before-handover.json --proof-key proof-key");
-    let prove = |asset| shell.run(&format!("prove 1001 {asset} {as_user}")).json(0);
-    assert_eq!(prove("BTC")["balance"], "131");
-    assert_eq!(prove("DOGE").get("balance"), Some(&json!(null)));
+    for key in ["proof-key", "link"] {
+        let as_user = format!("--url {url} --trust trust-before-handover.json --proof-key {key}");
+        let prove = |asset| shell.run(&format!("prove 1001 {asset} {as_user}")).json(0);
+        assert_eq!(prove("BTC")["balance"], "131");
+        assert_eq!(prove("DOGE").get("balance"), Some(&json!(null)));
+    }
 }
 
 #[test]
 fn an_old_feed_decodes_to_a_signed_chain() {
-    let shell = unpacked(FIRST);
+    let shell = unpacked();
     let trust: Trust = serde_json::from_str(&shell.read("trust.json")).unwrap();
     for (form, file) in [(Form::Open, "feed-open.bin"), (Form::Blind, "feed-blind.bin")] {
         let bytes = fs::read(shell.path(file)).unwrap();
@@ -141,23 +139,32 @@ fn an_old_feed_decodes_to_a_signed_chain() {
 
 #[test]
 fn old_statements_of_totals_verify_and_withdrawn_certificates_stay_so() {
-    let shell = unpacked(SECOND);
+    let shell = unpacked();
     let verify = |name: &str| shell.run(&format!("verify {name}.json --trust trust.json --json"));
-    for (form, btc) in [("opened", "15"), ("endorsed", "15"), ("with-headers", "17")] {
-        let owed = json!([{ "asset": "BTC", "total": btc }, { "asset": "USDT", "total": "80" }]);
+    for (form, btc, usdt) in
+        [("opened", "7", "1265.75"), ("endorsed", "7", "1265.75"), ("with-headers", "9", "1271.75")]
+    {
+        let owed = [("BTC", btc), ("ETH", "10"), ("USDT", usdt)];
+        let owed = json!(owed.map(|(asset, total)| json!({ "asset": asset, "total": total })));
         assert_eq!(verify(&format!("totals-{form}")).json(0)["totals"], owed);
     }
     assert_eq!(verify("receipt-pinned").json(0)["balance"], "5");
-    verify("receipt-withdrawn").fails_with("withdrawn");
-    shell.run("verify receipt-withdrawn.json --trust trust-before-theft.json").succeeds();
+    verify("receipt-absence").fails_with("withdrawn");
+    shell.run("verify receipt-absence.json --trust trust-before-theft.json").succeeds();
 }
 
-/// With the ledger down there is no base to rebuild the pin from, and the boards have dropped its
-/// cosignatures.
+/// With the ledger down and the pin of genesis gone, there is no base to rebuild the pin from. Its
+/// cosignatures are nowhere else either.
 #[test]
 fn an_old_pin_is_proved_from_its_own_files() {
-    let shell = unpacked(SECOND);
-    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+    let shell = unpacked();
+    let pins = "c/prover-1/data/pins";
+    for file in shell.list(pins).iter().filter(|file| file.starts_with("0.")) {
+        fs::remove_file(shell.path(pins).join(file)).unwrap();
+    }
+    for name in ["relay-1", "prover-1"] {
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data/board"))).unwrap();
+    }
     let _running = ["relay-1", "prover-1"].map(|name| shell.start(&format!("node c/{name}")));
     eventually("the pinned batch is proved", || {
         let ran = shell.run("prove -c c 1001 BTC --batch 5");
@@ -169,52 +176,53 @@ fn an_old_pin_is_proved_from_its_own_files() {
 
 #[test]
 fn an_old_backup_verifies_and_restores() {
-    let shell = unpacked(SECOND);
+    let shell = unpacked();
     let held = shell.run("backup --verify backup --trust trust.json --json").json(0);
-    assert_eq!((&held["batch"], &held["entries"]), (&json!(108), &json!(81)));
+    assert_eq!((&held["batch"], &held["entries"]), (&json!(128), &json!(78)));
 
-    fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
-    let followers = ["relay-1", "prover-1", "auditor-1", "auditor-2"];
-    let _running = followers.map(|name| shell.start(&format!("node c/{name}")));
-    followers[2..].iter().for_each(|name| shell.wait_for_node(name, "ready", Some(110)));
-    assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 110);
-    let _ledger = shell.start("node c/ledger-1");
-    assert_eq!(shell.submit(111, "1001,BTC,1").json(0)["batch"], 111);
+    for name in LEDGERS {
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
+    }
+    let _running = FOLLOWERS.map(|name| shell.start(&format!("node c/{name}")));
+    FOLLOWERS[2..].iter().for_each(|name| shell.wait_for_node(name, "ready", Some(130)));
+    assert_eq!(shell.run("restore -c c backup --json").json(0)["batch"], 130);
+    let _ledger = LEDGERS.map(|name| shell.start(&format!("node c/{name}")));
+    assert_eq!(shell.submit(1310, "1001,BTC,1").json(0)["batch"], 131);
 }
 
 #[test]
 fn an_old_spool_drains_and_an_old_change_of_certificates_finishes() {
-    let shell = unpacked(SECOND);
+    let shell = unpacked();
     let _up = shell.up();
     for step in ["use", "retire"] {
         let changed = shell.run(&format!("certificates {step} -c c --json")).json(0);
-        assert_eq!(changed["members"].as_array().unwrap().len(), 4);
+        assert_eq!(changed["members"].as_array().unwrap().len(), 6);
     }
     let drained = shell.run("spool drain -c c spool --json").json(0);
-    assert_eq!((&drained["saved"], &drained["id"]), (&json!(3), &json!(121)));
-    assert_eq!(shell.run("prove -c c 1001 BTC --batch 113").json(0)["balance"], "122.125");
+    assert_eq!((&drained["saved"], &drained["id"]), (&json!(3), &json!(1310)));
+    assert_eq!(shell.run("prove -c c 1001 BTC --batch 133").json(0)["balance"], "141.125");
 }
 
-/// The auditor stays down, so only the relay's files of older cosignatures can give a receipt.
+/// The auditors stay down, so only the relay's files of older cosignatures can give a receipt.
 #[test]
 fn old_cosignatures_give_a_late_pin_its_receipts_and_old_rejections_keep_their_reasons() {
-    let shell = unpacked(THIRD);
-    assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
-    let nodes = ["ledger-1", "relay-1", "prover-1"];
+    let shell = unpacked();
+    fs::remove_dir_all(shell.path("c/prover-1/data/board")).unwrap();
+    let nodes = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "prover-1"];
     let _running = nodes.map(|name| shell.start(&format!("node c/{name}")));
-    nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(70)));
-    assert_eq!(shell.run("pin -c c --batch 9 --json").json(0)["cosigners"], 1);
+    nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(130)));
+    assert_eq!(shell.run("pin -c c --batch 9 --json").json(0)["cosigners"], 2);
     assert_eq!(shell.run("prove -c c 1001 BTC --batch 9").json(0)["balance"], "9");
 
     let reason = |id| shell.run(&format!("outcome -c c --id {id} --json")).json(1)["reason"].take();
-    assert!(reason(75).as_str().unwrap().contains("overdraft"));
-    assert!(!reason(76).as_str().unwrap().contains("overdraft"));
-    assert_eq!(shell.submit(76, "1001,BTC,1").json(0)["batch"], 71);
+    assert!(reason(1305).as_str().unwrap().contains("overdraft"));
+    assert!(!reason(1306).as_str().unwrap().contains("overdraft"));
+    assert_eq!(shell.submit(1306, "1001,BTC,1").json(0)["batch"], 131);
 }
 
 #[test]
 fn old_evidence_shows_the_same_faults() {
-    let shell = unpacked(THIRD);
+    let shell = unpacked();
     for (name, reason) in [
         ("fork", "two headers"),
         ("link", "pre-root"),

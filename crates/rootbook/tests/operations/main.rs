@@ -6,6 +6,7 @@ mod shell;
 
 mod backup;
 mod dates;
+mod released;
 mod rotation;
 mod site;
 mod slow_reader;

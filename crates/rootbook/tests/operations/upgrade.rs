@@ -1,34 +1,21 @@
 //! Stopping nodes one at a time.
 
 use std::os::unix::net::UnixDatagram;
-use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::Signal;
 
+use crate::released;
 use crate::shell::{Shell, own_ports};
 use crate::site::{Site, THIS_BUILD};
 
-/// `ROOTBOOK_OLDER` names the release to start from. Without it, this build is only restarted.
 #[test]
 fn every_node_is_upgraded_in_turn_and_no_batch_or_proof_fails() {
-    let older = std::env::var_os("ROOTBOOK_OLDER").unwrap_or(THIS_BUILD.into());
     let shell = Shell::new();
-    let init = format!(
-        "init c --genesis books.csv --provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2 --base-port {}",
-        own_ports()
-    );
-    let mut command = Command::new(&older);
-    assert!(
-        command
-            .args(init.split(' '))
-            .current_dir(shell.path(""))
-            .output()
-            .unwrap()
-            .status
-            .success()
-    );
-    let site = Site::run_by(&older, shell);
+    let flags = "--provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2";
+    let init = format!("init c --genesis books.csv {flags} --base-port {}", own_ports());
+    released::run(&shell, &init).succeeds();
+    let site = Site::run_by(released::command(), shell);
 
     let receipts = site.under_load(|| {
         for name in site.nodes() {

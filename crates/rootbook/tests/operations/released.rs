@@ -1,0 +1,156 @@
+//! The command of release 0.3.0, beside today's. Auditors and users upgrade when they please, so
+//! their programs must work unchanged with every later ledger.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Ran, Shell};
+use crate::site::{LEDGERS, Site};
+
+/// The build that `ROOTBOOK_OLDER` names, or else one made from the repository's history.
+pub fn command() -> &'static Path {
+    static COMMAND: LazyLock<PathBuf> =
+        LazyLock::new(|| std::env::var_os("ROOTBOOK_OLDER").map_or_else(build, PathBuf::from));
+    &COMMAND
+}
+
+fn build() -> PathBuf {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/build-released");
+    let built = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
+    assert!(built.status.success(), "cannot build release 0.3.0");
+    String::from_utf8(built.stdout).unwrap().trim_end().into()
+}
+
+pub fn run(shell: &Shell, line: &str) -> Ran {
+    let mut command = Command::new(command());
+    command.args(line.split_whitespace()).current_dir(shell.path("")).env_clear();
+    let ended = command.output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: ended.status.code(), stdout: text(ended.stdout), stderr: text(ended.stderr) }
+}
+
+const OUTSIDERS: [(&str, &str); 2] = [("regulator", "--open"), ("maker", "")];
+
+/// Today's cluster, with an open and a blind auditor of 0.3.0. A receipt needs both.
+struct Mixed {
+    site: Site,
+    url: String,
+}
+
+impl Mixed {
+    /// The auditors join a ledger that has some history.
+    fn running() -> Self {
+        let site =
+            Site::running("--provers 1 --relays 1 --auditors 1 --slice-bits 2 --compute-threads 2");
+        site.pay(3);
+        for ((name, form), count) in OUTSIDERS.into_iter().zip(2..) {
+            let keygen = format!("auditor keygen outside/{name} --name {name} {form} --json");
+            let made = run(&site.shell, &keygen).json(0);
+            let key = made["key"].as_str().unwrap();
+            let enrol = format!("auditor enrol -c c --name {name} --key {key} {form}");
+            site.shell.run(&format!("{enrol} --require {count}")).succeeds();
+        }
+        let roster = site.shell.read("c/exchange/roster.toml");
+        let url = roster.split('"').find(|text| text.starts_with("http://")).unwrap().to_owned();
+        let mixed = Self { site, url };
+        mixed.hand_out_files();
+        mixed.start_outsiders();
+        mixed
+    }
+
+    /// What the exchange sends its auditors after each change.
+    fn hand_out_files(&self) {
+        let path = |name: String| self.site.shell.path(&name);
+        for (name, _) in OUTSIDERS {
+            for file in ["ca.pem", "roster.toml", "trust.json"] {
+                fs::copy(path(format!("c/{name}/{file}")), path(format!("outside/{name}/{file}")))
+                    .unwrap();
+            }
+        }
+    }
+
+    fn start_outsiders(&self) {
+        for (name, _) in OUTSIDERS {
+            self.site.start_with(command(), &format!("../outside/{name}"), |_| {});
+        }
+    }
+
+    fn stop_outsiders(&self) {
+        for (name, _) in OUTSIDERS {
+            self.site.stop(&format!("../outside/{name}"), Signal::KILL);
+        }
+    }
+
+    fn restart(&self, name: &str) {
+        self.site.stop(name, Signal::TERM);
+        self.site.start(name);
+        self.site.wait_until_level();
+    }
+
+    /// One more batch is saved. Both old auditors cosign it, and a user of 0.3.0 checks it.
+    fn assert_followed(&self) {
+        let (site, shell) = (&self.site, &self.site.shell);
+        site.pay(1);
+        site.wait_until_level();
+        for (name, _) in OUTSIDERS {
+            shell.wait_for_node(name, "ready", Some(site.saved()));
+        }
+        shell.write("key", shell.run("key -c c kim").succeeds());
+        let as_user = format!("--url {} --trust c/trust.json --proof-key key", self.url);
+        for (asset, balance) in [("BTC", json!(site.saved().to_string())), ("ETH", Value::Null)] {
+            let by_today = shell.run(&format!("prove -c c kim {asset}"));
+            let by_release = run(shell, &format!("prove kim {asset} {as_user}"));
+            for receipt in [by_today, by_release] {
+                let checked = self.verify(&receipt.succeeds());
+                assert_eq!(checked.get("balance"), Some(&balance));
+                assert_eq!(checked["batch"], site.saved());
+                assert_eq!(checked["cosigners"], 3);
+            }
+        }
+        let joint = self.verify(&shell.run("prove -c c kim BTC ETH").succeeds());
+        assert_eq!(joint["entries"].as_array().unwrap().len(), 2);
+    }
+
+    fn verify(&self, receipt: &str) -> Value {
+        self.site.shell.write("receipt.json", receipt);
+        run(&self.site.shell, "verify receipt.json --trust c/trust.json --json").json(0)
+    }
+}
+
+#[test]
+fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
+    let mixed = Mixed::running();
+    let (site, shell) = (&mixed.site, &mixed.site.shell);
+    mixed.assert_followed();
+
+    // They learn of a new signing key from the feed, and then from the trust file.
+    shell.run("signing-key add -c c").succeeds();
+    LEDGERS.iter().for_each(|name| mixed.restart(name));
+    shell.run("signing-key use -c c").succeeds();
+    site.pay(1);
+    mixed.assert_followed();
+    shell.run("signing-key retire -c c").succeeds();
+    mixed.hand_out_files();
+    mixed.assert_followed();
+
+    // A running node ignores a file that it cannot read, so only a start shows that they can.
+    mixed.stop_outsiders();
+    site.pay(3);
+    mixed.restart("relay-1");
+    mixed.start_outsiders();
+    mixed.assert_followed();
+
+    // The whole site restarts, while they keep running.
+    let own = ["relay-1", "prover-1", "auditor-1"];
+    LEDGERS.iter().chain(&own).for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().chain(&own).for_each(|name| site.start(name));
+    mixed.assert_followed();
+
+    shell.run("totals -c c --reveal-balances --out totals.json").succeeds();
+    assert_eq!(mixed.verify(&shell.read("totals.json"))["batch"], site.saved());
+}
