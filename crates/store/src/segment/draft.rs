@@ -63,9 +63,10 @@ impl Draft {
     pub fn over(disk: &Arc<dyn Disk>, label: Label, spare: Option<Spare>) -> io::Result<Self> {
         match spare.map(Spare::reclaim).transpose()?.flatten() {
             None => Self::create(disk, label, Purpose::Folding),
-            Some((old_name, file)) => {
+            Some(old_name) => {
                 let name = DraftName::new(disk, Purpose::Folding, label.slice);
                 old_name.rename(name.as_str())?;
+                let file = disk.open(name.as_str())?;
                 Ok(Self::in_file(name, file, label))
             }
         }
@@ -191,11 +192,11 @@ impl Spare {
         Ok(())
     }
 
-    /// The file, if nobody else has it. Otherwise it is theirs alone from now on.
-    fn reclaim(self) -> io::Result<Option<(DraftName, Arc<dyn File>)>> {
+    /// The file's name, if nobody else has it. Otherwise it is theirs alone from now on.
+    fn reclaim(self) -> io::Result<Option<DraftName>> {
         // Repairing its slice sweeps it away. That, or any other doubt, only costs a new file.
         match self.name.disk.open_unshared(self.name.as_str()) {
-            Ok(Some(file)) => Ok(Some((self.name, file))),
+            Ok(Some(_)) => Ok(Some(self.name)),
             Ok(None) | Err(_) => self.remove().map(|()| None),
         }
     }
