@@ -1,7 +1,7 @@
 //! What an auditor tells a hub, and what a hub bears witness to. Each call may safely be repeated.
 
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
-use rootbook_wire::{Call, CallError, Peer, State};
+use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a hub waits for a round of its backfill, before it answers that it is still copying.
+pub(crate) const BACKFILL_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Where an auditor stands. It listens on no port, so this is how an operator sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,23 @@ pub struct Reported {
     pub age_ms: u64,
     #[serde(flatten)]
     pub report: Report,
+}
+
+/// The answer to `GET /v1/backfill`: how a hub compared with the others when it was asked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backfilled {
+    /// Why it may lack something that it would keep, in words that follow its name.
+    pub lack: Option<String>,
+    /// The hubs that did not say what they hold.
+    pub unheard: Vec<String>,
+}
+
+/// Has a hub copy what it lacks now. `None` from a hub of release 0.3.0, which copies nothing.
+pub async fn backfilled(hub: &Peer) -> Result<Option<Backfilled>, CallError> {
+    match hub.get("/v1/backfill").timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+        answer => answer.map(Some),
+    }
 }
 
 pub async fn post_cosignatures(hub: &Peer, cosignatures: &[Cosignature]) -> Result<(), CallError> {

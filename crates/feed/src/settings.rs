@@ -35,6 +35,10 @@ pub struct ArchiveSettings {
     pub scrub_header_bytes: u64,
     /// The pause between one pass of the scrub and the next.
     pub scrub_pause_ms: u64,
+    /// How fast older deltas are copied from other hubs.
+    pub backfill_bytes_per_s: u64,
+    /// The pause between two looks at what the other hubs hold.
+    pub backfill_pause_ms: u64,
 }
 
 impl Default for ArchiveSettings {
@@ -50,6 +54,8 @@ impl Default for ArchiveSettings {
             scrub_bytes_per_s: 8 * MIB,
             scrub_header_bytes: 1024 * MIB,
             scrub_pause_ms: HOUR_MS,
+            backfill_bytes_per_s: 64 * MIB,
+            backfill_pause_ms: 30_000,
         }
     }
 }

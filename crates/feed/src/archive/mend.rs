@@ -15,7 +15,7 @@ use crate::{FeedClient, FeedError, MAX_HEADERS};
 const RUN: u64 = MAX_HEADERS as u64;
 
 #[derive(Debug, thiserror::Error)]
-enum MendError {
+pub(crate) enum MendError {
     #[error(transparent)]
     Fetch(#[from] FeedError),
     #[error(transparent)]
@@ -117,15 +117,8 @@ impl Archive {
         let retry = Duration::from_millis(self.0.settings.retry_ms);
         let mut failures = 0;
         loop {
-            let (headers, batches) = self.repairs_due();
-            let mut failure = None;
-            for batch in headers {
-                match self.repair_headers(peers, batch).await {
-                    Ok(()) => _ = self.0.state.lock().absent_headers.remove(&batch),
-                    Err(error) => failure = Some(error),
-                }
-            }
-            for batch in batches {
+            let mut failure = self.repair_absent_headers(peers).await.err();
+            for batch in self.batches_due() {
                 failure = self.repair_batch(peers, batch).await.err().or(failure);
             }
             let Some(error) = failure else {
@@ -141,16 +134,41 @@ impl Archive {
         }
     }
 
-    /// The absent headers and the batches to fetch, newest first.
-    fn repairs_due(&self) -> (Vec<u64>, Vec<u64>) {
+    /// Finds where a copy of the headers was cut short, far sooner than the scrub would. They are
+    /// copied downwards a run at a time, so what is left ends with a run, or just behind a delta.
+    pub(crate) async fn sample_headers(&self) {
+        let ends = (RUN..=self.until(|state| state.newest()).await).step_by(MAX_HEADERS);
+        let starts = self.stretches().await.into_iter().map(|stretch| stretch.start);
+        for batch in ends.chain(starts).filter_map(|end| end.checked_sub(1)) {
+            let slots = self.slots(Lane::Background, batch..batch + 1).await;
+            if slots[0].header().is_none() && Some(batch) < self.0.state.lock().newest() {
+                self.found_absent_header(batch, &slots);
+            }
+        }
+    }
+
+    /// Fetches the headers that are known to be absent, newest first.
+    pub(crate) async fn repair_absent_headers(&self, peers: &FeedClient) -> Result<(), MendError> {
+        let _turn = self.0.repairing_headers.lock().await;
+        let (absent, mut outcome) = (self.0.state.lock().absent_headers.clone(), Ok(()));
+        for batch in absent.into_iter().rev() {
+            match self.repair_headers(peers, batch).await {
+                Ok(()) => _ = self.0.state.lock().absent_headers.remove(&batch),
+                failed => outcome = failed,
+            }
+        }
+        outcome
+    }
+
+    /// The batches to fetch, newest first.
+    fn batches_due(&self) -> Vec<u64> {
         let state = self.0.state.lock();
         let needed = state.floor.unwrap_or(u64::MAX)..state.newest().unwrap_or(0);
         let is_missing =
             |batch: &u64| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
         // A suspect past the head waits for its owner to append it: the head is not ours to move.
         let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
-        let batches = suspects.copied().chain(needed.rev().filter(is_missing));
-        (state.absent_headers.iter().rev().copied().collect(), batches.collect())
+        suspects.copied().chain(needed.rev().filter(is_missing)).collect()
     }
 
     async fn repair_batch(&self, peers: &FeedClient, batch: u64) -> Result<(), MendError> {
@@ -168,6 +186,9 @@ impl Archive {
         let whole = match peers.batch(batch, Form::Open, None).await {
             Err(FeedError::Gone) => {
                 tracing::error!(batch, "no peer keeps a batch that is damaged or missing here");
+                if self.0.state.lock().unmended.insert(batch) {
+                    self.0.to_backfill.notify_one();
+                }
                 return leave_it();
             }
             fetched => fetched?,

@@ -4,11 +4,13 @@
 //! leave gaps, so a restart after an outage, a backfill and a repair are all just appends.
 
 mod batch_file;
+mod filling;
 mod header_file;
 mod held;
 mod mend;
 mod offline;
 mod read;
+mod retention;
 mod state;
 mod writer;
 
@@ -69,6 +71,9 @@ struct Shared {
     changed: Notify,
     to_write: Notify,
     to_mend: Notify,
+    to_backfill: Notify,
+    /// Held while headers are fetched, so that none is fetched twice.
+    repairing_headers: tokio::sync::Mutex<()>,
     head: watch::Sender<Option<Arc<Published>>>,
     durable: watch::Sender<Option<u64>>,
     cold_reads: Turns,
@@ -104,6 +109,8 @@ impl Archive {
             changed: Notify::new(),
             to_write: Notify::new(),
             to_mend: Notify::new(),
+            to_backfill: Notify::new(),
+            repairing_headers: Default::default(),
             durable: watch::Sender::new(head.as_ref().map(|head| head.batch())),
             head: watch::Sender::new(head),
             cold_reads: Turns::new(host.workers.clone(), Lane::Disk, COLD_READS),
@@ -128,6 +135,9 @@ impl Archive {
             let backlog = state.backlog_bytes;
             (backlog == 0 || backlog < self.0.settings.backlog_bytes).then(|| {
                 state.hold(&batch, &self.0.workers)?;
+                if state.newest().is_some_and(|newest| newest + 1 < number) {
+                    self.0.to_backfill.notify_one();
+                }
                 if state.enqueue(&batch) {
                     self.0.head.send_replace(Some(batch.published.clone()));
                 }
@@ -173,6 +183,7 @@ impl Archive {
     /// any that are missing. `u64::MAX` leaves it all to the settings.
     pub fn set_floor(&self, batch: u64) {
         if self.0.state.lock().floor.replace(batch) != Some(batch) {
+            self.0.changed.notify_waiters();
             self.0.to_write.notify_one();
             self.0.to_mend.notify_one();
         }

@@ -9,7 +9,7 @@ use rootbook_protocol::SignedHeader;
 
 use super::batch_file::{self, Wanted};
 use super::{Held, WriteError, same_header};
-use crate::Batch;
+use crate::{ArchiveSettings, Batch};
 
 #[derive(Default)]
 pub(super) struct State {
@@ -35,6 +35,8 @@ pub(super) struct State {
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<u64>,
+    /// Damaged batches that no ledger node keeps. Only a backfill may yet find them.
+    pub(super) unmended: BTreeSet<u64>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
     pub(super) absent_headers: BTreeSet<u64>,
 
@@ -84,6 +86,15 @@ impl State {
         self.stored.keys().copied().take(1).chain(unwritten).min()
     }
 
+    /// The time of the oldest batch that is not too old to keep.
+    pub(super) fn oldest_kept_ms(&self, settings: &ArchiveSettings) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.header().time_ms.saturating_sub(settings.keep_ms))
+    }
+
+    pub(super) fn is_damaged(&self, batch: u64) -> bool {
+        self.suspects.contains(&batch) || self.unmended.contains(&batch)
+    }
+
     pub(super) fn needs_mending(&self) -> bool {
         !self.suspects.is_empty() || !self.absent_headers.is_empty()
     }
@@ -104,10 +115,10 @@ impl State {
         Ok(())
     }
 
-    /// Queues a held batch unless it is kept already, and says whether it is the new head.
+    /// Queues a batch unless it is kept already, and says whether it is the new head.
     pub(super) fn enqueue(&mut self, batch: &Batch) -> bool {
         let number = batch.number();
-        let is_suspect = self.suspects.remove(&number);
+        let is_suspect = self.suspects.remove(&number) | self.unmended.remove(&number);
         if self.is_unwritten(number) {
             return false;
         }
@@ -160,11 +171,14 @@ impl State {
     pub(super) fn forget(&mut self, batch: u64) {
         self.stored_bytes -= self.stored.remove(&batch).unwrap_or(0);
         self.suspects.remove(&batch);
+        self.unmended.remove(&batch);
     }
 
     fn cache(&mut self, batch: &Batch) {
-        self.cached.push_back((batch.number(), batch.bytes()));
-        self.cached_bytes += batch.bytes();
+        if self.held.contains_key(&batch.number()) {
+            self.cached.push_back((batch.number(), batch.bytes()));
+            self.cached_bytes += batch.bytes();
+        }
     }
 
     /// Always keeps the last to come, however large, since followers are reading it now.

@@ -8,6 +8,7 @@ use rootbook_protocol::SignedHeader;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::retention::Usage;
 use super::{Archive, WriteError, batch_file, header_file, same_header};
 use crate::Batch;
 
@@ -160,28 +161,22 @@ impl Archive {
         let settings = self.0.settings;
         let (candidates, stored_bytes, oldest_ms) = {
             let state = self.0.state.lock();
-            let (Some(floor), Some(durable), Some(head)) =
-                (state.floor, *self.0.durable.borrow(), &state.head)
-            else {
+            let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
                 return false;
             };
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
             (
                 below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(),
                 state.stored_bytes,
-                head.header().time_ms.saturating_sub(settings.keep_ms),
+                state.oldest_kept_ms(&settings),
             )
         };
         if candidates.is_empty() {
             return false;
         }
         let choose = move |disk: &dyn Disk| {
-            let free_bytes = disk.free_bytes().unwrap_or(u64::MAX);
-            let mut excess_bytes = wanted_bytes
-                .max(stored_bytes.saturating_sub(settings.keep_bytes))
-                .max(settings.leave_free_bytes.saturating_sub(free_bytes))
-                // Holding no more than is left free also shares a disk fairly among archives.
-                .max(stored_bytes.saturating_sub(free_bytes) / 2);
+            let usage = Usage::of(disk, stored_bytes).unwrap_or(Usage::unbounded(stored_bytes));
+            let mut excess_bytes = wanted_bytes.max(usage.excess_bytes(&settings));
             let goes = |&(batch, size): &(u64, u64)| {
                 let is_excess = excess_bytes > 0;
                 excess_bytes = excess_bytes.saturating_sub(size);

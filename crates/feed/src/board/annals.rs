@@ -11,14 +11,18 @@ use super::file;
 
 const SUFFIX: &str = ".cosignatures";
 /// 300 KB with 30 auditors. A file is read whole, to look one batch up and to add to it.
-const BATCHES_PER_FILE: u64 = 64;
+pub(super) const BATCHES_PER_FILE: u64 = 64;
 
-fn name(batch: u64) -> String {
+pub(super) fn name(batch: u64) -> String {
     format!("{:012}{SUFFIX}", batch - batch % BATCHES_PER_FILE)
 }
 
+pub(super) fn first_batch_of(name: &str) -> Option<u64> {
+    name.strip_suffix(SUFFIX)?.parse().ok()
+}
+
 fn last_batch_of(name: &str) -> Option<u64> {
-    name.strip_suffix(SUFFIX)?.parse::<u64>().ok()?.checked_add(BATCHES_PER_FILE - 1)
+    first_batch_of(name)?.checked_add(BATCHES_PER_FILE - 1)
 }
 
 /// Durably adds those of `archived` batches, and forgets older batches. An auditor can sign any

@@ -2,6 +2,7 @@
 
 mod annals;
 mod file;
+mod groups;
 mod window;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use file::check;
+pub(crate) use groups::GROUP_BATCHES;
 use window::Window;
 
 use crate::frames::{Frames, malformed};
@@ -52,6 +54,7 @@ struct Shared {
     trust: LiveTrust,
     settings: BoardSettings,
     window: Mutex<Window>,
+    sums: Arc<tokio::sync::Mutex<groups::Sums>>,
     /// The window's end.
     added: watch::Sender<u64>,
 }
@@ -101,6 +104,7 @@ impl Board {
             trust,
             settings,
             window,
+            sums: Arc::default(),
             added,
         })))
     }

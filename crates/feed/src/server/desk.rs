@@ -19,7 +19,7 @@ const SUFFIX: &str = ".evidence";
 /// An auditor halts at its first finding, so it has no honest use for many.
 const EVIDENCE_PER_MEMBER: usize = 4;
 /// For all of one member's together.
-const EVIDENCE_BYTES: usize = 256 << 20;
+pub(super) const EVIDENCE_BYTES: usize = 256 << 20;
 /// Evidence is held in memory whole, so anything larger is taken from only two members at once.
 const SMALL_EVIDENCE_BYTES: u64 = 8 << 20;
 const LARGE_EVIDENCE_AT_ONCE: usize = 2;

@@ -1,5 +1,6 @@
 //! The feed's routes, and who may use each.
 
+mod backfill;
 mod desk;
 mod shelf;
 mod stopwatch;
@@ -36,6 +37,8 @@ const MAX_REPORT_BYTES: usize = 16 << 10;
 /// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
 const OPEN_READERS: &[Role] =
     &[Role::Ledger, Role::Relay, Role::Prover, Role::OpenAuditor, Role::Exchange];
+const HUBS: &[Role] = &[Role::Ledger, Role::Relay];
+const EVIDENCE_READERS: &[Role] = &[Role::Exchange, Role::Ledger, Role::Relay];
 
 /// Bytes in chunks of any size. An error means that the rest will not come.
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
@@ -65,6 +68,7 @@ struct Shared {
     /// Each of a follower's streams holds a clone of its entry.
     seats: Mutex<BTreeMap<String, Arc<()>>>,
     streams_end: CancellationToken,
+    rounds: backfill::Rounds,
 }
 
 impl FeedServer {
@@ -110,6 +114,7 @@ impl FeedServer {
             settings,
             seats,
             streams_end,
+            rounds: Default::default(),
         }))
     }
 
@@ -172,8 +177,7 @@ impl FeedServer {
             }
             (Method::GET, ["v1", "cosignatures", batch]) => {
                 let kept = board.of_batch(parse(batch, "the batch")?).await;
-                let unread = |error| Refusal::unavailable(format!("cannot use the disk: {error}"));
-                Ok(reply::bytes(joined(&kept.map_err(unread)?)))
+                Ok(reply::bytes(joined(&kept.map_err(unreadable)?)))
             }
             (Method::POST, ["v1", "cosignatures"]) => {
                 caller.require(Role::AUDITORS)?;
@@ -201,12 +205,29 @@ impl FeedServer {
             }
             // Evidence may hold open records, so it is not for other auditors.
             (Method::GET, ["v1", "evidence"]) => {
-                caller.require(&[Role::Exchange])?;
+                caller.require(EVIDENCE_READERS)?;
                 Ok(reply::json(&desk.evidence_names().await?))
             }
             (Method::GET, ["v1", "evidence", name]) => {
-                caller.require(&[Role::Exchange])?;
+                caller.require(EVIDENCE_READERS)?;
                 Ok(reply::bytes(desk.evidence(name).await?))
+            }
+            (Method::GET, ["v1", "inventory"]) => {
+                caller.require(HUBS)?;
+                Ok(reply::json(&self.inventory().await?))
+            }
+            (Method::GET, ["v1", "deltas", batch]) => {
+                caller.require(HUBS)?;
+                backfill::serve_delta(&shelf.archive, parse(batch, "the batch")?).await
+            }
+            (Method::GET, ["v1", "cosignature-groups", first]) => {
+                caller.require(HUBS)?;
+                let group = board.group(parse(first, "the batch")?).await.map_err(unreadable)?;
+                Ok(reply::bytes(joined(&Vec::from_iter(group.into_values()))))
+            }
+            (Method::GET, ["v1", "backfill"]) => {
+                caller.require(&[Role::Exchange])?;
+                Ok(reply::json(&self.backfilled().await))
             }
             _ => Err(Refusal::no_route()),
         }
@@ -235,7 +256,7 @@ impl FeedServer {
         start: impl Future<Output = Result<Chunks, Refusal>>,
     ) -> Result<Response, Refusal> {
         // A relay asks on behalf of many, so only the port's limit on connections holds it.
-        let is_hub = matches!(caller.role, Role::Ledger | Role::Relay);
+        let is_hub = HUBS.contains(&caller.role);
         let limit = if is_hub { usize::MAX } else { self.0.settings.streams_per_follower };
         let seat = self.seat(caller, "streams", limit)?;
         let chunks = start.await?.take_until(self.0.streams_end.clone().cancelled_owned());
@@ -251,4 +272,8 @@ impl FeedServer {
         }
         Ok(seat.clone())
     }
+}
+
+fn unreadable(error: io::Error) -> Refusal {
+    Refusal::unavailable(format!("cannot use the disk: {error}"))
 }

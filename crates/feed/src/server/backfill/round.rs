@@ -1,0 +1,306 @@
+//! One round of the backfill: ask every other hub what it holds, and copy what is missing here.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rootbook_host::{Host, Knowledge, Workers, reached};
+use rootbook_protocol::{Cosignature, Encoded, SignedHeader, Trust};
+use rootbook_wire::{CallError, Peer, Role, StatusCode, Transport};
+use tokio::time::{Instant, sleep_until};
+
+use super::deltas;
+use super::inventory::{Inventory, gaps};
+use crate::board::GROUP_BATCHES;
+use crate::frames::malformed;
+use crate::hub::Backfilled;
+use crate::server::desk::EVIDENCE_BYTES;
+use crate::server::{FeedServer, Shared};
+use crate::{Archive, Batch, ClientSettings, FeedClient, LiveTrust, Sources};
+
+const DELTAS_AT_ONCE: usize = 4;
+/// Above a group's cosignatures for every part of 500 auditors.
+const MAX_GROUP_BYTES: usize = 512 << 20;
+/// For a group of cosignatures, or a piece of evidence.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Why a hub is not yet a full copy, in words that follow its name.
+type Lack = String;
+
+/// A group of cosignatures with some sum, and the part of it that the archive covered.
+type Merged = (u64, u64, u64);
+
+pub(super) struct Copier<'a> {
+    hub: &'a Shared,
+    archive: &'a Archive,
+    workers: &'a Arc<dyn Workers>,
+    transport: &'a Transport,
+    /// Apart from the node's own, so that old headers teach it nothing.
+    hubs: FeedClient,
+    settings: ClientSettings,
+    has_sampled_headers: bool,
+    /// A group may differ for good, as when a peer has those of an auditor whom we do not know. So
+    /// each form of it is fetched once under each trust file.
+    merged: (Arc<Trust>, BTreeSet<Merged>),
+}
+
+struct Other {
+    peer: Peer,
+    role: Role,
+    holds: Knowledge<Inventory>,
+}
+
+impl<'a> Copier<'a> {
+    pub(super) fn new(
+        server: &'a FeedServer,
+        host: &'a Host,
+        transport: &'a Transport,
+        trust: LiveTrust,
+        settings: ClientSettings,
+    ) -> Self {
+        let sources = Sources::RelaysThenLedgers;
+        Self {
+            hub: &server.0,
+            archive: &server.0.shelf.archive,
+            workers: &host.workers,
+            transport,
+            hubs: FeedClient::new(host, transport.clone(), trust, sources, settings),
+            settings,
+            has_sampled_headers: false,
+            merged: (server.0.board.trust(), BTreeSet::new()),
+        }
+    }
+
+    /// Goes on past whatever fails, so that one bad peer or file keeps nothing else out.
+    pub(super) async fn round(&mut self) -> Backfilled {
+        let others = self.ask_others().await;
+        let is_silent = |other: &&Other| matches!(other.holds, Knowledge::Unknown);
+        let unheard: Vec<_> =
+            others.iter().filter(is_silent).map(|other| other.peer.name().to_owned()).collect();
+
+        let evidence = self.copy_evidence(&others).await;
+        let headers = self.copy_headers().await;
+        let deltas = self.copy_deltas(&others, &unheard).await;
+        *self.hub.rounds.copying.lock() = None;
+        // A hub keeps the cosignatures only of batches that it has, so these come last.
+        let flushed = self.archive.flush().await.map_err(|error| format!("has stopped: {error}"));
+        let cosignatures = self.copy_cosignatures(&others).await;
+        let lack = headers.and(deltas).and(flushed).and(cosignatures).and(evidence).err();
+        Backfilled { lack, unheard }
+    }
+
+    async fn ask_others(&self) -> Vec<Other> {
+        let ask = async |(role, peer): (Role, Peer)| {
+            let call =
+                peer.get("/v1/inventory").timeout(Duration::from_millis(self.settings.stall_ms));
+            let holds = match call.json().await {
+                Ok(inventory) => Knowledge::Has(inventory),
+                // Release 0.3.0 offers nothing. Waiting for it would stop an upgrade for good.
+                Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Knowledge::HasNone,
+                Err(_) => Knowledge::Unknown,
+            };
+            Other { peer, role, holds }
+        };
+        // Relays first, so that the ledger nodes' disks are spared.
+        let with_role = |role| self.transport.peers(role).into_iter().map(move |peer| (role, peer));
+        join_all([Role::Relay, Role::Ledger].into_iter().flat_map(with_role).map(ask)).await
+    }
+
+    async fn copy_headers(&mut self) -> Result<(), Lack> {
+        if !std::mem::replace(&mut self.has_sampled_headers, true) {
+            self.archive.sample_headers().await;
+        }
+        let repaired = self.archive.repair_absent_headers(&self.hubs).await;
+        repaired.map_err(|error| format!("lacks headers: {error}"))
+    }
+
+    /// Newest first, until the archive would keep no more.
+    async fn copy_deltas(&self, others: &[Other], unheard: &[String]) -> Result<(), Lack> {
+        let head = self.archive.head().expect("rounds begin once there is a head").batch();
+        let listed = others.iter().map(|other| match &other.holds {
+            Knowledge::Has(inventory) => Knowledge::Has(&inventory.deltas[..]),
+            Knowledge::HasNone => Knowledge::HasNone,
+            Knowledge::Unknown => Knowledge::Unknown,
+        });
+        let mut outcome = Ok(());
+        for (gap, holders) in gaps(&self.archive.stretches().await, head, &Vec::from_iter(listed)) {
+            let goes_on = match holders {
+                Knowledge::Has(holders) => {
+                    let peers = Vec::from_iter(holders.into_iter().map(|it| &others[it].peer));
+                    self.copy_gap(gap, &peers).await
+                }
+                Knowledge::HasNone => Ok(true),
+                Knowledge::Unknown => self.wanted(gap.end - 1).await.and_then(|wanted| {
+                    wanted.map_or(Ok(false), |signed| {
+                        reached!("backfill: only a silent peer may have a batch");
+                        let (batch, names) = (signed.header.batch, unheard.join(", "));
+                        Err(format!("lacks batch {batch}, and has no answer from {names}"))
+                    })
+                }),
+            };
+            match goes_on {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(lack) => outcome = outcome.and(Err(lack)),
+            }
+        }
+        outcome
+    }
+
+    /// The batch's header, if the archive would keep its delta.
+    async fn wanted(&self, batch: u64) -> Result<Option<SignedHeader>, Lack> {
+        let signed = self.archive.header(batch).await;
+        let signed = signed.map_err(|_| format!("lacks the header of batch {batch}"))?;
+        Ok(self.archive.would_keep(&signed, None).await.map_err(unusable)?.then_some(signed))
+    }
+
+    /// Says whether the archive would keep older ones too.
+    async fn copy_gap(&self, gap: Range<u64>, holders: &[&Peer]) -> Result<bool, Lack> {
+        let holders = Mutex::new(holders.to_vec());
+        let fetch = async |batch| match self.wanted(batch).await? {
+            Some(signed) => self.fetch_delta(signed, &holders).await.map(Some),
+            None => Ok(None),
+        };
+        let mut fetched = stream::iter(gap.rev()).map(fetch).buffered(DELTAS_AT_ONCE);
+        let rate = self.archive.settings().backfill_bytes_per_s.max(1) as f64;
+        let mut due = Instant::now();
+        while let Some(next) = fetched.next().await {
+            let Some(batch) = next? else { return Ok(false) };
+            let (signed, bytes) = (batch.published.signed, batch.bytes());
+            if !self.archive.would_keep(&signed, Some(bytes)).await.map_err(unusable)? {
+                reached!("backfill: the archive has no room for older batches");
+                return Ok(false);
+            }
+            *self.hub.rounds.copying.lock() = Some(batch.number());
+            self.archive.fill(batch).await.map_err(|error| format!("has stopped: {error}"))?;
+            reached!("backfill: copied a delta");
+            due = Instant::now().max(due + Duration::from_secs_f64(bytes as f64 / rate));
+            sleep_until(due).await;
+        }
+        Ok(true)
+    }
+
+    /// A holder that fails is asked last from then on.
+    async fn fetch_delta(
+        &self,
+        signed: SignedHeader,
+        holders: &Mutex<Vec<&Peer>>,
+    ) -> Result<Batch, Lack> {
+        let assets = self.archive.assets().expect("rounds begin once there is a head");
+        let patience = Duration::from_millis(self.settings.request_ms);
+        let (order, mut lack) = (holders.lock().clone(), Lack::new());
+        for peer in order {
+            match deltas::fetch(peer, signed, assets.clone(), self.workers, patience).await {
+                Ok(batch) => return Ok(batch),
+                Err(error) => {
+                    lack = uncopied(&format!("batch {}", signed.header.batch), peer, error)
+                }
+            }
+            reached!("backfill: a peer does not give a delta that it listed");
+            holders.lock().sort_by_key(|holder| holder.name() == peer.name());
+        }
+        Err(lack)
+    }
+
+    async fn copy_cosignatures(&mut self, others: &[Other]) -> Result<(), Lack> {
+        let board = &self.hub.board;
+        let (trust, mut earlier) = (board.trust(), std::mem::take(&mut self.merged.1));
+        if !Arc::ptr_eq(&trust, &std::mem::replace(&mut self.merged.0, trust.clone())) {
+            earlier.clear();
+        }
+        let (Some(oldest), Some(head)) = (self.archive.oldest(), self.archive.head()) else {
+            return Ok(());
+        };
+        let own = board.group_sums().await.map_err(unusable)?;
+        let mut outcome = Ok(());
+        for (peer, inventory) in listing(others) {
+            // Newest first, so that each goes straight to its place in memory or on disk.
+            for (&first, &sum) in inventory.cosignatures.range(..=head.batch()).rev() {
+                let kept = first.max(oldest)..(first + GROUP_BATCHES).min(head.batch() + 1);
+                let merged = (kept.start, kept.end, sum);
+                if kept.is_empty() || own.get(&first) == Some(&sum) {
+                    continue;
+                }
+                if !earlier.contains(&merged) && !self.merged.1.contains(&merged) {
+                    let copied = self.copy_group(peer, first, kept).await;
+                    if copied.is_err() {
+                        outcome = outcome.and(copied);
+                        break;
+                    }
+                }
+                self.merged.1.insert(merged);
+            }
+        }
+        outcome
+    }
+
+    async fn copy_group(&self, peer: &Peer, first: u64, kept: Range<u64>) -> Result<(), Lack> {
+        let call = peer.get(&format!("/v1/cosignature-groups/{first}")).timeout(TRANSFER_TIMEOUT);
+        let theirs = call.bytes(MAX_GROUP_BYTES).await;
+        let theirs = theirs.and_then(|bytes| Cosignature::decode_joined(&bytes).map_err(malformed));
+        let mut theirs = theirs.map_err(|error| uncopied("cosignatures", peer, error))?;
+        let own = self.hub.board.group(first).await.map_err(unusable)?;
+        theirs.retain(|one| kept.contains(&one.batch) && !own.contains_key(&one.signature.0));
+        if !theirs.is_empty() {
+            reached!("backfill: copied cosignatures");
+            theirs.sort_by_key(|one| std::cmp::Reverse(one.batch));
+            let _only_sound_ones_are_kept = self.hub.board.add(theirs).await;
+        }
+        Ok(())
+    }
+
+    /// Nothing shows that evidence came from the member whom it names, so a relay may not fill a
+    /// ledger node's disk with it.
+    async fn copy_evidence(&self, others: &[Other]) -> Result<(), Lack> {
+        let (desk, roster) = (&self.hub.desk, self.transport.roster());
+        let is_relay = roster.named(self.transport.name()).is_some_and(|it| it.role == Role::Relay);
+        let mut own = BTreeSet::from_iter(desk.evidence_names().await.map_err(unusable)?);
+        let sources = others.iter().filter(|other| is_relay || other.role == Role::Ledger);
+        for (peer, inventory) in listing(sources) {
+            for name in &inventory.evidence {
+                // A relay halts on its own evidence, and an operator ends that by removing it.
+                let member = name.split('.').next().filter(|&it| it != self.transport.name());
+                let Some(member) = member.filter(|_| is_plain(name) && !own.contains(name)) else {
+                    continue;
+                };
+                let call = peer.get(&format!("/v1/evidence/{name}")).timeout(TRANSFER_TIMEOUT);
+                let encoded = call.bytes(EVIDENCE_BYTES).await;
+                let encoded = encoded.map_err(|error| uncopied("evidence", peer, error))?;
+                match desk.file_evidence(member, encoded).await {
+                    Err(refusal) if refusal.status.is_server_error() => {
+                        return Err(unusable(refusal));
+                    }
+                    // Or else it is no evidence, or more than a hub keeps.
+                    _ => reached!("backfill: copied evidence"),
+                }
+                own.insert(name.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn listing<'a>(others: impl IntoIterator<Item = &'a Other>) -> Vec<(&'a Peer, &'a Inventory)> {
+    let listed = |other: &'a Other| match &other.holds {
+        Knowledge::Has(inventory) => Some((&other.peer, inventory)),
+        Knowledge::HasNone | Knowledge::Unknown => None,
+    };
+    others.into_iter().filter_map(listed).collect()
+}
+
+/// Whether a name that a peer gave is safe in a path and as a file's name.
+fn is_plain(name: &str) -> bool {
+    name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.".contains(&byte))
+}
+
+fn uncopied(what: &str, peer: &Peer, error: CallError) -> Lack {
+    format!("could not copy {what} from {}: {error}", peer.name())
+}
+
+fn unusable(error: impl std::fmt::Display) -> Lack {
+    format!("cannot use its disk: {error}")
+}
