@@ -13,6 +13,7 @@ mod check;
 mod client;
 mod frames;
 pub mod hub;
+pub mod newest;
 pub mod recent;
 pub mod relay;
 mod server;

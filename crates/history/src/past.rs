@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_client::status::status;
+use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_host::{Host, MemoryDisk, Workers};
 use rootbook_protocol::{Header, SignedHeader};
-use rootbook_wire::{NodeStatus, Peer, State, Transport};
+use rootbook_wire::{Peer, Transport};
 use tokio::time::sleep;
 
 use crate::{Catalog, Front, Rebuild};
@@ -92,21 +93,21 @@ impl Past {
         Self { workers: host.workers.clone(), transport, trust, feed }
     }
 
-    /// The newest batch that any node holds, since any one source may be cut off.
+    /// The newest batch, on the word of most ledger nodes.
     pub async fn newest(&self) -> Result<Header, PastError> {
-        Ok(self.survey().await?.0)
+        let batch = newest(&self.transport, PATIENCE).await.map_err(|unknown| {
+            PastError::Unavailable(format!("{unknown}. An earlier one can be named with --batch"))
+        })?;
+        Ok(self.header(batch).await?.header)
     }
 
-    /// Also whether any node is in touch with the ledger.
-    async fn survey(&self) -> Result<(Header, bool), PastError> {
-        let cluster = status(&self.transport).await;
-        let is_in_touch = |node: &NodeStatus| node.state == State::Ready && !node.role.is_auditor();
-        let header = match cluster.batch {
+    /// The last batch that any node in reach holds. The ledger may be further.
+    pub async fn furthest_held(&self) -> Result<Header, PastError> {
+        Ok(match status(&self.transport).await.batch {
             Some(batch) => self.header(batch).await?.header,
             // A halted node has no position, but may still serve its archive.
             None => *self.feed.head().await.map_err(|error| PastError::of(0, error))?.header(),
-        };
-        Ok((header, cluster.nodes.iter().any(is_in_touch)))
+        })
     }
 
     /// Every header is kept for ever.
@@ -116,7 +117,11 @@ impl Past {
 
     /// The batch that the exchange gave this id.
     pub async fn with_id(&self, id: u64) -> Result<Header, PastError> {
-        let found = self.last_where(0, self.newest().await?, |header| header.id <= id).await?;
+        let mut last = self.furthest_held().await?;
+        if last.id < id {
+            last = self.newest().await?;
+        }
+        let found = self.last_where(0, last, |header| header.id <= id).await?;
         let found = found.filter(|header| header.id == id);
         found.ok_or_else(|| PastError::NoSuchBatch(format!("has the id {id}")))
     }
@@ -124,18 +129,11 @@ impl Past {
     /// The batch that was in force at an instant: the last that closed before it.
     pub async fn before(&self, time_ms: u64, now_ms: u64) -> Result<Header, PastError> {
         let is_before = |header: &Header| header.time_ms < time_ms;
-        let mut newest = self.newest().await?;
+        let mut newest = self.furthest_held().await?;
         // No later header shows this one to be the last, so another may still be on its way.
         if is_before(&newest) {
             sleep(PUBLISHING).await;
-            let is_in_touch;
-            (newest, is_in_touch) = self.survey().await?;
-            if is_before(&newest) && !is_in_touch {
-                return Err(PastError::Unavailable(format!(
-                    "no node is in touch with the ledger, so batch {} may not be the last before that time",
-                    newest.batch
-                )));
-            }
+            newest = self.newest().await?;
         }
         let found = self.last_where(0, newest, is_before).await?;
         let found =

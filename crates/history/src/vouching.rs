@@ -20,7 +20,7 @@ impl Past {
     /// A header that enough auditors cosigned after replaying `batch`, an open one among them, and
     /// the headers from `batch` up to it.
     pub async fn vouched(&self, batch: u64) -> Result<(Vec<Header>, Attested), PastError> {
-        let (trust, newest) = (self.trust.borrow().clone(), self.newest().await?.batch);
+        let (trust, newest) = (self.trust.borrow().clone(), self.furthest_held().await?.batch);
         let catalogs = self.catalogs().await;
         let is_recent = |at: u64| at + BoardSettings::default().keep_batches as u64 > newest;
         let pins = catalogs.iter().flat_map(|(_, catalog)| &catalog.pins).map(|pin| pin.batch);

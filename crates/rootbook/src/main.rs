@@ -7,6 +7,7 @@ mod input;
 mod listing;
 mod logging;
 mod output;
+mod paths;
 mod privacy;
 
 use std::process::ExitCode;
@@ -33,7 +34,7 @@ struct Arguments {
 
 impl Arguments {
     fn read() -> Result<Self, clap::Error> {
-        let parser = help::grouped(Self::command(), &Command::groups());
+        let parser = help::grouped(paths::local_only(Self::command()), &Command::groups());
         Self::from_arg_matches_mut(&mut parser.try_get_matches()?)
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::Sources;
+use rootbook_feed::newest::newest;
 use rootbook_protocol::{Published, Root, Trust};
 use serde::Serialize;
 
@@ -58,14 +59,13 @@ impl Cluster {
         let mut mirror = Mirror::open(&folder, trust.clone()).await?;
         folder.write_trust(&trust)?;
 
-        // A relay that is cut off would pass for the newest, and the backup would silently age.
-        let ledgers = mirror.feed(self.transport()?, Sources::Ledgers);
-        let newest = ledgers.head().await.context("no ledger node answers")?;
+        let batch = newest(&self.transport()?, patience).await?;
+        let signed = mirror.feed(self.transport()?, Sources::Ledgers).headers(batch, 1).await?[0];
         let feed = mirror.feed(self.transport()?, Sources::RelaysThenLedgers);
-        let reached = mirror.advance(&feed, newest.batch(), patience).await;
+        let reached = mirror.advance(&feed, batch, patience).await;
         let reached =
             reached.with_context(|| format!("cannot bring {} up to date", path.display()))?;
-        mirror.require(&newest.signed).await?;
+        mirror.require(&signed).await?;
         mirror.close().await?;
         Ok(Backup::at(&reached))
     }

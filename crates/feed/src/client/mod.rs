@@ -99,6 +99,10 @@ impl FeedClient {
         Self(Arc::new(Shared { transport, workers, trust, sources, settings, failed, seen }))
     }
 
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.0.transport
+    }
+
     /// The newest batch of the first source that answers, which may be behind others.
     pub async fn head(&self) -> Result<Arc<Published>, FeedError> {
         self.ask(0, |source| async move { self.head_of(&source).await }).await

@@ -131,6 +131,7 @@ impl FeedServer {
 
         match (method, &segments(&uri)[..]) {
             (Method::GET, ["v1", "head"]) => Ok(reply::bytes(shelf.head()?.encode())),
+            (Method::GET, ["v1", "newest"]) => Ok(reply::json(&shelf.newest().await?)),
             (Method::GET, ["v1", "batches", batch]) => {
                 let held = shelf.batch(parse(batch, "the batch")?, Wanted::Front).await?;
                 Ok(reply::bytes(held.published.encode()))

@@ -11,6 +11,7 @@ use rootbook_wire::Refusal;
 use tokio::sync::Semaphore;
 
 use crate::archive::{Held, Wanted};
+use crate::newest;
 use crate::{Archive, FeedClient, FeedError, ReadError};
 
 /// Old batches being fetched at once. This bounds the memory that joining followers can claim, and
@@ -40,6 +41,12 @@ impl Shelf {
 
     pub(super) fn head(&self) -> Result<Arc<Published>, Refusal> {
         self.archive.head().ok_or_else(|| Refusal::unavailable("this node has no batch yet"))
+    }
+
+    /// A relay finds it out for auditors, who may have no way to the ledger nodes.
+    pub(super) async fn newest(&self) -> Result<u64, Refusal> {
+        let transport = self.upstream.as_ref().ok_or_else(Refusal::no_route)?.transport();
+        newest::newest(transport, newest::PATIENCE).await.map_err(Refusal::unavailable)
     }
 
     pub(super) async fn batch(&self, batch: u64, wanted: Wanted) -> Result<Arc<Held>, Refusal> {

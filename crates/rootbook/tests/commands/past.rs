@@ -398,7 +398,7 @@ fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
         assert_eq!(shell.run(&format!("totals -c c {flags} --json")).json(0)["batch"], 2);
     }
     drop(ledger);
-    shell.run(&format!("totals -c c {at_now}")).fails_with("in touch with the ledger");
+    shell.run(&format!("totals -c c {at_now}")).fails_with("the newest batch is not known");
 }
 
 /// Each was once replaced by a plain file, as `/dev/null` would have been.

@@ -128,7 +128,7 @@ pub struct Pins {
 impl Pins {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let asker = self.asker.open()?;
-        let (survey, newest) = (Survey::take(&asker).await?, asker.past.newest().await?);
+        let (survey, newest) = (Survey::take(&asker).await?, asker.past.furthest_held().await?);
         let rows = survey.rows(newest.slicing);
         // Deltas go oldest first, so the search stops at the first pin that has lost its own.
         let mut archived_from = None;

@@ -1,0 +1,163 @@
+//! Which batch is the newest. No one node knows: it may be cut off, and not have noticed.
+//!
+//! A batch is published when a majority of ledger nodes has logged its seal, and any two majorities
+//! share a node. So the seals of a majority bound what was published, and a node that holds a batch
+//! as late as that bound holds the newest.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select_ok};
+use futures::{StreamExt, stream};
+use rootbook_host::{Knowledge, reached};
+use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, Transport};
+use tokio::time::sleep;
+
+/// Time enough for a change of leader.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the newest batch is not known: {0}")]
+pub struct NotKnown(String);
+
+/// What one ledger node has said since the question was put.
+#[derive(Clone, Copy, Debug)]
+struct Word {
+    /// Its log has no seal for a later batch.
+    sealed: u64,
+    /// Its newest batch, if it is `ready`. Until then the ledger may be running from old disks.
+    published: Knowledge<u64>,
+}
+
+/// A published batch that is no older than any published before this call.
+pub async fn newest(transport: &Transport, patience: Duration) -> Result<u64, NotKnown> {
+    let (roster, relays) = (transport.roster(), transport.peers(Role::Relay));
+    let is_auditor = roster.named(transport.name()).is_some_and(|own| own.role.is_auditor());
+    if !is_auditor || relays.is_empty() {
+        return from_ledger_nodes(transport, patience).await;
+    }
+    // An outside auditor may have no way to the ledger nodes.
+    let through = relays.into_iter().map(|relay| {
+        let call = relay.get("/v1/newest").timeout(PATIENCE + ANSWER_TIMEOUT).json();
+        Either::Left(async move {
+            call.await.map_err(|error| NotKnown(format!("{}: {error}", relay.name())))
+        })
+    });
+    let ways = through.chain([Either::Right(from_ledger_nodes(transport, patience))]);
+    Ok(select_ok(ways.map(Box::pin)).await?.0)
+}
+
+async fn from_ledger_nodes(transport: &Transport, patience: Duration) -> Result<u64, NotKnown> {
+    let nodes = transport.peers(Role::Ledger);
+    let keep_asking = |(place, node): (usize, Peer)| {
+        Box::pin(stream::unfold((node, Duration::ZERO), move |(node, pause)| async move {
+            sleep(pause).await;
+            Some(((place, ask(&node).await), (node, RETRY_PAUSE)))
+        }))
+    };
+    let answers = stream::select_all(nodes.iter().cloned().enumerate().map(keep_asking));
+    let mut answers = pin!(answers.take_until(sleep(patience)));
+    let mut words = vec![Knowledge::<Word>::Unknown; nodes.len()];
+    while let Some((place, answer)) = answers.next().await {
+        let Ok(mut word) = answer else { continue };
+        // An earlier bound still holds. Under load, a fresh one would always be a batch ahead.
+        if let Knowledge::Has(earlier) = words[place] {
+            word.sealed = word.sealed.min(earlier.sealed);
+        }
+        words[place] = Knowledge::Has(word);
+        if let Knowledge::Has(batch) = decide(&words) {
+            return Ok(batch);
+        }
+    }
+    reached!("newest: no majority of ledger nodes confirms it");
+    let silent = nodes.iter().zip(&words).filter(|(_, word)| !matches!(word, Knowledge::Has(_)));
+    let silent = Vec::from_iter(silent.map(|(node, _)| node.name()));
+    Err(NotKnown(if silent.len() == nodes.len() {
+        "no ledger node answers".into()
+    } else if 2 * silent.len() >= nodes.len() {
+        format!("it takes most ledger nodes, and there is no word from {}", silent.join(", "))
+    } else {
+        "no ledger node that answers is ready, with the last batch that was sealed".into()
+    }))
+}
+
+async fn ask(node: &Peer) -> Result<Word, CallError> {
+    let get = |path| node.get(path).timeout(ANSWER_TIMEOUT);
+    let seal = get("/v1/seal").bytes(size_of::<u64>()).await?;
+    let sealed = u64::from_be_bytes(seal[..].try_into().map_err(crate::frames::malformed)?);
+    let published = match get("/v1/status").json().await? {
+        NodeStatus { state: State::Ready, batch: Some(batch), .. } => Knowledge::Has(batch),
+        _ => Knowledge::Unknown,
+    };
+    Ok(Word { sealed, published })
+}
+
+/// `words` has a place for every ledger node.
+fn decide(words: &[Knowledge<Word>]) -> Knowledge<u64> {
+    let heard = || words.iter().filter_map(|word| has(*word));
+    let Some(batch) = heard().filter_map(|word| has(word.published)).max() else {
+        return Knowledge::Unknown;
+    };
+    let agreeing = heard().filter(|word| word.sealed <= batch).count();
+    if 2 * agreeing > words.len() { Knowledge::Has(batch) } else { Knowledge::Unknown }
+}
+
+/// Only for counting towards a majority, where an unknown answer counts against.
+fn has<T>(knowledge: Knowledge<T>) -> Option<T> {
+    match knowledge {
+        Knowledge::Has(found) => Some(found),
+        Knowledge::HasNone | Knowledge::Unknown => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every way in which `count` nodes can answer while batch 1 is the newest, and 2 is not sealed
+    /// or is sealed too few times.
+    fn worlds(count: u32) -> impl Iterator<Item = Vec<Knowledge<Word>>> {
+        let published = [Knowledge::Unknown, Knowledge::Has(0), Knowledge::Has(1)];
+        let words =
+            (0..=2).flat_map(|sealed| published.map(|published| Word { sealed, published }));
+        let words = Vec::from_iter(words);
+        let world = move |number: usize| {
+            let word = |place| words[number / words.len().pow(place) % words.len()];
+            Vec::from_iter((0..count).map(word))
+        };
+        let is_published =
+            |world: &Vec<Word>| 2 * world.iter().filter(|it| it.sealed >= 1).count() > world.len();
+        let worlds = (0..9_usize.pow(count)).map(world).filter(is_published);
+        worlds.map(|world| world.into_iter().map(Knowledge::Has).collect())
+    }
+
+    #[test]
+    fn no_silence_makes_an_older_batch_the_newest_or_ends_a_wait() {
+        for count in [1, 3, 4, 5] {
+            let mut decided = 0;
+            for world in worlds(count) {
+                let is_known = decide(&world) != Knowledge::Unknown;
+                decided += usize::from(is_known);
+                for silent in 0..1 << count {
+                    let mut heard = world.clone();
+                    let places = (0..heard.len()).filter(|place| silent >> place & 1 == 1);
+                    places.for_each(|place| heard[place] = Knowledge::Unknown);
+                    match decide(&heard) {
+                        Knowledge::Unknown => {}
+                        answer => assert!(is_known && answer == Knowledge::Has(1), "{heard:?}"),
+                    }
+                }
+            }
+            assert!(decided > 0);
+        }
+    }
+
+    #[test]
+    fn a_deposed_leaders_seal_holds_nothing_up() {
+        let word =
+            |sealed, batch| Knowledge::Has(Word { sealed, published: Knowledge::Has(batch) });
+        assert_eq!(decide(&[word(9, 6), word(7, 7), word(7, 6)]), Knowledge::Has(7));
+    }
+}

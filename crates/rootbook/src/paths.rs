@@ -1,0 +1,32 @@
+//! Refuses what only looks like a path, in every argument of every command.
+//!
+//! To the file system `s3://bucket/x` is a folder named `s3:`, so a backup there would succeed, and
+//! stay on the machine that it was meant to outlive.
+
+use std::any::TypeId;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::{Arg, Command};
+
+pub fn local_only(command: Command) -> Command {
+    let check =
+        |argument: Arg| match argument.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
+            true => argument.value_parser(PathBufValueParser::new().try_map(require_local)),
+            false => argument,
+        };
+    command.mut_args(check).mut_subcommands(local_only)
+}
+
+fn require_local(path: PathBuf) -> Result<PathBuf, &'static str> {
+    let first = path.as_os_str().as_bytes().split(|&byte| byte == b'/').next();
+    match first {
+        Some([.., b':']) => Err(
+            "that is a URL or another machine's path, and only local paths work here. Copy the \
+             files with another tool, or write ./ first if a local name is meant",
+        ),
+        Some(b"~") => Err("no shell has expanded the ~, so give the whole path"),
+        _ => Ok(path),
+    }
+}
