@@ -59,7 +59,7 @@ impl Cluster {
         for (name, folder) in names.iter().map(|name| (name, self.folder(name))) {
             ensure!(
                 eligible.contains(name),
-                "{name} is not a ledger node, relay, proof server or the exchange; an auditor changes its key by enrolling anew"
+                "{name} is not a ledger node, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
             );
             ensure!(
                 folder.0.is_dir(),
@@ -105,7 +105,9 @@ impl Cluster {
         }
 
         let mut members = old.members().to_vec();
-        let mut second_keys: Vec<_> = changing(&old)
+        let mut second_keys: Vec<_> = old
+            .members()
+            .iter()
             .filter_map(|one| Some((&one.name, old.second_key(&one.name)?)))
             .collect();
         for (member, key) in &next {
@@ -137,7 +139,8 @@ impl Cluster {
         {
             bail!("{} is not using its next key: run `certificates use` first", unused.name);
         }
-        let (roster, mut trial) = (Roster::new(old.members().to_vec())?, exchange.credentials()?);
+        let old_keys = Vec::from_iter(changing(&old).filter_map(|one| old.second_key(&one.name)));
+        let (roster, mut trial) = (old.without_keys(&old_keys), exchange.credentials()?);
         if self.has_next_authority() {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
@@ -197,8 +200,10 @@ fn hosts(member: &Member) -> Result<Vec<String>> {
     member.address.iter().map(|address| Ok(parse_address(address)?.0.to_owned())).collect()
 }
 
+/// An auditor's second key is for `auditor enrol` and `auditor revoke`.
 fn changing(roster: &Roster) -> impl Iterator<Item = &Member> {
-    roster.members().iter().filter(|member| roster.second_key(&member.name).is_some())
+    let own = roster.members().iter().filter(|member| !member.role.is_auditor());
+    own.filter(|member| roster.second_key(&member.name).is_some())
 }
 
 fn listeners(roster: &Roster) -> impl Iterator<Item = &Member> {

@@ -62,7 +62,7 @@ pub use follower_genesis::FollowerGenesis;
 pub use genesis::make_genesis;
 pub use heads::{Compared, Heads};
 pub use init::{Founded, init, init_on, init_with};
-pub use members::make_auditor;
+pub use members::{Revoking, make_auditor};
 pub use node::Node;
 pub use open_auditor::OpenAuditor;
 pub use plan::Plan;

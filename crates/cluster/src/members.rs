@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_client::status::status;
+use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
 use rootbook_wire::{Member, NodeKey, Part, Role, Roster};
 
@@ -16,6 +16,19 @@ use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{dialling_member, role_of};
 use crate::{Cluster, reload};
+
+/// Whom [`Cluster::revoke`] shuts out.
+#[derive(Clone, Debug, Default)]
+pub struct Revoking {
+    /// An auditor, or one of its nodes.
+    pub name: String,
+    /// Only this key of it.
+    pub key: Option<PublicKey>,
+    /// The name under which the same auditor was enrolled again. Its old keys move there.
+    pub same_as: Option<String>,
+    pub last_batch: Option<u64>,
+    pub require: Option<usize>,
+}
 
 /// Makes an outside auditor's own key and node folder. Only the public key ever leaves it.
 pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
@@ -33,6 +46,7 @@ pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
 impl Cluster {
     /// Admits an auditor's node, and returns the folder with the three public files that it needs.
     /// `auditor.name` names the node, whose cosignatures count under `part.of` if that is given.
+    /// A node that is a member already gets a second key, and goes on counting once.
     ///
     /// The trust file goes on asking for as many cosigners as before, unless `require` says
     /// otherwise: asking for more would fail the receipts that users already hold. Once that would
@@ -49,24 +63,16 @@ impl Cluster {
         let mut trust = self.trust()?;
         let member = Member { part, ..dialling_member(name, role_of(*form), key.0) };
         self.check_range(member.slices())?;
-        let pack = self.folder(name);
+        let (node, pack) = (name.clone(), self.folder(name));
         auditor.name = member.auditor_name().to_owned();
-        let mut members = self.roster()?.members().to_vec();
+        let roster = self.roster_with(member)?;
+        if auditor.groups.is_empty() {
+            let own_key = roster.named(&node).map(|own| PublicKey(own.key));
+            let own = trust.auditors.iter().find(|known| Some(known.key) == own_key);
+            auditor.groups.extend(own.iter().flat_map(|own| own.groups.clone()));
+        }
         // Running the same command again finishes one that was cut short.
-        members.retain(|known| *known != member);
         trust.auditors.retain(|known| *known != auditor);
-        ensure!(
-            members
-                .iter()
-                .all(|known| known.name == member.name || known.auditor_name() != member.name),
-            "{} is an auditor's name already",
-            member.name
-        );
-        ensure!(
-            members.iter().all(|known| known.name != member.name),
-            "{} is a member already: choose another name, or revoke that auditor first",
-            member.name
-        );
         if let Some(known) = trust.auditors.iter().find(|known| known.key == auditor.key) {
             bail!(
                 "that key has been enrolled before, as {}. Old receipts rest on it, so the auditor \
@@ -74,8 +80,6 @@ impl Cluster {
                 known.name
             );
         }
-        add_member(&mut members, member);
-        let roster = self.roster()?.with_members(members)?;
         trust.auditors.push(auditor);
         if require.is_none() {
             require_majority(&trust)?;
@@ -89,24 +93,41 @@ impl Cluster {
         Ok(pack.0)
     }
 
-    /// Shuts out an auditor with all its parts, or one part. Its cosignatures still count up to
-    /// `last_batch`, or else up to the last that it can have delivered. Returns that batch.
-    pub async fn revoke(
-        &self,
-        name: &str,
-        last_batch: Option<u64>,
-        require: Option<usize>,
-    ) -> Result<u64> {
-        let _alone = self.lock()?;
-        let newest = async || {
-            let batch = status(&self.transport()?).await.batch;
-            batch.context("no node tells of the newest batch, so give --last-batch")
+    fn roster_with(&self, new: Member) -> Result<Roster> {
+        let (mut roster, name) = (self.roster()?, &new.name);
+        let Some(known) = roster.named(name) else {
+            let mut members = roster.members().to_vec();
+            let is_taken = members.iter().any(|known| known.auditor_name() == name);
+            ensure!(!is_taken, "{name} is an auditor's name already");
+            add_member(&mut members, new);
+            return Ok(roster.with_members(members)?);
         };
-        let last_batch = match last_batch {
+        ensure!(
+            *known == Member { key: known.key, ..new.clone() },
+            "{name} is a member already. If this is its next key, give the form and the range that \
+             it has. If it is another auditor, choose another name"
+        );
+        if known.key != new.key {
+            ensure!(
+                roster.second_key(name).is_none_or(|second| second == new.key),
+                "{name} has two keys already: revoke one with `auditor revoke --key`"
+            );
+            roster.set_second_key(name, new.key)?;
+        }
+        Ok(roster)
+    }
+
+    /// Shuts out an auditor with all its parts, one part, or one key. Its cosignatures still count
+    /// up to `last_batch`, or else up to the last that it can have delivered. Returns that batch.
+    pub async fn revoke(&self, revoking: &Revoking) -> Result<u64> {
+        let _alone = self.lock()?;
+        let newest =
+            async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
+        let last_batch = match revoking.last_batch {
             Some(batch) => batch,
             None => {
                 // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
-                let (roster, _) = self.without_auditor(name, newest().await?, require)?;
+                let (roster, _) = self.without_auditor(revoking, newest().await?)?;
                 for hub in
                     roster.hubs().map(|hub| self.folder(&hub.name)).filter(|it| it.0.is_dir())
                 {
@@ -116,32 +137,34 @@ impl Cluster {
                 newest().await?
             }
         };
-        let (roster, trust) = self.without_auditor(name, last_batch, require)?;
+        let (roster, trust) = self.without_auditor(revoking, last_batch)?;
         self.publish(&roster, &trust).map(|()| last_batch)
     }
 
-    fn without_auditor(
-        &self,
-        name: &str,
-        last_batch: u64,
-        require: Option<usize>,
-    ) -> Result<(Roster, Trust)> {
-        let mut trust = self.trust()?;
-        let mut members = self.roster()?.members().to_vec();
-        let is_meant = |one: &mut Member| {
-            one.role.is_auditor() && (one.name == name || one.auditor_name() == name)
-        };
-        let gone: Vec<_> =
-            members.extract_if(.., is_meant).map(|member| PublicKey(member.key)).collect();
-        let is_revoked =
-            |auditor: &&mut Auditor| auditor.name == name || gone.contains(&auditor.key);
-        let mut keys = trust.auditors.iter_mut().filter(is_revoked).peekable();
-        ensure!(keys.peek().is_some(), "there is no auditor named {name}");
-        for key in keys {
-            key.last_batch = Some(key.last_batch.map_or(last_batch, |set| set.min(last_batch)));
+    fn without_auditor(&self, revoking: &Revoking, last_batch: u64) -> Result<(Roster, Trust)> {
+        let Revoking { name, key, same_as, require, .. } = revoking;
+        let (old, mut trust) = (self.roster()?, self.trust()?);
+        if let Some(other) = same_as {
+            let is_known = trust.auditors.iter().any(|auditor| auditor.name == *other);
+            ensure!(
+                is_known && other != name,
+                "--same-as: there is no other auditor named {other}"
+            );
         }
-        let roster = self.roster()?.with_members(members)?;
-        set_requirement(&mut trust, require, &roster, self.slicing()?)?;
+        let mut gone = Vec::new();
+        for auditor in &mut trust.auditors {
+            let is_named = auditor.name == *name
+                || old.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
+            if is_named && key.is_none_or(|key| key == auditor.key) {
+                auditor.last_batch = auditor.last_batch.into_iter().chain([last_batch]).min();
+                auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
+                gone.push(auditor.key.0);
+            }
+        }
+        let with_key = if key.is_some() { " with that key" } else { "" };
+        ensure!(!gone.is_empty(), "there is no auditor named {name}{with_key}");
+        let roster = old.without_keys(&gone);
+        set_requirement(&mut trust, *require, &roster, self.slicing()?)?;
         Ok((roster, trust))
     }
 
@@ -210,7 +233,8 @@ fn require_majority(trust: &Trust) -> Result<()> {
     ensure!(
         2 * demanded > auditors,
         "a receipt would need only {demanded} of {auditors} auditors, so users could be shown different \
-         roots. Give --require {} for two thirds, which fails older receipts that have fewer, or \
+         roots. If this is an auditor's next key, enrol it under the name that it has. Otherwise \
+         give --require {} for two thirds, which fails older receipts that have fewer, or \
          --require {demanded} to leave it",
         Trust::default_requirements(&trust.auditors)[0].at_least
     );
@@ -237,7 +261,7 @@ pub(crate) fn set_requirement(
         });
         let mut ranges = BTreeMap::<_, Vec<_>>::new();
         for auditor in able {
-            let range = roster.with_key(&auditor.key.0).and_then(Member::slices);
+            let range = roster.admit(&auditor.key.0).and_then(|member| member.slices());
             ranges.entry(&auditor.name).or_default().push(range.unwrap_or(slicing.all()));
         }
         let covering = |slice| {

@@ -65,5 +65,5 @@ fn latencies(hubs: &[Recent], roster: &Roster) -> BTreeMap<String, u64> {
     // The last for each name stays: the newest batch, at the hub that had it soonest.
     times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
     let times = times.into_iter();
-    times.filter_map(|it| Some((roster.with_key(&it.key.0)?.name.clone(), it.latency_ms))).collect()
+    times.filter_map(|it| Some((roster.admit(&it.key.0)?.name, it.latency_ms))).collect()
 }

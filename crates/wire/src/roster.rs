@@ -172,6 +172,18 @@ impl Roster {
         Ok(roster)
     }
 
+    /// A member that loses one of two keys keeps the other. One that is left with none is gone.
+    pub fn without_keys(&self, gone: &[[u8; 32]]) -> Self {
+        let mut left = Self::default();
+        for member in &self.members {
+            let keys = [member.key].into_iter().chain(self.second_key(&member.name));
+            let mut keys = keys.filter(|key| !gone.contains(key));
+            left.members.extend(keys.next().map(|key| Member { key, ..member.clone() }));
+            left.second_keys.extend(keys.next().map(|key| (member.name.clone(), SecondKey(key))));
+        }
+        left
+    }
+
     /// The member that may use `key`, with that as its `key`.
     pub fn admit(&self, key: &[u8; 32]) -> Option<Member> {
         let holder = self.members.iter().find(|member| self.may_use(member, key))?;

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use rootbook_cluster::Revoking;
 use rootbook_protocol::{Form, PublicKey, SliceRange};
 use rootbook_wire::Part;
 use serde_json::json;
@@ -19,7 +20,7 @@ const SPREAD_THE_FILES: &str = "Nodes on this machine take this up within a seco
 pub enum Auditor {
     /// Make an auditor's own key and node folder, and print the public key
     Keygen(Keygen),
-    /// Admit an auditor by its public key
+    /// Admit an auditor by its public key, or give one a second key
     #[command(alias = "enroll")]
     Enrol(Enrol),
     /// Shut an auditor out. Receipts that it has cosigned still hold
@@ -111,10 +112,17 @@ impl Enrol {
         let auditor =
             rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
         let part = slices.map(|slices| Part { slices, of: part_of });
-        let files = cluster.open()?.enrol(auditor, part, require)?;
-        let files = files.display().to_string();
-        let text =
+        let cluster = cluster.open()?;
+        let files = cluster.enrol(auditor, part, require)?.display().to_string();
+        let mut text =
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
+        if let Some(old) = cluster.roster()?.named(&name).filter(|known| known.key != key.0) {
+            text += &format!(
+                "\nIt has two keys now, and counts once. When it runs with the new one:\n  \
+                 rootbook auditor revoke -c DIR --name {name} --key {}",
+                PublicKey(old.key)
+            );
+        }
         output.print(json!({ "name": name, "files": files }), text)
     }
 }
@@ -126,6 +134,12 @@ pub struct Revoke {
     /// An auditor with all its parts, or one part
     #[arg(long)]
     name: String,
+    /// Only this key of it, as after a change of key
+    #[arg(long, value_name = "HEX")]
+    key: Option<PublicKey>,
+    /// The same auditor is enrolled under this other name: count the two as one, in old receipts too
+    #[arg(long, value_name = "AUDITOR")]
+    same_as: Option<String>,
     /// The last batch for which its cosignature counts [default: the newest]
     #[arg(long, value_name = "N")]
     last_batch: Option<u64>,
@@ -136,9 +150,11 @@ pub struct Revoke {
 
 impl Revoke {
     async fn run(self, output: Output) -> Result<ExitCode> {
-        let (cluster, name) = (self.cluster.open()?, &self.name);
-        let last_batch = cluster.revoke(name, self.last_batch, self.require).await?;
-        let text = format!("Revoked {name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
+        let Self { cluster, name, key, same_as, last_batch, require } = self;
+        let revoking = Revoking { name: name.clone(), key, same_as, last_batch, require };
+        let last_batch = cluster.open()?.revoke(&revoking).await?;
+        let part = if key.is_some() { "that key of " } else { "" };
+        let text = format!("Revoked {part}{name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
         output.print(json!({ "name": name, "last_batch": last_batch }), text)
     }
 }

@@ -4,8 +4,10 @@
 #[allow(dead_code, reason = "other tests use the rest")]
 mod shell;
 
+mod auditor_keys;
 mod backup;
 mod dates;
+mod newest;
 mod released;
 mod rotation;
 mod site;

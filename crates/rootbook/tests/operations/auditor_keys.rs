@@ -1,0 +1,91 @@
+//! An auditor counts once, whatever its keys.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, eventually};
+use crate::site::Site;
+
+const THREE: &str = "--ledgers 1 --provers 1 --relays 1 --auditors 3 --slice-bits 2";
+
+fn trust(shell: &Shell) -> Value {
+    serde_json::from_str(&shell.read("c/trust.json")).unwrap()
+}
+
+/// Makes a new key for an open auditor, enrols it, and starts its node from `next`.
+fn enrol_and_start(site: &Site, name: &str, flags: &str) {
+    let shell = &site.shell;
+    let made = shell.run(&format!("auditor keygen next --name {name} --open --json")).json(0);
+    let key = made["key"].as_str().unwrap();
+    let enrol = format!("auditor enrol -c c --name {name} --open --key {key} {flags}");
+    (0..2).for_each(|_| _ = shell.run(&enrol).succeeds());
+    for file in ["ca.pem", "roster.toml", "trust.json"] {
+        site.copy(&format!("c/{name}/{file}"), "next");
+    }
+    site.start("../next");
+}
+
+/// A receipt for the newest batch with two cosignatures, whoever they are from.
+fn receipt_with_two_keys(shell: &Shell) {
+    let mut lax = trust(shell);
+    lax["require"] = json!([{ "at_least": 1 }]);
+    shell.write("lax.json", lax.to_string());
+    eventually("two keys have cosigned", || {
+        let receipt = shell.run("prove -c c kim BTC --trust lax.json").json(0);
+        shell.write("receipt.json", receipt.to_string());
+        receipt["cosignatures"].as_array().unwrap().len() == 2
+    });
+}
+
+/// The runbook once gave the new key a new name, so one auditor alone met "2 of 3".
+#[test]
+fn an_auditor_that_changes_its_key_counts_once_throughout() {
+    let site = Site::running(THREE);
+    let shell = &site.shell;
+    site.pay(1);
+    shell.write("before.json", shell.run("prove -c c kim BTC").succeeds());
+    ["auditor-2", "auditor-3"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    let old = trust(shell)["auditors"][0]["key"].as_str().unwrap().to_owned();
+    enrol_and_start(&site, "auditor-1", "");
+    site.pay(1);
+    receipt_with_two_keys(shell);
+    let verify = |receipt| shell.run(&format!("verify {receipt}.json --trust c/trust.json"));
+    verify("receipt").fails_with("1 of the 2 cosignatures");
+
+    // A change of the cluster's own keys meanwhile leaves both of the auditor's alone.
+    for step in ["add -c c exchange", "use -c c", "retire -c c"] {
+        shell.run(&format!("certificates {step}")).succeeds();
+    }
+    shell.run(&format!("auditor revoke -c c --name auditor-2 --key {old}")).fails_with("that key");
+    shell.run(&format!("auditor revoke -c c --name auditor-1 --key {old}")).succeeds();
+    assert!(!shell.read("c/relay-1/roster.toml").contains(&old));
+    verify("receipt").fails_with("1 of the 2 cosignatures");
+    verify("before").succeeds();
+
+    // The new key is the only open one that is left, so this needs it.
+    site.stop("auditor-1", Signal::KILL);
+    site.start("auditor-2");
+    site.pay(1);
+    shell.wait_for_node("auditor-2", "ready", Some(3));
+    shell.run("prove -c c kim BTC").succeeds();
+}
+
+#[test]
+fn an_auditor_that_was_enrolled_under_two_names_is_made_one() {
+    let site = Site::running(THREE);
+    let shell = &site.shell;
+    ["auditor-2", "auditor-3"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    enrol_and_start(&site, "renamed", "--require 2");
+    site.pay(1);
+    receipt_with_two_keys(shell);
+    let revoke = |flags| shell.run(&format!("auditor revoke -c c --name auditor-1 {flags}"));
+    revoke("").succeeds();
+    let verify = |trust| shell.run(&format!("verify receipt.json --trust {trust} --json"));
+    assert_eq!(verify("c/trust.json").json(0)["cosigners"], 2);
+
+    revoke("--same-as nobody").fails_with("no other auditor");
+    revoke("--same-as renamed --last-batch 9").succeeds();
+    verify("c/trust.json").fails_with("1 of the 2 cosignatures");
+    let old = &trust(shell)["auditors"][0];
+    assert_eq!((&old["name"], &old["last_batch"]), (&json!("renamed"), &json!(1)));
+}
