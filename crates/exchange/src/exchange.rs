@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rootbook_client::submit::{Batch, Outcome, Submitter, SubmitterSettings};
+use rootbook_client::submit::{Dated, Outcome, Submitter, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_wire::Transport;
 use tokio::time::Instant;
@@ -55,20 +55,26 @@ impl Exchange {
     }
 
     /// Starts to submit `batch` now, and rides through changes of leader. Calling this again before
-    /// the first is saved pipelines the two, in that order.
-    pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
+    /// the first's outcome is taken pipelines the two, and the second is saved only behind the first.
+    ///
+    /// The batch closed now, unless [`Batch::closed_at`](crate::Batch::closed_at) says otherwise.
+    pub fn submit<B: Into<Dated>>(
+        &self,
+        batch: B,
+    ) -> impl Future<Output = Outcome> + Send + use<B> {
         self.submit_since(Instant::now(), batch)
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
     /// then has ended it.
-    pub fn submit_since(
+    pub fn submit_since<B: Into<Dated>>(
         &self,
         began: Instant,
-        batch: Batch,
-    ) -> impl Future<Output = Outcome> + Send + use<> {
-        let (exchange, outcome) = (self.clone(), self.submitter().submit_since(began, batch));
-        async move { exchange.noted(outcome.await).await }
+        batch: B,
+    ) -> impl Future<Output = Outcome> + Send + use<B> {
+        let (exchange, mut pending) = (self.clone(), self.submitter().submit_since(began, batch));
+        // Borrowed, since it must live until the caller has the outcome.
+        async move { exchange.noted((&mut pending).await).await }
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.

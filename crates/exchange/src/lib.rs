@@ -19,6 +19,6 @@ pub mod spool;
 
 pub use exchange::Exchange;
 pub use issuer::Issuer;
-pub use rootbook_client::submit::{Batch, Outcome, Reason, Rows};
+pub use rootbook_client::submit::{Batch, Dated, Outcome, Reason, Rows};
 pub use rootbook_protocol::{Account, Amount, Asset, Credential};
 pub use rows::{Balances, Changes};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use rootbook_host::{Clock, Host};
+use rootbook_host::Host;
 use rootbook_protocol::{Evidence, Form, SignedHeader};
 use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
 use rootbook_wire::{Transport, reply};
@@ -55,8 +55,8 @@ pub async fn run(
     );
     let has_halted = server.has_evidence_from(transport.name()).await.map_err(io::Error::other)?;
     let standing = Mutex::new(if has_halted { Standing::Halted } else { Standing::OutOfTouch });
-    let (name, clock) = (transport.name().into(), host.clock.clone());
-    let relay = Arc::new(Relay { name, clock, archive, ledgers, server, settings, standing });
+    let name = transport.name().into();
+    let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
     let port = transport.listen().await?;
     let watched = relay.clone();
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
@@ -76,7 +76,6 @@ pub async fn run(
 
 struct Relay {
     name: String,
-    clock: Arc<dyn Clock>,
     archive: Archive,
     ledgers: FeedClient,
     server: FeedServer,
@@ -176,7 +175,7 @@ impl Relay {
             let head = self.archive.head().map(|head| head.signed);
             head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
         };
-        if let Some(answer) = testify(&request, &*self.clock, newest) {
+        if let Some(answer) = testify(&request, newest) {
             return Ok(answer);
         }
         self.server.handle(caller, request).await

@@ -59,6 +59,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
     let state = State {
         batch: 0,
         last_id: id,
+        last_rows: None,
         next_key: key.public(),
         max_rows,
         fences: Fences::default(),

@@ -8,7 +8,8 @@ use futures::future::try_join_all;
 use futures::stream;
 use rootbook_client::submit::Reason;
 use rootbook_client::submit::api::{
-    Answer, KeyChange, NEXT_TICKET_HEADER, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, KeyChange, NEXT_TICKET_HEADER, OutcomeQuery, TIME_HEADER, Ticket,
+    TicketQuery,
 };
 use rootbook_client::submit::request::Request;
 use rootbook_consensus::{Phase, Refused};
@@ -16,7 +17,6 @@ use rootbook_host::Lane;
 use rootbook_wire::{self as wire, Body, Refusal, Response, StatusCode, read_body_watching, reply};
 use tokio::time::{Instant, timeout};
 
-use crate::fence_ages;
 use crate::judge::{Mismatch, check_repeat};
 use crate::node::{Node, View};
 use crate::record::Motion;
@@ -24,6 +24,7 @@ use crate::reign::{Ordered, Reign};
 use crate::status::{STATUS_PATH, Status};
 use crate::timings::Stage;
 use crate::verdict::Verdict;
+use crate::{clocks, fence_ages};
 
 pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal> {
     let (reign, view) = leading(node)?;
@@ -50,16 +51,15 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     let arrived = Instant::now();
     let _place = node.doorway.try_acquire().map_err(|_| busy())?;
     let (reign, view) = leading(node)?;
-    let previous_ms = view.newest.header.time_ms;
-    if let Some(unix_ms) = exchange_time(&call) {
-        node.dating.note_exchange(unix_ms, previous_ms);
-    }
+    let closed_ms = header(&call, TIME_HEADER, whole_milliseconds)?;
+    let after_rows = header(&call, AFTER_ROWS_HEADER, |text| text.parse().ok())?;
     let (limit, mut forwarder) = (Request::max_bytes(view.state.max_rows), node.log.forwarder());
     let encoded = read_body_watching(call, limit, move |bytes| forwarder.push(bytes)).await?;
     let received = Instant::now();
     let request = Request::decode(&encoded).map_err(Refusal::bad_request)?;
     admit(&request, &reign, &view)?;
-    let motion = Motion::Submit { time_ms: node.dating.batch_ms(previous_ms), request: encoded };
+    let time_ms = clocks::batch_time_ms(node, closed_ms).await?;
+    let motion = Motion::Submit { time_ms, after_rows, request: encoded };
     let started = async {
         check_archive(node, &view)?;
         start(node, reign, motion).await
@@ -92,8 +92,21 @@ pub async fn submit(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
     Ok(response)
 }
 
-fn exchange_time(call: &wire::Request) -> Option<u64> {
-    call.headers().get(TIME_HEADER)?.to_str().ok()?.parse().ok()
+/// An HTTP header that may be left out. One that cannot be read is not taken for that.
+fn header<T>(
+    call: &wire::Request,
+    name: &str,
+    parse: impl FnOnce(&str) -> Option<T>,
+) -> Result<Option<T>, Refusal> {
+    let unreadable = || Refusal::bad_request(format!("cannot read the header {name}"));
+    let value = call.headers().get(name);
+    value.map(|value| value.to_str().ok().and_then(parse).ok_or_else(unreadable)).transpose()
+}
+
+/// Many languages give their clock with a fraction.
+fn whole_milliseconds(text: &str) -> Option<u64> {
+    let unix_ms: f64 = text.parse().ok()?;
+    (unix_ms >= 0.0).then_some(unix_ms as u64)
 }
 
 /// A saved id sent again changes nothing, so it can be answered when the log has no room.

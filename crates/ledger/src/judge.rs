@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Chunk, Malformed, Reason};
 use rootbook_host::Workers;
-use rootbook_protocol::{AssetList, Header, Secret, SliceSummary};
+use rootbook_protocol::{AssetList, Digest, Header, Secret, SliceSummary};
 use rootbook_replica::{Replica, StageError, Staged};
 
 use crate::entries::{Change, Tagged};
@@ -76,7 +76,9 @@ impl Judge<'_> {
     /// Blocks, on all the compute threads.
     pub fn judge(mut self, motion: &Motion) -> Result<Judgement, Damaged> {
         match *motion {
-            Motion::Submit { time_ms, ref request } => self.submit(time_ms, request),
+            Motion::Submit { time_ms, after_rows, ref request } => {
+                self.submit(time_ms, after_rows, request)
+            }
             Motion::Fence { id } => Ok(self.fence(id).into()),
             Motion::ChangeKey { key } => Ok(Verdict::ChangeKey { key }.into()),
         }
@@ -93,7 +95,12 @@ impl Judge<'_> {
         }
     }
 
-    fn submit(&mut self, time_ms: u64, request: &Bytes) -> Result<Judgement, Damaged> {
+    fn submit(
+        &mut self,
+        time_ms: u64,
+        after_rows: Option<Digest>,
+        request: &Bytes,
+    ) -> Result<Judgement, Damaged> {
         let Ok(request) = Request::decode(request) else { return Ok(Verdict::Void.into()) };
         let (id, last_id) = (request.id, self.state.last_id);
         let is_fenced = self.state.fences.stops(id, request.attempt.ticket);
@@ -109,7 +116,10 @@ impl Judge<'_> {
             }
             None if id < last_id => Err(Failure::Rejected(Reason::IdTooLow { last_id })),
             None if is_fenced => Err(Failure::Rejected(self.state.fences.reason_for(&request))),
-            None => self.fresh(time_ms, &request),
+            None => match self.state.out_of_turn(&request, after_rows) {
+                Some(reason) => Err(Failure::Rejected(reason)),
+                None => self.fresh(time_ms, &request),
+            },
         };
         Ok(match judged {
             Ok(judgement) => judgement,
@@ -125,9 +135,6 @@ impl Judge<'_> {
     }
 
     fn fresh(&mut self, time_ms: u64, request: &Request) -> Result<Judgement, Failure> {
-        if let Some(reason) = self.state.out_of_turn(request) {
-            return Err(Failure::Rejected(reason));
-        }
         let (previous, assets) = (self.previous, self.replica.staged_assets());
         let (workers, secret, head_start) = (self.workers, self.secret, self.head_start);
         let earlier = |place, chunk: &Chunk<'_>| head_start?.take(&assets, place, chunk);

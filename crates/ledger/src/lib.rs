@@ -21,7 +21,7 @@ mod net;
 // Every node.
 mod arrears;
 mod checkpoints;
-mod dating;
+mod clocks;
 mod fence_ages;
 mod halt;
 mod history;
@@ -197,7 +197,7 @@ async fn take_part(
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
         never = arrears::watch(&node) => match never {},
         never = witness::canvass(&node) => match never {},
-        never = node.dating.listen_to_peers(&node.transport) => match never {},
+        never = clocks::watch(&node) => match never {},
         never = node.history.mend() => match never {},
     }
 }

@@ -165,6 +165,7 @@ impl Machine {
             _ => None,
         };
         let (node, before, head_start) = (self.node.clone(), state.clone(), self.head_start.take());
+        let asked = motion.clone();
         let mut replica = self.replica.clone().lock_owned().await;
         let job = move || {
             let (workers, secret) = (&*node.host.workers, &node.keys.secret);
@@ -172,7 +173,7 @@ impl Machine {
             let (replica, state, previous) = (&mut *replica, &*before, &previous);
             let head_start = head_start.as_ref();
             Judge { workers, secret, replica, state, previous, saved, head_start, reach }
-                .judge(&motion)
+                .judge(&asked)
         };
         let mut judging = pin!(self.node.host.workers.run(Lane::Compute, job));
         let log = self.node.log.clone();
@@ -210,7 +211,7 @@ impl Machine {
         self.drafts.push_back(Draft {
             position,
             judgement,
-            state: state.after(position.index, verdict),
+            state: state.after(position.index, &motion, verdict),
         });
         Ok(())
     }
@@ -235,11 +236,12 @@ impl Machine {
         } else if let Verdict::Publish { batch, header, .. } = sealed {
             self.check_restored(batch, header).await?;
         }
+        let (_, motion) = self.docket.live().next().expect("a decided motion is live");
+        self.view.state = self.view.state.after(position.index, motion, sealed);
         let logged = self.docket.close_decided();
         if let Verdict::Fence { .. } | Verdict::Reject { .. } = sealed {
             self.node.fence_ages.note(position, logged);
         }
-        self.view.state = self.view.state.after(position.index, sealed);
         self.view.sealed = position;
         self.node.show(&self.view);
         if !self.may_lead && self.node.is_near_log_head(&self.view) {

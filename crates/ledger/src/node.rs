@@ -1,7 +1,6 @@
 //! What a node's tasks share.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
@@ -11,7 +10,7 @@ use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
-use crate::dating::Dating;
+use crate::clocks::PeerClocks;
 use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
 use crate::history::History;
@@ -50,7 +49,7 @@ pub struct Node {
     /// One permit for each motion that is arriving or waiting for room.
     pub doorway: Semaphore,
     pub timings: Timings,
-    pub dating: Dating,
+    pub peer_clocks: PeerClocks,
     pub fence_ages: FenceAges,
     pub witnesses: Witnesses,
     trust: LiveTrust,
@@ -72,8 +71,6 @@ impl Node {
         let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
         let (reports, throne, view, halted) = Default::default();
         let timings = Timings::new(&host.metrics);
-        let dating =
-            Dating::new(host.clock.clone(), Duration::from_millis(settings.clock_doubt_ms));
         let witnesses = Witnesses::new(history.archive.head().map(|head| head.batch()));
         Arc::new(Self {
             host,
@@ -86,7 +83,7 @@ impl Node {
             throne,
             doorway,
             timings,
-            dating,
+            peer_clocks: PeerClocks::default(),
             fence_ages: FenceAges::default(),
             witnesses,
             trust,

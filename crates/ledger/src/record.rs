@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use rootbook_consensus::{Command, LogId};
-use rootbook_protocol::PublicKey;
+use rootbook_protocol::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::verdict::Verdict;
@@ -22,9 +22,18 @@ pub enum Record {
 /// Something asked of the ledger. Every node works out a verdict, which counts once it is sealed.
 #[derive(Clone)]
 pub enum Motion {
-    Submit { time_ms: u64, request: Bytes },
-    Fence { id: u64 },
-    ChangeKey { key: PublicKey },
+    /// `after_rows` is the digest of the rows that the request's `after` stands for.
+    Submit {
+        time_ms: u64,
+        after_rows: Option<Digest>,
+        request: Bytes,
+    },
+    Fence {
+        id: u64,
+    },
+    ChangeKey {
+        key: PublicKey,
+    },
 }
 
 /// The verdict that a majority reached on the motion at `position`.
@@ -45,9 +54,17 @@ pub struct LogIdFields {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Head {
-    Submit { time_ms: u64 },
-    Fence { id: u64 },
-    ChangeKey { key: PublicKey },
+    Submit {
+        time_ms: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        after_rows: Option<Digest>,
+    },
+    Fence {
+        id: u64,
+    },
+    ChangeKey {
+        key: PublicKey,
+    },
     Seal(Seal),
 }
 
@@ -67,7 +84,9 @@ impl Head {
 impl Motion {
     pub fn encode(self) -> Command {
         match self {
-            Self::Submit { time_ms, request } => Head::Submit { time_ms }.with_body(request),
+            Self::Submit { time_ms, after_rows, request } => {
+                Head::Submit { time_ms, after_rows }.with_body(request)
+            }
             Self::Fence { id } => Head::Fence { id }.with_body(Bytes::new()),
             Self::ChangeKey { key } => Head::ChangeKey { key }.with_body(Bytes::new()),
         }
@@ -94,7 +113,9 @@ impl Record {
     pub fn decode(command: Option<Command>) -> Option<Self> {
         let Some(Command { head, body, .. }) = command else { return Some(Self::NewTerm) };
         Some(match Head::decode(&head)? {
-            Head::Submit { time_ms } => Self::Motion(Motion::Submit { time_ms, request: body }),
+            Head::Submit { time_ms, after_rows } => {
+                Self::Motion(Motion::Submit { time_ms, after_rows, request: body })
+            }
             Head::Fence { id } => Self::Motion(Motion::Fence { id }),
             Head::ChangeKey { key } => Self::Motion(Motion::ChangeKey { key }),
             Head::Seal(seal) => Self::Seal(seal),

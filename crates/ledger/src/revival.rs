@@ -42,7 +42,8 @@ impl Reenactor<'_> {
     pub fn submitted(self, signed: SignedHeader, rows: Rows) -> Option<Batch> {
         let Header { id, time_ms, next_key, .. } = signed.header;
         let request = Request { id, attempt: Attempt { ticket: 0, term: 0 }, after: None, rows };
-        let motion = Motion::Submit { time_ms, request: request.encode().concat().into() };
+        let motion =
+            Motion::Submit { time_ms, after_rows: None, request: request.encode().concat().into() };
         self.reenact(&motion, next_key, |header| (*header == signed.header).then_some(signed))
     }
 
@@ -84,5 +85,5 @@ impl Reenactor<'_> {
 
 fn state_at(header: &Header, max_rows: u32) -> State {
     let Header { batch, id, next_key, .. } = *header;
-    State { batch, last_id: id, next_key, max_rows, fences: Fences::default() }
+    State { batch, last_id: id, last_rows: None, next_key, max_rows, fences: Fences::default() }
 }

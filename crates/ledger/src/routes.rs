@@ -6,12 +6,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH};
 use rootbook_consensus::ROUTE_PREFIX;
-use rootbook_feed::witness::CLOCK_PATH;
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_protocol::SignedHeader;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 use tokio::sync::Semaphore;
 
+use crate::clocks::CLOCK_PATH;
 use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
 use crate::status::{STATUS_PATH, status};
@@ -100,7 +100,7 @@ impl Routes {
             }
             (Method::GET, CLOCK_PATH) => {
                 caller.require(&[Role::Ledger])?;
-                Ok(reply::json(&node.dating.own_ms()))
+                Ok(reply::json(&node.host.clock.unix_ms()))
             }
             (Method::GET, SEAL_PATH) => {
                 self.hear_later(seen);

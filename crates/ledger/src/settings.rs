@@ -18,8 +18,6 @@ pub struct Settings {
     /// How long a start waits for each follower to show its newest header, and for auditors to
     /// reach a relay that has just come up.
     pub canvass_ms: u64,
-    /// How long a step of the wall clock must last before it dates a batch.
-    pub clock_doubt_ms: u64,
     pub checkpoint_ms: u64,
     /// Behind its checkpoint the log keeps this many entries for slow followers, two a batch,
     /// unless `log_kept_bytes` of requests come to fewer.
@@ -38,7 +36,6 @@ impl Default for Settings {
             queue_wait_ms: 2000,
             max_unarchived: 64,
             canvass_ms: 1000,
-            clock_doubt_ms: 600_000,
             checkpoint_ms: 1000,
             log_kept_entries: 1000,
             log_kept_bytes: 256 << 20,

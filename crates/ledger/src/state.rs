@@ -5,21 +5,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
 use rootbook_client::submit::request::Request;
-use rootbook_protocol::PublicKey;
+use rootbook_host::reached;
+use rootbook_protocol::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::fences::Fences;
+use crate::record::Motion;
 use crate::verdict::Verdict;
 
 const VERSION: u8 = 1;
 
-/// Small enough to be the whole of a checkpoint, and a function of the sealed verdicts alone, so a
+/// Small enough to be the whole of a checkpoint, and a function of the sealed motions alone, so a
 /// node whose tree is ahead of its log can bring it up to date without computing anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// The newest batch.
     pub batch: u64,
     pub last_id: u64,
+    /// The digest of that batch's rows, in the order in which they were last sent. `None` if this
+    /// log has not seen them: after genesis, a restore, or a checkpoint of 0.3.0.
+    pub last_rows: Option<Digest>,
     /// The key that the next header names as the signer of the one after.
     pub next_key: PublicKey,
     pub max_rows: u32,
@@ -27,13 +32,16 @@ pub struct State {
 }
 
 impl State {
-    /// The state after the verdict on the motion at `index` of the log.
-    pub fn after(&self, index: u64, verdict: Verdict) -> Arc<Self> {
+    /// The state after the verdict on `motion`, which is at `index` of the log.
+    pub fn after(&self, index: u64, motion: &Motion, verdict: Verdict) -> Arc<Self> {
         let mut next = self.clone();
         match verdict {
             Verdict::Publish { id, batch, .. } => {
-                (next.batch, next.last_id) = (batch, id);
+                (next.batch, next.last_id, next.last_rows) = (batch, id, rows_of(motion));
                 next.fences.drop_below(id);
+            }
+            Verdict::AlreadySaved { batch } if batch == self.batch => {
+                next.last_rows = rows_of(motion).or(self.last_rows);
             }
             Verdict::Reject { id, rejection } => next.fences.raise(id, index, Some(rejection)),
             Verdict::Fence { id, .. } => next.fences.raise(id, index, None),
@@ -44,13 +52,17 @@ impl State {
     }
 
     /// Why a request cannot come next, going by the batch that it must follow.
-    pub fn out_of_turn(&self, request: &Request) -> Option<Reason> {
+    pub fn out_of_turn(&self, request: &Request, after_rows: Option<Digest>) -> Option<Reason> {
         let after = request.after?;
         if self.fences.stops(after.id, after.ticket) {
             Some(Reason::AfterRejected { after: after.id })
+        } else if after.id != self.last_id {
+            Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
+        } else if after_rows.zip(self.last_rows).is_some_and(|(named, saved)| named != saved) {
+            reached!("ledger: another writer saved the id that a batch follows");
+            Some(Reason::AfterRejected { after: after.id })
         } else {
-            let last_id = self.last_id;
-            (after.id != last_id).then_some(Reason::NotAfter { after: after.id, last_id })
+            None
         }
     }
 
@@ -68,6 +80,11 @@ impl State {
     pub fn batch_of(encoded: &[u8]) -> Option<u64> {
         split(encoded).map(|(batch, _)| batch)
     }
+}
+
+fn rows_of(motion: &Motion) -> Option<Digest> {
+    let Motion::Submit { request, .. } = motion else { return None };
+    Request::decode(request).ok().map(|request| Digest(request.rows.digest()))
 }
 
 fn split(encoded: &[u8]) -> Option<(u64, &[u8])> {

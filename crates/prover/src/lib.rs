@@ -92,11 +92,11 @@ pub async fn run(
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());
-        let (feed, clock, progress) = (feed.clone(), host.clock.clone(), follower.progress());
+        let (feed, progress) = (feed.clone(), follower.progress());
         move |caller, request| {
             // Any sooner, a ledger on old disks would take it for a witness that holds no header.
             let may_testify = progress.borrow().has_read_logbook;
-            match testify(&request, &*clock, || feed.newest_seen()) {
+            match testify(&request, || feed.newest_seen()) {
                 Some(answer) => {
                     Either::Left(ready(may_testify.then_some(answer).ok_or_else(catching_up)))
                 }

@@ -14,8 +14,16 @@ pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
 pub const NEXT_TICKET_HEADER: &str = "rootbook-next-ticket";
 /// An HTTP header with the newest signed header that the caller has seen, in hex.
 pub const SEEN_HEADER: &str = "rootbook-seen";
-/// An HTTP header on a submit, with the caller's clock in milliseconds since 1970.
+/// An HTTP header on a submit: when the exchange closed the batch, in milliseconds since 1970.
 pub const TIME_HEADER: &str = "rootbook-time";
+/// An HTTP header on a submit: the digest of the rows of the batch that it must follow, in hex.
+pub const AFTER_ROWS_HEADER: &str = "rootbook-after-rows";
+
+/// Whether a close time is later than any difference between working clocks explains.
+pub fn is_in_future(closed_ms: u64, now_ms: u64) -> bool {
+    const MOST_AHEAD_MS: u64 = 5000;
+    closed_ms.saturating_sub(now_ms) > MOST_AHEAD_MS
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TicketQuery {

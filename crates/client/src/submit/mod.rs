@@ -4,6 +4,7 @@
 //! [`request`] and [`api`] are the bytes on the wire, which ledger nodes share.
 
 pub mod api;
+mod batch;
 mod cutter;
 mod early;
 mod leader;
@@ -12,7 +13,8 @@ pub mod request;
 mod rows;
 mod submitter;
 
+pub use batch::{Batch, Dated};
 pub use cutter::Cutter;
 pub use outcome::{Outcome, Reason};
 pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
-pub use submitter::{Batch, Submitter, SubmitterSettings};
+pub use submitter::{Pending, Submitter, SubmitterSettings};

@@ -1,37 +1,29 @@
 //! Sends batches in order, and keeps at each until its outcome is certain or patience runs out.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
 use rootbook_host::{Clock, SystemClock};
-use rootbook_protocol::{PublicKey, SignedHeader};
+use rootbook_protocol::{Digest, PublicKey, SignedHeader};
 use rootbook_wire::{Body, Call, CallError, Peer, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::api::{AFTER_ROWS_HEADER, OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TIME_HEADER};
 use super::api::{Answer, KeyChange, OutcomeQuery};
-use super::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TIME_HEADER};
 use super::early::{EarlyUpload, Forecast};
 use super::leader::{Finder, Leader};
 use super::request::{After, Attempt, Request};
-use super::{Outcome, Reason, Rows};
+use super::{Batch, Dated, Outcome, Reason};
 
 const FENCE_MARGIN: RangeInclusive<Duration> =
     Duration::from_millis(5)..=Duration::from_millis(250);
-
-#[derive(Clone)]
-pub struct Batch {
-    /// The exchange's own increasing number.
-    pub id: u64,
-    /// Save the batch only if this is the last saved id. Without it, a batch follows the submit
-    /// before it if that is still running and has a lower id.
-    pub after: Option<u64>,
-    pub rows: Rows,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterSettings {
@@ -73,7 +65,29 @@ struct Shared {
 #[derive(Clone)]
 struct Running {
     id: u64,
+    rows: Digest,
     progress: watch::Receiver<Progress>,
+    /// Alive as long as its [`Pending`].
+    is_pending: Weak<()>,
+}
+
+/// The outcome of a submit. Dropping it stops the retries and leaves the outcome unknown.
+///
+/// While it lives, the next submit is saved only behind these very rows. That goes by the caller,
+/// and not by whether an answer has come: a rejection that nobody has looked at must pass on too.
+#[must_use]
+pub struct Pending {
+    task: AbortOnDropHandle<Outcome>,
+    _is_pending: Arc<()>,
+}
+
+impl Future for Pending {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        let ended = Pin::new(&mut self.task).poll(context);
+        ended.map(|it| it.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }))
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,7 +103,7 @@ impl Submitter {
         Self::with_clock(transport, settings, Arc::new(SystemClock))
     }
 
-    /// The ledger holds its own clocks against `clock` when it dates a batch.
+    /// `clock` dates each batch that comes with no close time.
     pub fn with_clock(
         transport: Transport,
         settings: SubmitterSettings,
@@ -101,31 +115,34 @@ impl Submitter {
     }
 
     /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
-    /// that to be saved. Dropping the future stops the retries and leaves the outcome unknown.
-    pub fn submit(&self, batch: Batch) -> impl Future<Output = Outcome> + Send + use<> {
+    /// that to be saved.
+    pub fn submit(&self, batch: impl Into<Dated>) -> Pending {
         // Read here: on a busy runtime, a whole `outcome` can pass before the task first runs.
         self.submit_since(Instant::now(), batch)
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
     /// then has ended it.
-    pub fn submit_since(
-        &self,
-        began: Instant,
-        batch: Batch,
-    ) -> impl Future<Output = Outcome> + Send + use<> {
-        let (progress, watched) = watch::channel(Progress::default());
-        let previous = self.0.newest.lock().replace(Running { id: batch.id, progress: watched });
+    pub fn submit_since(&self, began: Instant, batch: impl Into<Dated>) -> Pending {
+        let Dated { batch, closed_ms } = batch.into();
+        let closed_ms = closed_ms.unwrap_or_else(|| self.0.clock.unix_ms());
+        let ((progress, watched), is_pending) = (watch::channel(Progress::default()), Arc::new(()));
+        let previous = self.0.newest.lock().replace(Running {
+            id: batch.id,
+            rows: Digest(batch.rows.digest()),
+            progress: watched,
+            is_pending: Arc::downgrade(&is_pending),
+        });
         let predecessor = previous.filter(|previous| {
-            let running = previous.progress.has_changed().is_ok();
-            running && batch.after.map_or(previous.id < batch.id, |after| after == previous.id)
+            previous.is_pending.strong_count() > 0
+                && batch.after.map_or(previous.id < batch.id, |after| after == previous.id)
         });
         let shared = self.0.clone();
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let submit = Submit { shared: &shared, batch, predecessor, progress };
+            let submit = Submit { shared: &shared, batch, closed_ms, predecessor, progress };
             shared.patiently(submit.run(began)).await
         }));
-        async move { task.await.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }) }
+        Pending { task, _is_pending: is_pending }
     }
 
     /// Says what became of `id`. Unless it is saved, this ends every submit of it that is under
@@ -206,6 +223,7 @@ impl Shared {
 struct Submit<'a> {
     shared: &'a Shared,
     batch: Batch,
+    closed_ms: u64,
     predecessor: Option<Running>,
     progress: watch::Sender<Progress>,
 }
@@ -278,7 +296,7 @@ impl Submit<'_> {
 
     /// Waits until the predecessor is in this leader's log, or has ended.
     async fn wait_for_turn(&mut self, attempt: Attempt) -> Turn {
-        let Some(Running { id, progress }) = &mut self.predecessor else {
+        let Some(Running { id, progress, .. }) = &mut self.predecessor else {
             return Turn::Now(self.batch.after.map(|id| After { id, ticket: attempt.ticket }));
         };
         let ended = progress.wait_for(|seen| seen.ordered_in >= Some(attempt.term)).await.is_err();
@@ -290,8 +308,11 @@ impl Submit<'_> {
     }
 
     fn call(&self, leader: &Peer, body: Body) -> Call {
-        let call = leader.post(SUBMIT_PATH, body);
-        let call = call.header(TIME_HEADER, self.shared.clock.unix_ms().to_string());
+        let mut call =
+            leader.post(SUBMIT_PATH, body).header(TIME_HEADER, self.closed_ms.to_string());
+        if let Some(predecessor) = &self.predecessor {
+            call = call.header(AFTER_ROWS_HEADER, predecessor.rows.to_string());
+        }
         call.timeout(self.shared.settings.attempt_timeout)
     }
 

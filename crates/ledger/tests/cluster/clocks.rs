@@ -1,16 +1,16 @@
-//! Ledger clocks that were a day ahead for eight seconds once dated every header of the next day
-//! wrongly, since a header's time may not fall. `pin --at` then chose the wrong batch.
+//! A header's time is when the exchange closed the batch, within what the ledger's clocks allow.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use rootbook_client::submit::Submitter;
-use rootbook_host::{Clock, Host, MemoryDisk};
-use tokio::sync::watch;
+use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TIME_HEADER};
+use rootbook_client::submit::{Batch, Dated, Outcome, Submitter};
+use rootbook_host::Clock;
+use rootbook_wire::{Body, StatusCode};
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
 
+use crate::books::changes;
 use crate::harness::Cluster;
 
 const DAY_MS: i64 = 86_400_000;
@@ -22,10 +22,6 @@ struct Wall {
 }
 
 impl Wall {
-    fn beside(&self, error_ms: i64) -> Arc<Self> {
-        Arc::new(Self { started: self.started, error_ms: error_ms.into() })
-    }
-
     fn true_ms(&self) -> i64 {
         10 * DAY_MS + self.started.elapsed().as_millis() as i64
     }
@@ -37,72 +33,105 @@ impl Clock for Wall {
     }
 }
 
-async fn start_with_errors(errors_ms: [i64; 3]) -> (Cluster, [Arc<Wall>; 3]) {
+/// Also gives the exchange's clock, which is right, and the nodes'.
+async fn start_with_errors(errors_ms: [i64; 3]) -> (Cluster, Arc<Wall>, [Arc<Wall>; 3]) {
     let (mut cluster, started) = (Cluster::found(3), Instant::now());
-    let walls = errors_ms.map(|error| Arc::new(Wall { started, error_ms: error.into() }));
+    let wall = |error_ms: i64| Arc::new(Wall { started, error_ms: error_ms.into() });
+    let (exchange, walls) = (wall(0), errors_ms.map(wall));
     for (machine, wall) in cluster.machines.iter_mut().zip(&walls) {
         machine.clock = Some(wall.clone());
-        machine.settings.clock_doubt_ms = 30_000;
     }
+    let transport = cluster.transport("desk");
+    cluster.submitter = Submitter::with_clock(transport, Default::default(), exchange.clone());
     cluster.start_all().await;
-    (cluster, walls)
+    (cluster, exchange, walls)
+}
+
+async fn newest_time_ms(cluster: &Cluster) -> i64 {
+    cluster.headers(cluster.leader().await).await.last().unwrap().header.time_ms as i64
 }
 
 /// Saves a batch, and gives how far its header's time is from the truth, in whole seconds.
 async fn error_s(cluster: &mut Cluster, wall: &Wall) -> i64 {
+    let true_ms = wall.true_ms();
     cluster.trade(1).await;
-    let (true_ms, leader) = (wall.true_ms(), cluster.leader().await);
-    (cluster.headers(leader).await.last().unwrap().header.time_ms as i64 - true_ms) / 1000
+    (newest_time_ms(cluster).await - true_ms) / 1000
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_brief_step_ahead_of_every_clock_dates_no_header() {
-    let (mut cluster, walls) = start_with_errors([0; 3]).await;
-    for error_ms in [0, DAY_MS, DAY_MS, 0, 0] {
-        walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
-        sleep(Duration::from_secs(4)).await;
-        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+async fn a_close_time_is_kept_unless_it_falls_or_is_in_the_future() {
+    let (cluster, wall, _) = start_with_errors([0; 3]).await;
+    let now_ms = wall.true_ms();
+    let time_of = async |id, closed_ms: i64| {
+        let batch = Batch { id, after: None, rows: changes(&[]) };
+        let dated = Dated { batch, closed_ms: Some(closed_ms as u64) };
+        assert!(matches!(cluster.submitter.submit(dated).await, Outcome::Saved { .. }));
+        newest_time_ms(&cluster).await
+    };
+    assert_eq!(time_of(1, 2 * DAY_MS).await, 2 * DAY_MS);
+    assert_eq!(time_of(2, DAY_MS).await, 2 * DAY_MS);
+    assert_eq!(time_of(2, 3 * DAY_MS).await, 2 * DAY_MS, "a saved id keeps its time");
+    assert!((now_ms..now_ms + 1000).contains(&time_of(3, 9999 * DAY_MS).await));
+    assert_eq!(time_of(4, now_ms + 4000).await, now_ms + 4000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_out_an_outage_keeps_the_time_when_it_was_given() {
+    let (mut cluster, wall, _) = start_with_errors([0; 3]).await;
+    cluster.kill_all();
+    let (given_ms, saved) = (wall.true_ms(), cluster.pipeline(1));
+    sleep(Duration::from_secs(10)).await;
+    cluster.start_all().await;
+    saved.await;
+    assert_eq!(newest_time_ms(&cluster).await, given_ms);
+}
+
+/// Ledger clocks that were a day ahead for eight seconds once misdated the whole next day.
+#[tokio::test(start_paused = true)]
+async fn ledger_clocks_that_are_ahead_date_no_header() {
+    for at_start_ms in [DAY_MS, 0] {
+        let (mut cluster, wall, walls) = start_with_errors([at_start_ms; 3]).await;
+        for error_ms in [at_start_ms, DAY_MS, DAY_MS, 0] {
+            walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
+            assert_eq!(error_s(&mut cluster, &wall).await, 0);
+            sleep(Duration::from_secs(70)).await;
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn headers_are_right_again_as_soon_as_a_step_back_ends() {
-    let (mut cluster, walls) = start_with_errors([0; 3]).await;
-    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+    let (mut cluster, wall, walls) = start_with_errors([0; 3]).await;
+    assert_eq!(error_s(&mut cluster, &wall).await, 0);
     for (error_ms, expected_s) in [(-DAY_MS, -4), (0, 0)] {
         walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
         sleep(Duration::from_secs(4)).await;
-        assert_eq!(error_s(&mut cluster, &walls[0]).await, expected_s);
+        assert_eq!(error_s(&mut cluster, &wall).await, expected_s);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_correction_that_lasts_is_believed() {
-    let (mut cluster, walls) = start_with_errors([-DAY_MS; 3]).await;
-    walls.iter().for_each(|wall| wall.error_ms.store(0, Relaxed));
-    sleep(Duration::from_secs(35)).await;
-    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_leader_whose_clock_stays_wrong_is_outvoted() {
-    for error_ms in [DAY_MS, -DAY_MS] {
-        let (mut cluster, walls) = start_with_errors([0; 3]).await;
+async fn one_wrong_node_neither_holds_the_time_back_nor_lets_a_fast_exchange_through() {
+    for (wrong, error_ms) in (0..3).flat_map(|node| [(node, DAY_MS), (node, -DAY_MS)]) {
+        let (mut cluster, wall, walls) = start_with_errors([0; 3]).await;
         let leader = cluster.leader().await;
-        walls[leader].error_ms.store(error_ms, Relaxed);
-        sleep(Duration::from_secs(35)).await;
-        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
-        assert_eq!(cluster.leader().await, leader);
+        walls[(leader + wrong) % 3].error_ms.store(error_ms, Relaxed);
+        sleep(Duration::from_secs(2)).await;
+        for error_ms in [0, DAY_MS] {
+            wall.error_ms.store(error_ms, Relaxed);
+            assert_eq!(error_s(&mut cluster, &wall).await, 0);
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_first_leader_that_starts_with_a_wrong_clock_is_outvoted() {
+async fn a_first_leader_whose_clock_is_ahead_does_not_go_by_it_alone() {
     // Elections are random, so it takes a few starts before the wrong node wins one.
     for wrong in (0..3).cycle().take(90) {
         let errors_ms = std::array::from_fn(|node| if node == wrong { DAY_MS } else { 0 });
-        let (mut cluster, walls) = start_with_errors(errors_ms).await;
-        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
+        let (mut cluster, wall, _) = start_with_errors(errors_ms).await;
+        wall.error_ms.store(DAY_MS, Relaxed);
+        assert_eq!(error_s(&mut cluster, &wall).await, 0);
         if cluster.leader().await == wrong {
             return;
         }
@@ -111,49 +140,18 @@ async fn a_first_leader_that_starts_with_a_wrong_clock_is_outvoted() {
     panic!("the node with the wrong clock never led");
 }
 
-fn give_the_exchange(cluster: &mut Cluster, wall: Arc<Wall>) {
-    cluster.submitter = Submitter::with_clock(cluster.transport("desk"), Default::default(), wall);
-}
-
 #[tokio::test(start_paused = true)]
-async fn the_exchange_dates_headers_while_every_ledger_clock_is_ahead() {
-    for at_start_ms in [DAY_MS, 0] {
-        let (mut cluster, walls) = start_with_errors([at_start_ms; 3]).await;
-        give_the_exchange(&mut cluster, walls[0].beside(0));
-        for error_ms in [at_start_ms, DAY_MS, DAY_MS, 0] {
-            walls.iter().for_each(|wall| wall.error_ms.store(error_ms, Relaxed));
-            assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
-            sleep(Duration::from_secs(70)).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_followers_date_headers_if_the_exchange_is_no_help() {
-    let (mut cluster, walls) = start_with_errors([DAY_MS; 3]).await;
-    give_the_exchange(&mut cluster, walls[0].beside(DAY_MS));
-    let host = Host { clock: walls[0].beside(0), ..Host::inline(MemoryDisk::new()) };
-    let (transport, trust) =
-        (cluster.transport("relay"), watch::channel(cluster.trust.clone().into()).1);
-    tokio::spawn(rootbook_feed::relay::run(
-        host,
-        transport,
-        trust,
-        Default::default(),
-        CancellationToken::new(),
-    ));
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_exchange_whose_clock_is_ahead_or_before_the_last_header_is_ignored() {
-    let (mut cluster, walls) = start_with_errors([0; 3]).await;
-    let exchange = walls[0].beside(0);
-    give_the_exchange(&mut cluster, exchange.clone());
-    for error_ms in [0, DAY_MS, -DAY_MS, -100_000, 0] {
-        exchange.error_ms.store(error_ms, Relaxed);
-        assert_eq!(error_s(&mut cluster, &walls[0]).await, 0);
-        sleep(Duration::from_secs(70)).await;
-    }
+async fn a_client_may_send_no_time_but_not_one_that_is_unreadable() {
+    let (cluster, wall, _) = start_with_errors([0; 3]).await;
+    let send = async |id, time: Option<&str>| {
+        let body = Body::joined(cluster.request(id, changes(&[])).await.encode());
+        let call = cluster.peer(cluster.leader().await).post(SUBMIT_PATH, body);
+        time.into_iter().fold(call, |call, time| call.header(TIME_HEADER, time)).json().await
+    };
+    let refused = send(1, Some("2027-01-01T00:00:00Z")).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::BAD_REQUEST));
+    assert!(matches!(send(1, Some("86400000.25")).await, Ok(Answer::Saved { .. })));
+    assert_eq!(newest_time_ms(&cluster).await, DAY_MS);
+    assert!(matches!(send(2, None).await, Ok(Answer::Saved { .. })));
+    assert_eq!((newest_time_ms(&cluster).await - wall.true_ms()) / 1000, 0);
 }

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_client::submit::api::{Answer, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::api::{
+    AFTER_ROWS_HEADER, Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery,
+};
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{Batch, Outcome, Reason};
+use rootbook_protocol::Digest;
+use rootbook_wire::Body;
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
@@ -166,6 +170,55 @@ async fn a_batch_behind_a_rejected_one_does_not_follow_its_correction() {
         cluster.deliver(&second).await.unwrap(),
         Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
     );
+}
+
+/// A submit once forgot the one before it as soon as that was answered, so whether a rejection
+/// passed on depended on how long the caller took to read its next file.
+#[tokio::test(start_paused = true)]
+async fn a_rejection_passes_on_until_the_caller_has_seen_it() {
+    let mut cluster = Cluster::start(3).await;
+    let theirs = cluster.desk().submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) }).await;
+    assert_eq!(theirs, cluster.book(1, DEPOSIT));
+    let second = || Batch { id: 2, after: Some(1), rows: changes(DEPOSIT) };
+    let first = cluster.submit(1, changes(&[]));
+    sleep(Duration::from_secs(5)).await;
+    let passed_on = Outcome::Rejected(Reason::AfterRejected { after: 1 });
+    assert_eq!(cluster.submitter.submit(second()).await, passed_on);
+    assert_eq!(first.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+    assert_eq!(cluster.submitter.submit(second()).await, cluster.book(2, DEPOSIT));
+}
+
+/// No fence helps here, since the batch that is named never reached the ledger.
+#[tokio::test(start_paused = true)]
+async fn a_batch_follows_only_the_rows_that_it_names_even_after_a_restart() {
+    let mut cluster = Cluster::start(3).await;
+    let _ = cluster.save(1, DEPOSIT).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_all();
+    cluster.start_all().await;
+    let _ = cluster.submitter.outcome(1).await;
+    let behind = async |lines| {
+        let mut request = cluster.request(2, changes(DEPOSIT)).await;
+        request.after = Some(After { id: 1, ticket: request.attempt.ticket });
+        let call =
+            cluster.peer(cluster.leader().await).post(SUBMIT_PATH, Body::joined(request.encode()));
+        let named = Digest(changes(lines).digest()).to_string();
+        call.header(AFTER_ROWS_HEADER, named).json::<Answer>().await.unwrap()
+    };
+    assert_eq!(
+        behind(OVERDRAFT).await,
+        Answer::Rejected { reason: Reason::AfterRejected { after: 1 } }
+    );
+    assert!(matches!(behind(DEPOSIT).await, Answer::Saved { batch: 2, .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_follows_a_repeat_whose_rows_are_in_another_order() {
+    let mut cluster = Cluster::start(3).await;
+    let saved = cluster.save(1, &[(1, "BTC", 5), (2, "BTC", 6)]).await;
+    let repeat = cluster.submit(1, changes(&[(2, "BTC", 6), (1, "BTC", 5)]));
+    let _ = cluster.save(2, DEPOSIT).await;
+    assert_eq!(repeat.await, saved);
 }
 
 /// A submit once started its stopwatch when its task first ran. So on a busy runtime it passed for

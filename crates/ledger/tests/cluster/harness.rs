@@ -1,7 +1,7 @@
 //! A cluster of ledger nodes, an exchange, and the books that it keeps beside them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
@@ -32,12 +32,12 @@ pub fn key(number: u8) -> SigningKey {
     SigningKey::from_seed([number; 32])
 }
 
-#[derive(Default)]
-pub struct SetClock(pub AtomicU64);
+/// So that the same batches give the same headers.
+struct StoppedClock;
 
-impl Clock for SetClock {
+impl Clock for StoppedClock {
     fn unix_ms(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        0
     }
 }
 
@@ -62,7 +62,6 @@ struct Running {
 pub struct Cluster {
     pub machines: Vec<Machine>,
     pub wires: Wires,
-    pub clock: Arc<SetClock>,
     pub archives_are_stuck: Arc<AtomicBool>,
     /// How long each compute job takes on nodes that boot from now on.
     pub hashing_time: Duration,
@@ -123,11 +122,14 @@ impl Cluster {
         Self {
             machines: names.iter().map(machine).collect(),
             wires,
-            clock: Arc::default(),
             archives_are_stuck: Arc::default(),
             hashing_time: Duration::ZERO,
             trust: Trust::new(LEDGER, key(1).public(), Vec::new()),
-            submitter: Submitter::new(exchange.clone(), SubmitterSettings::default()),
+            submitter: Submitter::with_clock(
+                exchange.clone(),
+                Default::default(),
+                Arc::new(StoppedClock),
+            ),
             books: Books::genesis(),
             batch: 0,
             id: 0,
@@ -161,7 +163,7 @@ impl Cluster {
         let disk = StuckDisk::new(machine.disk.clone(), self.archives_are_stuck.clone());
         let (hashing_time, disk_time) = (self.hashing_time, machine.disk_time.clone());
         let workers = Arc::new(SlowWorkers { hashing_time, disk_time });
-        let clock = machine.clock.clone().unwrap_or_else(|| self.clock.clone());
+        let clock = machine.clock.clone().unwrap_or(Arc::new(StoppedClock));
         let host = Host { network, workers, clock, ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());

@@ -1,6 +1,5 @@
 //! What a batch may hold, and what its id means.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -238,18 +237,6 @@ async fn a_request_damaged_on_its_way_decides_nothing() {
     assert!(matches!(cluster.deliver(&request).await.unwrap(), Answer::Saved { batch: 1, .. }));
     let _ = cluster.book(1, &lines);
     cluster.expect_all_level().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn time_in_headers_never_goes_back() {
-    let mut cluster = Cluster::start(3).await;
-    for now in [500, 100, 900] {
-        cluster.clock.0.store(now, Ordering::Relaxed);
-        cluster.trade(1).await;
-    }
-    let times: Vec<_> =
-        cluster.headers(0).await.iter().map(|signed| signed.header.time_ms).collect();
-    assert_eq!(times, [0, 500, 500, 900]);
 }
 
 #[tokio::test(start_paused = true)]
