@@ -3,12 +3,10 @@
 //! order, and no node restarts.
 
 use std::fs;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use rootbook_host::Tcp;
 use rootbook_wire::{Authority, CallError, Member, NodeKey, Role, Roster, Transport};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -96,7 +94,7 @@ impl Cluster {
         let mut unchecked = Vec::new();
         for (member, key) in &next {
             let trial = self.credentials_for(member, key)?;
-            let trial = Transport::tls(Arc::new(Tcp), &member.name, &trial, old.clone())?;
+            let trial = self.platform().transport(&member.name, &trial, old.clone())?;
             let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
             let silent = until_answered(&trial, asked.collect()).await.context(
                 "a node does not accept the next keys: copy roster.toml and ca.pem to it",
@@ -144,7 +142,7 @@ impl Cluster {
         if self.has_next_authority() {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
-        let transport = Transport::tls(Arc::new(Tcp), EXCHANGE, &trial, roster.clone())?;
+        let transport = self.platform().transport(EXCHANGE, &trial, roster.clone())?;
         let unchecked = until_answered(&transport, listeners(&roster).collect()).await;
         let unchecked =
             unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
@@ -179,8 +177,10 @@ impl Cluster {
         if public.certificate.as_deref() == Some(ISSUED_PUBLIC_CERTIFICATE.as_ref())
             && has_issued(&old_authority, &files::read(&folder.file(ISSUED_PUBLIC_CERTIFICATE))?)?
         {
-            public
-                .write_certificate(folder, &self.credentials_for(member, &NodeKey::generate())?)?;
+            public.write_certificate(
+                folder,
+                &self.credentials_for(member, &self.platform().new_key())?,
+            )?;
         }
         Ok(())
     }

@@ -30,9 +30,8 @@ pub struct Revoking {
     pub require: Option<usize>,
 }
 
-/// Makes an outside auditor's own key and node folder. Only the public key ever leaves it.
-pub fn make_auditor(path: &Path, name: &str, form: Form) -> Result<PublicKey> {
-    let key = NodeKey::generate();
+/// Makes an outside auditor's node folder, with its own new key. Only the public key ever leaves it.
+pub fn make_auditor(path: &Path, name: &str, form: Form, key: &NodeKey) -> Result<PublicKey> {
     Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
     let draft = Draft::of(path)?.private()?;
     let folder = Folder(draft.path().to_owned());
@@ -181,7 +180,7 @@ impl Cluster {
         let member = members.iter_mut().find(|member| member.name == name);
         let member = member.filter(|member| matches!(member.role, Role::Ledger | Role::Relay));
         let member = member.with_context(|| format!("{name} is not a ledger node or a relay"))?;
-        let key = NodeKey::generate();
+        let key = self.platform().new_key();
         (member.key, member.address) = (key.public(), address);
 
         let folder = self.folder(name);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::SliceRange;
-use rootbook_wire::{Member, NodeKey, Part, Role};
+use rootbook_wire::{Member, Part, Role};
 
 use crate::Cluster;
 use crate::addresses::{address, parse_address};
@@ -59,7 +59,7 @@ impl Cluster {
             share,
             memory_share: share,
         };
-        let key = NodeKey::generate();
+        let key = self.platform().new_key();
         let mut members = old.members().to_vec();
         add_member(&mut members, seat.member(&key));
         let roster = old.with_members(members)?;
