@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rootbook_books::Generator;
 use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
 use rootbook_protocol::*;
 
@@ -77,6 +78,22 @@ impl Books {
         let mut leaves: Vec<_> = self.0.keys().map(leaf).collect();
         leaves.sort();
         Subtree::of(&leaves, 0).root()
+    }
+}
+
+impl Generator for Books {
+    fn parts(&self) -> u64 {
+        1
+    }
+
+    fn rows(&self, _part: u64, emit: &mut dyn FnMut(&str, Asset, u128)) {
+        for (&entry, &amount) in &self.0 {
+            emit(ENTRIES[entry].account.as_str(), ENTRIES[entry].asset, amount);
+        }
+    }
+
+    fn rows_hint(&self) -> u64 {
+        self.0.len() as u64
     }
 }
 

@@ -19,7 +19,8 @@ pub fn check(record: &Record, genesis: &Books, window: u64) -> Result<()> {
     ensure!(record.violations.is_empty(), "{}", record.violations.join("; "));
     let history = History::replay(record, genesis)?;
     let History { chain, books, .. } = &history;
-    for (index, submit) in record.submits.iter().enumerate() {
+    let submits = record.submits.iter().enumerate();
+    for (index, submit) in submits.filter(|(_, submit)| record.was_sound(submit.answered_at)) {
         history
             .check_answers(submit, &record.submits[..index])
             .with_context(|| format!("{submit:?}"))?;
@@ -52,7 +53,9 @@ impl<'a> History<'a> {
             header.check_follows(&before).with_context(|| format!("batch {}", header.batch))?;
             let of_id = || record.submits.iter().filter(|submit| submit.id == header.id);
             let may_apply = |submit: &&Submit| {
-                !submit.answers().any(|answer| matches!(answer, Outcome::Rejected(_)))
+                // A rejection is only as durable as the disks that hold it.
+                let is_rejected = submit.answers().any(|it| matches!(it, Outcome::Rejected(_)));
+                !(is_rejected && record.was_sound(*sent_at))
                     && submit.after.is_none_or(|id| id == before.id)
                     && submit.began_at <= *sent_at
             };
@@ -96,9 +99,8 @@ impl<'a> History<'a> {
             Outcome::Rejected(reason) => {
                 ensure!(!was_saved && self.is_fair(reason, submit), "unfair");
                 // A submit that meets a full disk asks for its own outcome.
-                let was_asked = |it: &Submit| {
-                    it.fenced.is_some() || it.outcome == Outcome::Rejected(Reason::DiskFull)
-                };
+                let was_asked =
+                    |it: &Submit| it.is_asked || it.outcome == Outcome::Rejected(Reason::DiskFull);
                 let is_founded = was_asked(submit) || of_id.clone().any(was_asked);
                 ensure!(reason != Reason::Fenced || is_founded, "nobody asked for its outcome");
             }
@@ -123,9 +125,10 @@ impl<'a> History<'a> {
     fn is_fair(&self, reason: Reason, submit: &Submit) -> bool {
         let with_id = |id: u64| self.chain.iter().find(|header| header.id == id);
         match reason {
-            Reason::Overdraft { row } => submit.after.and_then(with_id).is_some_and(|before| {
-                self.books[before.batch as usize].first_overdraft(&submit.batch)
-                    == Some(row as usize)
+            Reason::Overdraft { row } => self.chain.iter().any(|before| {
+                let books = &self.books[before.batch as usize];
+                submit.after.map_or(before.id < submit.id, |after| after == before.id)
+                    && books.first_overdraft(&submit.batch) == Some(row as usize)
             }),
             Reason::IdTooLow { last_id } => last_id > submit.id && with_id(last_id).is_some(),
             Reason::NotAfter { after, last_id } => {
@@ -139,7 +142,7 @@ impl<'a> History<'a> {
 }
 
 fn check_proof(proved: &Proved, record: &Record, chain: &[Header], books: &[Books]) -> Result<()> {
-    let Proved { asked_at, asked_batch, entries, answer } = proved;
+    let Proved { asked_at, answered_at, asked_batch, entries, answer } = proved;
     let batch = answer.batch;
     ensure!(asked_batch.is_none_or(|asked| asked == batch), "a proof was for another batch");
     let header = chain.get(batch as usize).context("a proof was under an unpublished root")?;
@@ -152,6 +155,9 @@ fn check_proof(proved: &Proved, record: &Record, chain: &[Header], books: &[Book
 
     let mut much_later = record.headers.range(batch + 3..).map(|(_, (_, sent_at))| sent_at);
     let lagged = asked_batch.is_none() && much_later.any(|sent_at| sent_at < asked_at);
-    ensure!(answer.stale || !lagged, "batch {batch} was called fresh at {asked_at:?}, 3 behind");
+    ensure!(
+        answer.stale || !lagged || !record.was_sound(*answered_at),
+        "batch {batch} was called fresh at {asked_at:?}, 3 behind"
+    );
     Ok(())
 }

@@ -1,25 +1,34 @@
-//! Runs a whole cluster's production code on one thread, over a simulated network, disk and clock,
-//! under faults. A seed decides everything, so it replays its run.
+//! Runs the whole product on one thread, over a simulated network, disk and clock, under faults.
+//! A seed decides everything, so it replays its run.
 
 mod books;
 mod check;
-mod clients;
-mod cluster;
+mod exchange;
 mod faults;
-mod host;
+mod folders;
+mod forks;
+mod machine;
+mod operator;
+mod points;
+mod process;
 mod record;
 mod run;
+mod shape;
+mod users;
+mod volumes;
+mod world;
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{env, fmt, thread};
+use std::{env, fs, io, thread};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Parser};
 use parking_lot::Mutex;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
+use tempfile::TempDir;
 
 use crate::run::Tally;
 
@@ -34,12 +43,18 @@ enum Arguments {
         /// By default, one for each core
         #[arg(long)]
         jobs: Option<NonZero<usize>>,
+        /// Start no more seeds once one has failed
+        #[arg(long)]
+        fail_fast: bool,
         #[command(flatten)]
         mode: Mode,
     },
     /// Run one seed. RUST_LOG=info shows the faults and every node's log
     Replay {
         seed: u64,
+        /// Leave the cluster folder in this folder
+        #[arg(long, value_name = "DIR")]
+        keep: Option<PathBuf>,
         #[command(flatten)]
         mode: Mode,
     },
@@ -57,15 +72,15 @@ const REPLAY_EVERY: u64 = 20;
 
 fn main() -> Result<ExitCode> {
     match Arguments::parse() {
-        Arguments::Search { count, first, jobs, mode } => {
-            Ok(search(first, count, jobs.map_or_else(thread::available_parallelism, Ok)?, mode))
+        Arguments::Search { count, first, jobs, fail_fast, mode } => {
+            let jobs = jobs.map_or_else(thread::available_parallelism, Ok)?;
+            Ok(search(first..first + count, jobs, fail_fast, mode))
         }
-        Arguments::Replay { seed, mode } => {
-            let timer: fn(&mut Writer<'_>) -> fmt::Result =
-                |to| write!(to, "{:.3}", host::now().as_secs_f64());
-            if let Ok(filter) = EnvFilter::try_from_default_env() {
-                let logger = tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer);
-                logger.with_ansi(false).with_writer(std::io::stderr).init();
+        Arguments::Replay { seed, keep, mode } => {
+            let scratch = keep.is_none().then(scratch).transpose()?;
+            for folder in keep.as_deref().into_iter().chain(scratch.as_ref().map(TempDir::path)) {
+                fs::create_dir_all(folder)?;
+                env::set_current_dir(folder)?;
             }
             println!("{}", serde_json::to_string(&run::run(seed, mode.ranges)?)?);
             Ok(ExitCode::SUCCESS)
@@ -73,34 +88,54 @@ fn main() -> Result<ExitCode> {
     }
 }
 
-fn search(first: u64, count: u64, jobs: NonZero<usize>, mode: Mode) -> ExitCode {
-    let (next, failed, total) =
-        (AtomicU64::new(first), AtomicU64::new(0), Mutex::new(Tally::default()));
+/// In memory if that can be had, since the product syncs every file that it writes.
+fn scratch() -> io::Result<TempDir> {
+    TempDir::with_prefix_in("rootbook-", "/dev/shm").or_else(|_| TempDir::new())
+}
+
+#[derive(Default)]
+struct Totals {
+    passed: u64,
+    failed: u64,
+    counts: Vec<(String, u64)>,
+    /// How many seeds reached each named point.
+    points: BTreeMap<String, u64>,
+}
+
+impl Totals {
+    fn add(&mut self, Tally { mut counts, points, .. }: Tally) {
+        counts.iter_mut().zip(&self.counts).for_each(|(new, old)| new.1 += old.1);
+        (self.passed, self.counts) = (self.passed + 1, counts);
+        points.into_keys().for_each(|name| *self.points.entry(name).or_default() += 1);
+    }
+}
+
+fn search(
+    seeds: std::ops::Range<u64>,
+    jobs: NonZero<usize>,
+    fail_fast: bool,
+    mode: Mode,
+) -> ExitCode {
+    let (next, totals) = (AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
     let work = || {
-        let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-        for seed in seeds.take_while(|&seed| seed < first + count) {
+        let is_wanted =
+            |seed: &u64| seeds.contains(seed) && !(fail_fast && totals.lock().failed > 0);
+        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(is_wanted) {
             match run_checking_replay(seed, mode) {
-                Ok(tally) => {
-                    let mut total = total.lock();
-                    total.faults += tally.faults;
-                    total.batches += tally.batches;
-                    total.proofs += tally.proofs;
-                    total.chunks_tagged_early += tally.chunks_tagged_early;
-                }
+                Ok(tally) => totals.lock().add(tally),
                 Err(error) => {
-                    failed.fetch_add(1, Relaxed);
+                    totals.lock().failed += 1;
                     println!("seed {seed}: {error:.700}");
                 }
             }
         }
     };
     thread::scope(|scope| (0..jobs.get()).for_each(|_| drop(scope.spawn(work))));
-    let (Tally { faults, batches, proofs, chunks_tagged_early, .. }, failed) =
-        (total.into_inner(), failed.into_inner());
-    println!(
-        "{faults} faults, {batches} batches, {proofs} proofs, {chunks_tagged_early} chunks tagged early"
-    );
-    println!("{} passed, {failed} failed", count - failed);
+    let Totals { passed, failed, counts, points } = totals.into_inner();
+    points::report(&points);
+    let counts: Vec<_> = counts.iter().map(|(name, count)| format!("{count} {name}")).collect();
+    println!("{}", counts.join(", "));
+    println!("{passed} passed, {failed} failed");
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -117,6 +152,9 @@ fn run_checking_replay(seed: u64, mode: Mode) -> Result<Tally> {
 fn run_apart(seed: u64, mode: Mode) -> Result<Tally> {
     let mut command = Command::new(env::current_exe()?);
     command.args(["replay", &seed.to_string()]).env_remove("RUST_LOG").env("RUST_BACKTRACE", "0");
+    // It is this process's to remove, since a panic would leave it behind.
+    let folder = scratch()?;
+    command.arg("--keep").arg(folder.path()).env("RAYON_NUM_THREADS", "1");
     command.args(mode.ranges.then_some("--ranges"));
     let output = command.output()?;
     if !output.status.success() {

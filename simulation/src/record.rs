@@ -13,6 +13,7 @@ use rootbook_protocol::{
 use rootbook_wire::State;
 
 use crate::books::Batch;
+use crate::machine::now;
 
 pub type SharedRecord = Arc<Mutex<Record>>;
 
@@ -21,14 +22,25 @@ pub struct Record {
     pub ledger_keys: Vec<PublicKey>,
     /// Each batch's header, and when it was first sent.
     pub headers: BTreeMap<u64, (SignedHeader, Duration)>,
+    /// The first header that was not its batch's only one. The run ends with it.
+    pub second_header: Option<SignedHeader>,
     pub cosigned: BTreeMap<HeaderHash, u64>,
+    /// The newest batch that each auditor has cosigned since its disk was last put back.
+    pub cosigners: BTreeMap<String, u64>,
+    /// The newest batch whose header each running process has sent.
+    pub shown: BTreeMap<String, u64>,
+    /// Until when each process was down, or hard to reach.
+    pub disturbed: BTreeMap<String, Duration>,
+    /// When each ledger node's disk was first seen to hold a contradiction.
+    pub contradicted: BTreeMap<String, Duration>,
+    pub losses: Vec<Loss>,
+    /// Nodes that somebody is about to show the newest header.
+    pub to_show: Vec<String>,
     pub submits: Vec<Submit>,
     pub proofs: Vec<Proved>,
     /// What each node last said of itself, and when it was asked.
     pub states: BTreeMap<String, (State, Duration)>,
     pub leader: Option<String>,
-    /// Nodes whose process has ended by itself, and waits to be started again.
-    pub ended: Vec<usize>,
     /// Batches that a proof server called too old, and the newest published one at the time.
     pub too_old: Vec<(u64, u64)>,
     /// The roots that nodes have reported, in hex.
@@ -38,7 +50,15 @@ pub struct Record {
     pub fingerprint: DefaultHasher,
 }
 
-#[derive(Debug)]
+/// Most ledger nodes have old, empty or damaged disks at once, which voids most promises.
+pub struct Loss {
+    pub at: Duration,
+    pub restarted_at: Duration,
+    /// No disk has gone back to before the ledger knew that it had followers.
+    pub was_followed: bool,
+}
+
+#[derive(Clone, Debug)]
 pub struct Submit {
     pub id: u64,
     pub after: Option<u64>,
@@ -48,9 +68,39 @@ pub struct Submit {
     pub outcome: Outcome,
     /// What `outcome` said of its id, if that was asked after it began.
     pub fenced: Option<Outcome>,
+    /// Whether `outcome` was called, answered or not.
+    pub is_asked: bool,
+    pub answered_at: Duration,
+    /// The newest batch that its sender knew to be saved.
+    pub knew: u64,
 }
 
 impl Submit {
+    /// One that begins now.
+    pub fn new(id: u64, after: Option<u64>, batch: Batch) -> Self {
+        let outcome = Outcome::Unknown { cause: "no answer yet".into() };
+        let (fenced, is_asked, knew) = Default::default();
+        Self {
+            id,
+            after,
+            batch,
+            began_at: now(),
+            outcome,
+            fenced,
+            is_asked,
+            answered_at: now(),
+            knew,
+        }
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.answers().any(|answer| matches!(answer, Outcome::Saved { .. }))
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.answers().all(|answer| matches!(answer, Outcome::Unknown { .. }))
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = &Outcome> {
         [&self.outcome].into_iter().chain(&self.fenced)
     }
@@ -58,36 +108,88 @@ impl Submit {
 
 pub struct Proved {
     pub asked_at: Duration,
+    pub answered_at: Duration,
     pub asked_batch: Option<u64>,
     pub entries: Vec<usize>,
     pub answer: ProofAnswer,
 }
 
 impl Record {
-    pub fn overhear(&mut self, bytes: &[u8], now: Duration) {
-        (bytes, now).hash(&mut self.fingerprint);
-        for start in memchr::memmem::find_iter(bytes, b"RB") {
-            if let Ok(signed) = SignedHeader::read(&mut Reader::new(&bytes[start..])) {
-                self.see_header(signed, now);
-            } else if let Ok(cosignature) = Cosignature::read(&mut Reader::new(&bytes[start..]))
-                && !self.cosigned.contains_key(&cosignature.header)
-                && cosignature.is_signed()
-            {
+    /// Gives the submit's place.
+    pub fn begin(&mut self, submit: Submit) -> usize {
+        self.submits.push(submit);
+        self.submits.len() - 1
+    }
+
+    pub fn answer(&mut self, place: usize, note: impl FnOnce(&mut Submit)) {
+        let submit = &mut self.submits[place];
+        note(submit);
+        submit.answered_at = now();
+        tracing::info!("{submit:?}");
+    }
+
+    /// The last that is known to be saved, and the last that was used.
+    pub fn last_ids(&self) -> (u64, u64) {
+        let last = |wanted: fn(&Submit) -> bool| {
+            self.submits.iter().filter(|it| wanted(it)).map(|it| it.id).max().unwrap_or(0)
+        };
+        (last(Submit::is_saved), last(|_| true))
+    }
+
+    pub fn disturb(&mut self, name: &str, until: Duration) {
+        let disturbed = self.disturbed.entry(name.to_owned()).or_default();
+        *disturbed = until.max(*disturbed);
+    }
+
+    pub fn has_lost_most(&self) -> bool {
+        !self.losses.is_empty()
+    }
+
+    /// Whether all of the promises still held at that time.
+    pub fn was_sound(&self, at: Duration) -> bool {
+        self.losses.first().is_none_or(|loss| at < loss.at)
+    }
+
+    pub fn overhear(&mut self, sender: &str, bytes: &[u8]) {
+        (bytes, now()).hash(&mut self.fingerprint);
+        let raise = |newest: &mut BTreeMap<String, u64>, batch: u64| {
+            let known = newest.entry(sender.to_owned()).or_default();
+            *known = batch.max(*known);
+        };
+        for signed in find::<SignedHeader>(bytes).chain(headers_in_hex(bytes)) {
+            if self.see_header(signed) {
+                raise(&mut self.shown, signed.header.batch);
+            }
+        }
+        for cosignature in find::<Cosignature>(bytes) {
+            if self.cosigned.contains_key(&cosignature.header) || cosignature.is_signed() {
                 self.cosigned.insert(cosignature.header, cosignature.batch);
+                if sender.starts_with("auditor") {
+                    raise(&mut self.cosigners, cosignature.batch);
+                }
             }
         }
     }
 
-    pub fn see_header(&mut self, signed: SignedHeader, now: Duration) {
-        let batch = signed.header.batch;
+    pub fn read_headers(&mut self, bytes: &[u8]) {
+        find(bytes).for_each(|signed| _ = self.see_header(signed));
+    }
+
+    /// Gives whether it is its batch's first header.
+    pub fn see_header(&mut self, signed: SignedHeader) -> bool {
+        let (batch, next_key) = (signed.header.batch, signed.header.next_key);
         let known = self.headers.get(&batch).map(|known| known.0);
         if known == Some(signed) || !self.ledger_keys.iter().any(|key| signed.is_signed_by(key)) {
-            return;
+            return known == Some(signed);
         }
-        if known.is_some() {
-            self.violations.push(format!("two headers were signed for batch {batch}"));
+        if !self.ledger_keys.contains(&next_key) {
+            self.ledger_keys.push(next_key);
         }
-        self.headers.entry(batch).or_insert((signed, now));
+        match known {
+            Some(_) => _ = self.second_header.get_or_insert(signed),
+            None => _ = self.headers.insert(batch, (signed, now())),
+        }
+        known.is_none()
     }
 
     pub fn head(&self) -> u64 {
@@ -97,4 +199,20 @@ impl Record {
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
+}
+
+/// Every encoding starts with these bytes.
+const MAGIC: &[u8] = b"RB";
+
+fn find<T: Encoded>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    let read = |start| T::read(&mut Reader::new(&bytes[start..])).ok();
+    memchr::memmem::find_iter(bytes, MAGIC).filter_map(read)
+}
+
+fn headers_in_hex(bytes: &[u8]) -> impl Iterator<Item = SignedHeader> {
+    let read = |start| {
+        let digits = bytes[start..].split(|byte| !byte.is_ascii_hexdigit()).next()?;
+        SignedHeader::decode(&hex::decode(digits).ok()?).ok()
+    };
+    memchr::memmem::find_iter(bytes, b"5242").filter_map(read)
 }

@@ -1,31 +1,39 @@
-//! One seed's run, from genesis to the check.
+//! One seed's run, from `init` to the check.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rootbook_wire::Role;
 use serde::{Deserialize, Serialize};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
 
 use crate::check::check;
-use crate::clients::STORM;
-use crate::cluster::{CLIENTS, Cluster};
 use crate::faults::Faults;
+use crate::machine::{BETWEEN_TICKS, now};
+use crate::users::Users;
+use crate::world::{USERS, World};
+use crate::{forks, points};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
-    pub faults: u64,
-    pub batches: u64,
-    pub proofs: u64,
-    pub chunks_tagged_early: u64,
+    pub counts: Vec<(String, u64)>,
+    /// Each named point that was reached, and how often a fault struck there.
+    pub points: BTreeMap<String, u64>,
     pub fingerprint: u64,
 }
 
+/// It writes in the working directory, and takes over the process's log.
 pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let cluster = Arc::new(Cluster::found(&mut random, ranges)?);
-    tracing::warn!("{:?}", cluster.shape);
+    let world = Arc::new(World::found(&mut random, ranges)?);
     let mut sim = turmoil::Builder::new()
         .rng_seed(random.random())
         .simulation_duration(Duration::from_secs(3600))
@@ -34,35 +42,71 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
         .tcp_capacity(4096)
         .enable_random_order()
         .build();
-    cluster.start(&mut sim);
-    let clients = cluster.clients(random.random())?;
-    sim.client(
-        CLIENTS,
-        async move { Ok(clients.run().await.map_err(|error| format!("{error:#}"))?) },
-    );
+    let faults = Arc::new(Mutex::new(Faults::new(world.clone(), random)));
+    listen(faults.clone());
+    tracing::warn!("{:?}", world.shape);
+    let users = Users::new(world.clone());
+    sim.client(USERS, async move { Ok(users.run().await.map_err(|error| format!("{error:#}"))?) });
 
-    let mut faults = Faults::new(&cluster, random);
     let ended = loop {
-        let may_start = sim.elapsed() < STORM;
-        faults.step(&mut sim, may_start);
+        BETWEEN_TICKS.set(sim.elapsed());
+        world.processes().iter().for_each(|process| process.supervise(&world, &mut sim));
+        faults.lock().step(&mut sim);
+        note_contradictions(&world);
         match sim.step() {
-            Ok(false) => {}
+            Ok(false) if world.record.lock().second_header.is_none() => {}
             ended => break ended,
         }
     };
     // The nodes are never stopped, so there is nothing to learn from tearing them down.
     std::mem::forget(sim);
-    let record = cluster.record.lock();
-    ended.map_err(|error| anyhow!("{error}; {}", record.violations.join("; ")))?;
-    check(&record, &cluster.genesis, cluster.shape.window)?;
-    let (batches, proofs) = (record.head(), record.proofs.len() as u64);
-    let chunks_tagged_early =
-        cluster.nodes.iter().map(|node| node.machine.counted("chunks_tagged_early")).sum();
+    ended.map_err(|error| anyhow!("{error}; {}", world.record.lock().violations.join("; ")))?;
+    world.read_ledger_disks();
+    let second_header = world.record.lock().second_header;
+    match &second_header {
+        Some(second) => forks::judge(&world, second)?,
+        None => check(&world.record.lock(), &world.genesis, world.shape.window)?,
+    }
+    let (record, faults) = (world.record.lock(), faults.lock());
+    let tagged_early =
+        world.nodes().iter().map(|it| it.machine.counted("chunks_tagged_early")).sum();
+    let counts = [
+        ("faults", faults.count),
+        ("of them aimed", faults.strikes.values().sum()),
+        ("batches", record.head()),
+        ("proofs", record.proofs.len() as u64),
+        ("chunks tagged early", tagged_early),
+        ("runs lost most ledger disks", record.has_lost_most().into()),
+        ("of them forked with nobody left to ask", second_header.is_some().into()),
+    ];
     Ok(Tally {
-        faults: faults.count,
-        batches,
-        proofs,
-        chunks_tagged_early,
+        counts: counts.map(|(name, count)| (name.to_owned(), count)).into(),
+        points: faults.strikes.clone(),
         fingerprint: record.fingerprint(),
     })
+}
+
+fn note_contradictions(world: &World) {
+    if !world.record.lock().has_lost_most() || !now().as_millis().is_multiple_of(50) {
+        return;
+    }
+    for node in world.nodes().iter().filter(|node| node.role == Role::Ledger) {
+        let files = node.disk(|disk| disk.files());
+        let contradicted = &mut world.record.lock().contradicted;
+        if files.iter().any(|(path, _)| path == "contradiction") {
+            contradicted.entry(node.name.clone()).or_insert(now());
+        } else {
+            contradicted.remove(&node.name);
+        }
+    }
+}
+
+/// Tells the faults of each named point, and prints what `RUST_LOG` asks for.
+fn listen(faults: Arc<Mutex<Faults>>) {
+    let timer: fn(&mut Writer<'_>) -> fmt::Result = |to| write!(to, "{:.3}", now().as_secs_f64());
+    let log =
+        tracing_subscriber::fmt::layer().with_timer(timer).with_ansi(false).with_writer(io::stderr);
+    let log = EnvFilter::try_from_default_env().ok().map(|filter| log.with_filter(filter));
+    let points = points::layer(move |point| faults.lock().reached(point));
+    tracing_subscriber::registry().with(points).with(log).init();
 }

@@ -42,9 +42,9 @@ pub struct MemoryDisk {
     boot: u64,
 }
 
-/// A copy of a disk, to roll back to.
+/// A copy of a disk, to roll back to: each file by its path from the top folder.
 #[derive(Clone, Default)]
-pub struct DiskImage(BTreeMap<String, Vec<u8>>);
+pub struct DiskImage(pub BTreeMap<String, Vec<u8>>);
 
 #[derive(Default)]
 struct State {

@@ -1,0 +1,139 @@
+//! The exchange's back end, which submits batches and acts on their outcomes.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::{join, join_all};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rootbook_client::submit::{self, Outcome, SubmitterSettings};
+use rootbook_exchange::Exchange;
+use rootbook_protocol::SignedHeader;
+use tokio::time::sleep;
+
+use crate::books::Batch;
+use crate::machine::now;
+use crate::process::Process;
+use crate::record::Submit;
+use crate::world::{CLUSTER, EXCHANGE, STORM, World};
+
+pub const FOR_EVER: Duration = Duration::from_secs(3600);
+const PATIENCES: [Duration; 3] = [Duration::from_millis(15), Duration::from_millis(400), FOR_EVER];
+
+pub fn seen_path() -> PathBuf {
+    [CLUSTER, EXCHANGE, "seen"].iter().collect()
+}
+
+/// It may be killed at any point. Its own books are the record.
+pub async fn run(world: &World, process: &Process) -> Result<()> {
+    let mut random = process.machine.random();
+    // A ledger that has lost batches shows it only when it is given another.
+    let goes_on = || now() < STORM || world.record.lock().has_lost_most();
+    loop {
+        let asker = Session::open(world, process, FOR_EVER)?;
+        asker.settle().await;
+        if !goes_on() {
+            return Ok(());
+        }
+        let session = Session::open(world, process, PATIENCES[random.random_range(0..3)])?;
+        // A command, or a server that lives for a while.
+        for _ in (0..[1, 1, 3, 8][random.random_range(0..4)]).take_while(|_| goes_on()) {
+            session.burst(&asker, &mut random).await;
+            sleep(Duration::from_millis(random.random_range(0..300))).await;
+        }
+    }
+}
+
+/// One [`Exchange`], all of whose submits go in the record.
+pub struct Session<'a> {
+    world: &'a World,
+    exchange: Exchange,
+    /// The newest batch that it has been told is saved, or that `exchange/seen` should have told it.
+    knows: Cell<u64>,
+}
+
+impl<'a> Session<'a> {
+    pub fn open(world: &'a World, process: &Process, patience: Duration) -> Result<Self> {
+        let attempt_timeout = Duration::from_secs(3);
+        let settings = SubmitterSettings { patience, attempt_timeout, ..Default::default() };
+        let exchange = Exchange::of(process.cluster()?, settings)?;
+        let seen = world.tampered.proper(&seen_path()).unwrap_or_default();
+        let seen = String::from_utf8_lossy(&seen).trim().parse::<SignedHeader>();
+        Ok(Self { world, exchange, knows: Cell::new(seen.map_or(0, |seen| seen.header.batch)) })
+    }
+
+    /// Starts a submit now. Gives its place in the record, and then its outcome.
+    pub fn submit(
+        &self,
+        id: u64,
+        after: Option<u64>,
+        batch: Batch,
+    ) -> (usize, impl Future<Output = Outcome>) {
+        let sent = self.exchange.submit(submit::Batch { id, after, rows: batch.encode() });
+        let submit = Submit { knew: self.knows.get(), ..Submit::new(id, after, batch) };
+        let place = self.world.record.lock().begin(submit);
+        let noted = async move {
+            let outcome = sent.await;
+            if let Outcome::Saved { batch, .. } = outcome {
+                self.knows.set(self.knows.get().max(batch));
+            }
+            self.world.record.lock().answer(place, |it| it.outcome = outcome.clone());
+            outcome
+        };
+        (place, noted)
+    }
+
+    async fn ask(&self, place: usize) {
+        let id = {
+            let submit = &mut self.world.record.lock().submits[place];
+            submit.is_asked = true;
+            submit.id
+        };
+        let outcome = self.exchange.outcome(id).await;
+        self.world.record.lock().answer(place, |it| it.fenced = Some(outcome));
+    }
+
+    /// Asks about each submit whose outcome is unknown.
+    async fn settle(&self) {
+        let unsettled = || self.world.record.lock().submits.iter().position(Submit::is_unsettled);
+        while let Some(place) = unsettled() {
+            self.ask(place).await;
+        }
+    }
+
+    /// Sends a few batches, pipelined.
+    async fn burst(&self, asker: &Self, random: &mut SmallRng) {
+        let (last_saved, last_used) = self.world.record.lock().last_ids();
+        // An id that was rejected may be used again, with other rows.
+        let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
+        let (count, mut previous) = (random.random_range(1..6), last_saved);
+        let follows_any = count == 1 && random.random_bool(0.8);
+        let send = |_| {
+            id += random.random_range(1..3);
+            let after = (!follows_any).then_some(std::mem::replace(&mut previous, id));
+            let (place, sent) = self.submit(id, after, Batch::random(random));
+            // Now and then somebody asks for the outcome, perhaps while the submit still runs.
+            let wait = Duration::from_millis(random.random_range(1..60));
+            let is_asked = random.random_bool(0.08);
+            let ask = async move {
+                if is_asked {
+                    sleep(wait).await;
+                    asker.ask(place).await;
+                }
+            };
+            async move { (join(sent, ask).await, place).1 }
+        };
+        let places = join_all((0..count).map(send).collect::<Vec<_>>()).await;
+        asker.settle().await;
+        for place in places {
+            let submit = self.world.record.lock().submits[place].clone();
+            if submit.is_saved() && random.random_bool(0.1) {
+                let rows =
+                    if random.random_bool(0.5) { submit.batch } else { Batch::random(random) };
+                let _recorded = asker.submit(submit.id, submit.after, rows).1.await;
+            }
+        }
+    }
+}

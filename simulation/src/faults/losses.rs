@@ -1,0 +1,201 @@
+//! Faults that take folders back in time or empty them, for one process or for many.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rootbook_host::DiskImage;
+use rootbook_wire::{Role, State};
+
+use super::{Faults, LONGEST};
+use crate::exchange::seen_path;
+use crate::folders::{self, Tree};
+use crate::machine::now;
+use crate::process::Process;
+use crate::record::Loss;
+use crate::world::{EXCHANGE, STORM};
+
+/// Every folder at one instant, by its process's name.
+pub type Snapshot = BTreeMap<String, Copy>;
+
+#[derive(Clone, Default)]
+pub struct Copy {
+    /// Keys and configuration.
+    files: Tree,
+    /// A node's `data/`, or the exchange's `seen`.
+    state: Tree,
+}
+
+/// What becomes of one process when a fault strikes many.
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    Spared,
+    Killed,
+    Paused,
+    Damaged,
+    RolledBack,
+    Wiped,
+}
+
+use Fate::*;
+
+const LEDGER_FATES: &[Fate] = &[Killed, Wiped, RolledBack, RolledBack, RolledBack, RolledBack];
+const FATES: &[Fate] =
+    &[Spared, Killed, Paused, Damaged, Wiped, RolledBack, RolledBack, RolledBack];
+
+impl Faults {
+    pub(super) fn take_snapshot(&mut self) {
+        let copy = |process: &Arc<Process>| (process.name.clone(), self.copy(process));
+        self.snapshots.push(self.world.members().iter().map(copy).collect());
+    }
+
+    fn copy(&self, process: &Process) -> Copy {
+        let mut files = self.world.tampered.proper_tree(&process.folder());
+        let state = if process.is_node() {
+            files.retain(|path, _| !path.starts_with("data/"));
+            process.disk(|disk| disk.image().0)
+        } else {
+            files.remove_entry("seen").into_iter().collect()
+        };
+        Copy { files, state }
+    }
+
+    /// Each role has a fate, which some runs vary from process to process.
+    pub(super) fn strike_many(&mut self, until: Duration) {
+        let (variety, mut fates) =
+            ([0.0, 0.0, 0.3][self.random.random_range(0..3)], BTreeMap::new());
+        let shared = self.random.random_bool(0.7).then(|| self.some_snapshot());
+        let is_whole = self.random.random_bool(0.5);
+        for process in self.world.members() {
+            let is_odd = self.random.random_bool(variety);
+            let choices =
+                if process.role == Role::Ledger && !is_odd { LEDGER_FATES } else { FATES };
+            let own = *choices.choose(&mut self.random).expect("there is a fate");
+            let fate = if is_odd { own } else { *fates.entry(process.role.kind()).or_insert(own) };
+            tracing::warn!("{}: {fate:?}", process.name);
+            // Long enough to last over the others' start.
+            let later = (until + self.some_time(4000)).min(STORM + LONGEST);
+            match fate {
+                Spared => {}
+                Killed => process.kill(until),
+                Paused => self.pause(&process, later),
+                Damaged => {
+                    process.kill(until);
+                    self.damage_file(&process, later);
+                }
+                RolledBack => {
+                    let snapshot = shared.unwrap_or_else(|| self.some_snapshot());
+                    self.roll_back(&process, snapshot, is_whole, until);
+                }
+                Wiped => self.wipe(&process, until),
+            }
+        }
+    }
+
+    pub(super) fn some_snapshot(&mut self) -> usize {
+        self.random.random_range(0..self.snapshots.len())
+    }
+
+    pub(super) fn wipe(&mut self, process: &Process, until: Duration) {
+        if self.may_forget(process, until) {
+            self.replace_state(process, Tree::new(), until);
+        }
+    }
+
+    /// Old keys and configuration are noticed after a while, and the right ones copied in.
+    pub(super) fn roll_back(
+        &mut self,
+        process: &Arc<Process>,
+        snapshot: usize,
+        is_whole: bool,
+        until: Duration,
+    ) {
+        let Some(old) = self.snapshots[snapshot].get(&process.name).cloned() else { return };
+        if !self.may_forget(process, until) {
+            return;
+        }
+        tracing::warn!("{} goes back to snapshot {snapshot}, whole: {is_whole}", process.name);
+        self.world.record.lock().cosigners.remove(&process.name);
+        let files = self.copy(process).files;
+        let mended_at = (until + self.some_time(6000)).min(STORM + LONGEST);
+        for (name, contents) in folders::changes(&files, &old.files).filter(|_| is_whole) {
+            let (path, world, process) =
+                (process.folder().join(name), self.world.clone(), process.clone());
+            world.tampered.tamper(&path, contents);
+            self.plan(mended_at, move |_| {
+                world.tampered.mend(&path);
+                process.kill(now());
+            });
+        }
+        self.replace_state(process, old.state, until);
+    }
+
+    fn replace_state(&mut self, process: &Process, state: Tree, until: Duration) {
+        process.kill(until);
+        if process.name == EXCHANGE {
+            return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
+        }
+        let was_followed = state.is_empty() || state.contains_key("relayed");
+        if process.role == Role::Ledger {
+            self.world.read_ledger_disks();
+            self.was_followed &= was_followed;
+            self.note_loss(until);
+        }
+        process.disk(|disk| *disk = disk.restore(DiskImage(state)));
+    }
+
+    /// Counts a ledger node as forgetful until it is ready after `until`. Most runs refuse to make
+    /// these a majority.
+    pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
+        if node.role != Role::Ledger {
+            return true;
+        }
+        let states = &self.world.record.lock().states;
+        let has_recovered =
+            |name: &str, since| matches!(states.get(name), Some(&(State::Ready, at)) if at > since);
+        self.forgetful.retain(|name, since| !has_recovered(name, *since));
+        let others = self.forgetful.keys().filter(|name| **name != node.name).count();
+        let is_allowed = self.may_lose_most || others < self.world.shape.ledgers / 2;
+        if is_allowed {
+            let since = self.forgetful.entry(node.name.clone()).or_default();
+            *since = until.max(*since);
+        }
+        is_allowed
+    }
+
+    /// Tells the record if most ledger nodes are now forgetful.
+    pub(super) fn note_loss(&mut self, restarted_at: Duration) {
+        if self.forgetful.len() > self.world.shape.ledgers / 2 {
+            let loss = Loss { at: now(), restarted_at, was_followed: self.was_followed };
+            self.world.record.lock().losses.push(loss);
+        }
+    }
+
+    /// Cuts a small file short. The exchange's `seen` may have a bit flipped instead.
+    pub(super) fn damage_file(&mut self, process: &Process, until: Duration) {
+        let Copy { mut files, state } = self.copy(process);
+        // A cut there changes settings, which the checks go by.
+        files.remove("node.toml");
+        if !process.is_node() && self.random.random_bool(0.7) {
+            files = state;
+        }
+        let Some((name, mut contents)) = Vec::from_iter(files).choose(&mut self.random).cloned()
+        else {
+            return;
+        };
+        let place = self.random.random_range(0..contents.len());
+        match self.random.random_range(0..4) {
+            0 if name == "seen" => contents[place] ^= 1 << self.random.random_range(0..8),
+            0 | 1 => contents.truncate(place),
+            2 => contents.truncate(contents.len().saturating_sub(1 + place % 8)),
+            _ => contents.clear(),
+        }
+        tracing::warn!("{name} of {} is damaged, and has {} bytes", process.name, contents.len());
+        let (path, world) = (process.folder().join(name), self.world.clone());
+        world.tampered.tamper(&path, Some(&contents));
+        world.record.lock().disturb(&process.name, until);
+        self.plan(until, move |_| world.tampered.mend(&path));
+    }
+}

@@ -1,0 +1,156 @@
+//! A seed's cluster: how many nodes it has, and their settings.
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rootbook_cluster::Plan;
+use rootbook_wire::Role;
+use toml::Value;
+
+use crate::books::SECRET;
+
+const MAX_ROWS: u32 = 1000;
+
+/// Sizes are tiny, so that a few seconds reach the pruning, folding, trimming and snapshots that
+/// take a real cluster minutes.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub ledgers: usize,
+    relays: usize,
+    provers: usize,
+    auditors: usize,
+    /// How many key ranges the proof servers are dealt to, and each auditor is split into.
+    prover_ranges: usize,
+    auditor_ranges: usize,
+    slice_bits: u8,
+    pub window: u64,
+    fold_cycle_batches: u64,
+    log_kept_entries: u64,
+    archive_bytes: u64,
+    cache_bytes: u64,
+}
+
+impl Shape {
+    pub fn random(random: &mut SmallRng) -> Self {
+        let mut pick = |choices: &[u64]| *choices.choose(random).expect("there is a choice");
+        Self {
+            ledgers: pick(&[3, 3, 5]) as usize,
+            relays: pick(&[0, 1, 2]) as usize,
+            provers: pick(&[1, 1, 2]) as usize,
+            auditors: pick(&[2, 2, 3]) as usize,
+            prover_ranges: 1,
+            auditor_ranges: 1,
+            slice_bits: pick(&[0, 1, 2]) as u8,
+            window: pick(&[2, 4, 10]),
+            fold_cycle_batches: pick(&[2, 8, 600]),
+            log_kept_entries: pick(&[0, 6, 1000]),
+            archive_bytes: pick(&[10_000, 40_000, 1 << 30]),
+            cache_bytes: pick(&[0, 4000, 1 << 20]),
+        }
+    }
+
+    /// Some ranges get one proof server and some two, and auditors may be cut elsewhere.
+    pub fn split_by_range(self, random: &mut SmallRng) -> Self {
+        let (slice_bits, prover_ranges) = (random.random_range(2..=5), random.random_range(2..=3));
+        let provers = prover_ranges + random.random_range(0..=2);
+        Self {
+            slice_bits,
+            provers,
+            prover_ranges,
+            auditor_ranges: random.random_range(1..=3),
+            ..self
+        }
+    }
+
+    /// Each node gets a host of its own name.
+    pub fn plan(&self) -> Plan {
+        let mut hosts = Vec::new();
+        for (kind, count, parts) in [
+            ("ledger", self.ledgers, 1),
+            ("relay", self.relays, 1),
+            ("prover", self.provers, 1),
+            ("auditor", self.auditors, self.auditor_ranges),
+        ] {
+            for host in (1..=count).map(|number| format!("{kind}={kind}-{number}")) {
+                let of_part =
+                    |part| if parts > 1 { format!("{host}-part-{part}") } else { host.clone() };
+                hosts.extend((1..=parts).map(of_part));
+            }
+        }
+        Plan {
+            ledgers: self.ledgers as u16,
+            provers: self.provers as u16,
+            relays: self.relays as u16,
+            auditors: self.auditors as u16,
+            prover_ranges: self.prover_ranges as u16,
+            auditor_ranges: self.auditor_ranges as u16,
+            base_port: Some(7000),
+            hosts,
+            behind_proxy: true,
+            max_rows: MAX_ROWS,
+            slice_bits: self.slice_bits,
+            secret: Some(SECRET),
+            ..Plan::default()
+        }
+    }
+
+    /// The `[settings]` of a node's `node.toml`.
+    pub fn settings(&self, role: Role) -> Result<Value> {
+        let (replica, feed) = (self.replica(), self.feed());
+        Ok(match role {
+            Role::Ledger => Value::try_from(self.ledger())?,
+            Role::Relay => Value::try_from(feed)?,
+            Role::Prover => {
+                let feed = feed.client;
+                Value::try_from(rootbook_prover::Settings { replica, feed, ..Default::default() })?
+            }
+            _ => {
+                let mut settings =
+                    rootbook_auditor::Settings { feed: feed.client, ..Default::default() };
+                settings.replica.store.fold_cycle_batches = replica.store.fold_cycle_batches;
+                settings.replica.store.memory_mib = replica.store.memory_mib;
+                settings.replica.scrub_records_per_s = replica.scrub_records_per_s;
+                Value::try_from(settings)?
+            }
+        })
+    }
+
+    fn replica(&self) -> rootbook_replica::Settings {
+        let mut settings = rootbook_replica::Settings::retaining(self.window as usize);
+        settings.store.fold_cycle_batches = self.fold_cycle_batches;
+        settings.store.bucket_capacity = 4;
+        // Or it would follow the real machine.
+        settings.store.memory_mib = 1 << 20;
+        settings.scrub_records_per_s = 40;
+        settings
+    }
+
+    fn feed(&self) -> rootbook_feed::Settings {
+        let mut settings = rootbook_feed::Settings::default();
+        // Batches here are tiny, and should still be forwarded and replayed in parts.
+        settings.client.check_bytes = 100;
+        settings.archive.keep_bytes = self.archive_bytes;
+        settings.archive.cache_bytes = self.cache_bytes;
+        settings.archive.leave_free_bytes = 2000;
+        settings.archive.scrub_pause_ms = 3000;
+        settings.client.request_ms = 2000;
+        settings
+    }
+
+    fn ledger(&self) -> rootbook_ledger::Settings {
+        let mut settings = rootbook_ledger::Settings {
+            checkpoint_ms: 300,
+            log_kept_entries: self.log_kept_entries,
+            replica: self.replica(),
+            feed: self.feed(),
+            ..Default::default()
+        };
+        settings.consensus.file_bytes = 8192;
+        settings.consensus.cache_bytes = self.cache_bytes;
+        settings.consensus.message_bytes = 2000;
+        settings.consensus.ahead_bytes = 50;
+        settings.consensus.reserve_bytes = 2000;
+        settings
+    }
+}
