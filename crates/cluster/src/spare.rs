@@ -1,14 +1,17 @@
 //! Whether the cluster can do without one node, as during an upgrade.
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use rootbook_client::status::status;
-use rootbook_wire::{Member, Role, Roster, State};
+use rootbook_feed::hub::{Backfilled, backfilled};
+use rootbook_wire::{CallError, Member, Role, Roster, State};
 
 use crate::Cluster;
 use crate::members::set_requirement;
 
 impl Cluster {
-    /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs.
+    /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
+    /// too few others have a copy of the history that it keeps.
     pub async fn can_stop(&self, name: &str) -> Result<Result<()>> {
         let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
         let roster = transport.roster();
@@ -22,16 +25,28 @@ impl Cluster {
         };
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
+        let is_hub = matches!(node.role, Role::Ledger | Role::Relay);
+        let ask = async |hub: &&Member| {
+            let answer = backfilled(&transport.peer(&hub.name)).await;
+            why_no_copy(name, answer).map(|why| format!("{} {why}", hub.name))
+        };
+        let hubs = if is_hub { &ready[..] } else { &[] };
+        let no_copies = Vec::from_iter(join_all(hubs.iter().map(ask)).await.into_iter().flatten());
+        let require_copies = |needed: usize| {
+            let why = no_copies.join("; ");
+            ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
+            Ok(())
+        };
         let mut judge = || match node.role {
             Role::Ledger => {
                 // That many also let the node rejoin: both others of three, or three of five.
                 let majority = roster.with_role(Role::Ledger).count() / 2 + 1;
                 ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
-                Ok(())
+                require_copies(majority)
             }
             Role::Relay => {
                 ensure!(!ready.is_empty(), "auditors need another relay");
-                Ok(())
+                require_copies(1)
             }
             Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
                 Some(gap) => anyhow::bail!("no other proof server is ready for slices {gap}"),
@@ -54,5 +69,18 @@ impl Cluster {
             true => reason,
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
         }))
+    }
+}
+
+/// Why a hub that gave this answer may lack history that the hub `leaving` has.
+fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> Option<String> {
+    match answer {
+        Err(error) => Some(format!("does not say what it lacks: {error}")),
+        Ok(Some(Backfilled { lack: Some(lack), .. })) => Some(lack),
+        Ok(Some(Backfilled { unheard, .. })) if unheard.iter().any(|hub| hub == leaving) => {
+            Some(format!("cannot tell what {leaving} holds, since it does not answer"))
+        }
+        // A hub of release 0.3.0 cannot say, and must count, or no upgrade could begin.
+        Ok(Some(_) | None) => None,
     }
 }

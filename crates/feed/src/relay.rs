@@ -43,7 +43,7 @@ pub async fn run(
     archive.set_floor(u64::MAX);
     let board = Board::open_beside(&archive, &host, trust.clone(), settings.board).await?;
     let ledgers =
-        FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.client);
+        FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.client);
     let pieces = Arc::new(Proxy { ledgers: ledgers.clone(), requests: AtomicUsize::new(0) });
     let server = FeedServer::relaying(
         &host,
@@ -70,6 +70,7 @@ pub async fn run(
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
         board.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
+        stop.run_until_cancelled(relay.server.backfill(&host, &transport, trust, settings.client)),
     );
     Ok(written?)
 }
@@ -130,7 +131,7 @@ impl Relay {
         }
     }
 
-    /// Starts at the ledger's newest batch. Older ones are fetched when a follower asks for them.
+    /// Starts at the ledger's newest batch. The backfill copies the older ones.
     async fn join(&self) -> Result<SignedHeader, Interruption> {
         let head = self.ledgers.head().await?;
         self.archive.append(self.ledgers.batch(head.batch(), Form::Open, None).await?).await?;
@@ -201,7 +202,10 @@ impl Relay {
             (Standing::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
                 (State::Stale, format!("catching up to batch {heard}"))
             }
-            (Standing::Following(source), _) => (State::Ready, format!("following {source}")),
+            (Standing::Following(source), _) => match self.server.backfill_progress() {
+                Some(work) => (State::Ready, format!("following {source}, and {work}")),
+                None => (State::Ready, format!("following {source}")),
+            },
         };
         NodeStatus {
             batch: head.map(|head| head.batch),

@@ -134,7 +134,7 @@ pub async fn run_on(
     let pieces = Arc::new(Pieces::new(&host, replica.reader(), keys.secret));
     let archive = history.archive.clone();
     let feed = FeedServer::new(&host, archive.clone(), board.clone(), pieces, settings.feed.server);
-    let node = Node::new(host, transport, keys, trust, settings, log, history);
+    let node = Node::new(host, transport, keys, trust.clone(), settings, log, history);
     if let Some(halt) = remembered {
         node.halt(&halt);
     }
@@ -149,9 +149,8 @@ pub async fn run_on(
     let (fold_limit, fold_limits) = watch::channel(0);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
     tasks.spawn(port.serve(routes::handler(node.clone(), feed.clone()), stop.clone()));
-    let halting = node.clone();
-    let end_streams = async move { halting.until_halted().map(|()| feed.end_streams()).await };
-    tasks.spawn(stop.clone().run_until_cancelled_owned(end_streams).map(drop));
+    let as_hub = act_as_hub(node.clone(), feed, trust);
+    tasks.spawn(stop.clone().run_until_cancelled_owned(as_hub).map(drop));
     tasks.spawn(
         stop.clone()
             .run_until_cancelled_owned(take_part(node.clone(), replica, events, fold_limit))
@@ -175,6 +174,16 @@ pub async fn run_on(
         tokio::join!(biased; archiving, board.run(stop.clone()), wind_down);
     tasks.join_all().await;
     archived.map_err(Error::Archive).and(logged)
+}
+
+/// Copies the history that other hubs have, until the node halts and its feed ends.
+async fn act_as_hub(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
+    let settings = node.settings.feed.client;
+    tokio::select! {
+        biased;
+        () = node.until_halted() => feed.end_streams(),
+        never = feed.backfill(&node.host, &node.transport, trust, settings) => match never {},
+    }
 }
 
 /// All that a node stops doing when it halts.

@@ -63,6 +63,25 @@ impl Shell {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    /// Lays `settings` over the node's `node.toml`.
+    #[allow(dead_code, reason = "other tests use it")]
+    pub fn configure(&self, node: &str, settings: &str) {
+        fn overlay(base: &mut toml::Table, changes: toml::Table) {
+            for (key, change) in changes {
+                match (base.get_mut(&key), change) {
+                    (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => {
+                        overlay(base, changes)
+                    }
+                    (_, change) => drop(base.insert(key, change)),
+                }
+            }
+        }
+        let name = format!("c/{node}/node.toml");
+        let mut table = self.read(&name).parse().unwrap();
+        overlay(&mut table, settings.parse().unwrap());
+        self.write(&name, table.to_string());
+    }
+
     pub fn list(&self, folder: &str) -> Vec<String> {
         let entries = fs::read_dir(self.path(folder)).unwrap();
         let mut names: Vec<_> =

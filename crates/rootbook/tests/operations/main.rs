@@ -9,6 +9,7 @@ mod backup;
 mod dates;
 mod newest;
 mod released;
+mod replacing;
 mod rotation;
 mod site;
 mod slow_reader;
