@@ -131,7 +131,10 @@ impl Process {
             OPERATOR => operator::run(&world, &self).await,
             _ => self.run_node().await,
         };
-        tracing::warn!("the process ended: {ended:?}");
+        tracing::warn!(
+            "the process ended: {:?}",
+            ended.as_ref().map_err(|error| format!("{error:#}"))
+        );
         if self.is_node() || ended.is_err() {
             let pause_ms = 1 + self.machine.next_u64() % MOST_RESTART_MS;
             self.kill(now() + Duration::from_millis(pause_ms));

@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use rootbook_host::{Entropy, Host};
+use rootbook_host::{Entropy, Host, reached};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
@@ -52,6 +52,8 @@ impl Node {
     pub async fn open(host: &Host, transport: &Transport, settings: Settings) -> io::Result<Self> {
         raft::config(&settings)?;
         let log = Log::open(host, &settings).await?;
+        reached!("start: the log is open");
+
         let phase = Phase::Joining { waiting_for: "the roll call".into() };
         let status = Status { phase, term: log.look(|it| it.term), leading: false, leader: None };
         Ok(Self {
@@ -120,6 +122,8 @@ impl Node {
             let manifest = manifest.expect("a log that reached its floor has a checkpoint");
             let raft = raft::start(self, &manifest).await?;
             *self.raft.lock() = Some(raft.clone());
+            reached!("start: the node votes");
+
             steering::steer(self, &raft, &manifest.voters).await?;
             // openraft cannot be told to step down, but it always starts as a follower.
             self.stop_raft().await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
-use rootbook_host::Host;
+use rootbook_host::{Host, reached};
 use rootbook_protocol::{Evidence, Form, SignedHeader};
 use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
 use rootbook_wire::{Transport, reply};
@@ -41,6 +41,8 @@ pub async fn run(
 ) -> Result<(), RelayError> {
     let archive = Archive::open(&host, settings.archive).await?;
     archive.set_floor(u64::MAX);
+    reached!("start: the relay's archive is open");
+
     let board = Board::open_beside(&archive, &host, trust.clone(), settings.board).await?;
     let ledgers =
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.client);
@@ -58,6 +60,8 @@ pub async fn run(
     let name = transport.name().into();
     let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
     let port = transport.listen().await?;
+    reached!("start: the relay listens");
+
     let watched = relay.clone();
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
 

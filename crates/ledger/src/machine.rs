@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use rootbook_consensus::{Checkpoint, Entry, Event, Events, LogId, Part};
 use rootbook_feed::Batch;
-use rootbook_host::Lane;
+use rootbook_host::{Lane, reached};
 use rootbook_protocol::{Header, HeaderHash, Published, SignedHeader, SliceSummary};
 use rootbook_replica::{Reader, Replica};
 use tokio::sync::Mutex;
@@ -60,6 +60,7 @@ struct Machine {
 pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Result<(), Halt> {
     let Some(Event::Restore(checkpoint)) = events.next().await else { return Ok(()) };
     let mut machine = Machine::restore(node, Arc::new(Mutex::new(replica)), checkpoint).await?;
+    reached!("start: the ledger's books are restored");
     let mut arrivals = machine.node.log.arrivals();
     let stall = Duration::from_millis(machine.node.settings.consensus.stall_ms);
     loop {

@@ -5,6 +5,8 @@
 use std::io;
 use std::sync::Arc;
 
+use rootbook_host::reached;
+
 use super::Floor;
 use crate::LogId;
 use crate::log::{Log, Logged, State};
@@ -25,12 +27,16 @@ pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
                 let Some(last) = entries.last() else { return Ok(false) };
                 after = Some(last.id);
                 graft(log, entries).await?;
+                reached!("roll call: entries are copied");
             }
             Ok((Piece::Checkpoint(manifest), _)) => {
                 after = Some(manifest.checkpoint.applied);
                 log.install(Arc::new(manifest)).await?;
+                reached!("roll call: a checkpoint is copied");
             }
             Ok((Piece::Mismatch, _)) => {
+                reached!("roll call: the holder has another entry there");
+
                 let Some(earlier) = log.look(|state| retreat(state, after?, step_back)) else {
                     let holder = &floor.holder;
                     return Err(io::Error::other(format!(

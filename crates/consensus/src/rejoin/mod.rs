@@ -10,6 +10,7 @@ mod roll_call;
 use std::io;
 
 use futures::future::select_all;
+use rootbook_host::reached;
 use tokio::time::sleep;
 
 pub use self::copy::piece;
@@ -46,12 +47,18 @@ pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
             floor = roll_call::call(node, &others, excused) => floor,
             floor = shortcut(node, &others), if voters.len() >= SHORTCUT_VOTERS => floor,
         };
+        reached!("roll call: a floor is found");
         node.log.save_term(floor.term).await?;
+        reached!("roll call: the term is saved");
+
         if copy::reach(node, &floor).await? {
             node.log.flush().await?;
+            reached!("roll call: the log has reached the floor");
+
             node.log.note_joined();
             return Ok(());
         }
+        reached!("roll call: the floor has gone");
         sleep(node.settings.heartbeat()).await;
     }
 }
@@ -70,6 +77,7 @@ async fn until_vouched_by(node: &Node, name: &str) -> Floor {
         // The roll call gets a head start, since it costs the cluster no entry.
         sleep(node.settings.election()).await;
         if let Ok(id) = ask(&peer, Vouch, node.settings.stall()).await {
+            reached!("roll call: a leader vouches");
             return Floor { id, term: id.term, holder: name.to_owned() };
         }
     }

@@ -1,6 +1,7 @@
 //! Asking every other voter how far it has come.
 
 use futures::future::join_all;
+use rootbook_host::reached;
 use rootbook_wire::Role;
 use tokio::time::sleep;
 
@@ -27,6 +28,7 @@ pub fn presence(state: &State) -> Presence {
 pub async fn find_voters(node: &Node) -> Vec<String> {
     let mut voters = node.log.look(presence).voters;
     while voters.is_empty() {
+        reached!("roll call: the disk is empty");
         node.note_waiting("a ledger node that has a log: this one has none".into());
         sleep(node.settings.heartbeat()).await;
         let peers = node.transport.peers(Role::Ledger);
@@ -48,6 +50,7 @@ pub async fn call(node: &Node, others: &[String], excused: &[String]) -> Floor {
                 if earlier_boots.replace(boots.clone()) != Some(boots) {
                     continue;
                 }
+                reached!("roll call: two rounds agree");
                 round.push((node.name(), node.log.look(presence)));
                 decide(&round, others.len() + 1, excused)
             }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootbook_feed::{Archive, FeedClient, FeedError};
-use rootbook_host::Lane;
+use rootbook_host::{Lane, reached};
 use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
 use tokio::time::sleep;
@@ -180,7 +180,11 @@ impl<R: Kept> Restore<'_, R> {
         let outdated = self.outdated_slices().await;
         self.tend(&outdated).await;
         self.open_segments(&bases, range).await?;
+        reached!("replica: its own segments are open");
+
         self.fetch_pieces(&bases, range, outdated).await?;
+        reached!("replica: it has every slice");
+
         self.tend(&BTreeMap::new()).await;
         self.replay().await
     }
@@ -270,6 +274,7 @@ impl<R: Kept> Restore<'_, R> {
 
     fn take(&mut self, slice: Slice<R>, range: SliceRange) {
         self.without_segment.remove(&slice.number());
+        reached!("replica: it takes a slice");
         if self.replica.slices.insert(slice.number(), slice).is_some() {
             // The view would keep the outdated trees alive beside the new, in twice the memory.
             self.replica.reader.show(None);
