@@ -4,18 +4,23 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Result};
 use clap::Args;
-use rootbook_books::{BatchFile, read_batch};
+use rootbook_books::Error::Line;
+use rootbook_books::read_batch;
 use rootbook_client::submit::{Batch, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_protocol::Root;
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::table::on_this_thread;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
-use crate::output::{Output, note, note_exchange_warnings};
+use crate::output::{Output, note, note_exchange_warnings, with_causes};
+
+/// Long enough for an election, and short enough for a refusal.
+const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Ask {
@@ -30,19 +35,21 @@ pub struct Ask {
 }
 
 impl Ask {
-    pub async fn run(&self, output: Output) -> Result<ExitCode> {
-        let outcome = self.exchange()?.outcome(self.id).await;
-        Ok(Verdict::of(outcome, Reason::to_string).print(self.id, output))
+    pub fn run(self, output: Output) -> ExitCode {
+        let ask = async {
+            let outcome = self.exchange(self.patience())?.outcome(self.id).await;
+            Ok(Verdict::of(outcome, Reason::to_string))
+        };
+        Verdict::reached_by(ask).print(self.id, output)
     }
 
-    /// Only the ledger may say "rejected" here, so a fault of our own must not exit with 1.
-    pub fn failed(&self, error: Error, output: Output) -> Result<ExitCode> {
-        Ok(Verdict::Unknown(format!("{error:#}")).print(self.id, output))
+    fn patience(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
     }
 
-    fn exchange(&self) -> Result<Exchange> {
+    fn exchange(&self, patience: Duration) -> Result<Exchange> {
         note_exchange_warnings();
-        Exchange::with_patience(&self.cluster.path, Duration::from_secs(self.timeout.into()))
+        Exchange::with_patience(&self.cluster.path, patience)
     }
 }
 
@@ -60,30 +67,38 @@ pub struct Submit {
 }
 
 impl Submit {
-    pub async fn run(self, output: Output) -> Result<ExitCode> {
-        // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
-        let began = Instant::now();
-        let verdict = match self.prepare() {
-            Ok((exchange, file)) => {
-                let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-                let outcome = exchange.submit_since(began, batch).await;
-                Verdict::of(outcome, |reason| match reason.row() {
-                    Some(_) => format!("{}: {}", name_of(&self.file), file.explain(reason)),
-                    None => reason.to_string(),
-                })
-            }
-            Err(nothing_sent) => Verdict::Rejected(format!("{nothing_sent:#}")),
-        };
-        Ok(verdict.print(self.ask.id, output))
+    pub fn run(self, output: Output) -> ExitCode {
+        Verdict::reached_by(self.submit()).print(self.ask.id, output)
     }
 
-    fn prepare(&self) -> Result<(Exchange, BatchFile)> {
-        let max_rows = self.ask.cluster.open()?.max_rows()?;
-        let file = read_batch(self.notation.open(&self.file)?, max_rows);
-        Ok((self.ask.exchange()?, file.with_context(|| name_of(&self.file))?))
+    async fn submit(&self) -> Result<Verdict> {
+        // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
+        let began = Instant::now();
+        let (name, max_rows) = (name_of(&self.file), self.ask.cluster.open()?.max_rows()?);
+        let file = match read_batch(self.notation.open(&self.file)?, max_rows) {
+            Ok(file) => file,
+            Err(fault @ Line { .. }) => return self.refuse(format!("{name}: {fault}")).await,
+            Err(error) => return Err(error).context(name),
+        };
+        let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
+        let outcome = self.ask.exchange(self.ask.patience())?.submit_since(began, batch).await;
+        Ok(Verdict::of(outcome, |reason| match reason.row() {
+            Some(_) => format!("{name}: {}", file.explain(reason)),
+            None => reason.to_string(),
+        }))
+    }
+
+    /// The file may be a spoilt copy of one that is saved, so the ledger is asked about its id.
+    async fn refuse(&self, fault: String) -> Result<Verdict> {
+        let Ask { cluster, id, .. } = &self.ask;
+        let exchange = self.ask.exchange(self.ask.patience().min(PATIENCE_FOR_FAULTY_FILE))?;
+        let earlier = exchange.outcome(*id).await;
+        let may_be_saved = cluster.open()?.seen().is_some_and(|seen| *id <= seen.header.id);
+        Ok(Verdict::of_faulty_file(fault, earlier, may_be_saved))
     }
 }
 
+/// "Rejected" is the word of the ledger or of the rows. No error leads to it.
 enum Verdict {
     Saved { batch: u64, root: Root },
     Rejected(String),
@@ -91,6 +106,27 @@ enum Verdict {
 }
 
 impl Verdict {
+    fn reached_by(asking: impl Future<Output = Result<Self>>) -> Self {
+        on_this_thread(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
+    }
+
+    /// `may_be_saved` if the ledger has ever answered this folder with that id or a later one.
+    fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {
+        match earlier {
+            Outcome::Rejected(_) => Self::Rejected(fault),
+            Outcome::Saved { batch, .. } => Self::Unknown(format!(
+                "this id is saved, as batch {batch}, but its rows cannot be compared with {fault}"
+            )),
+            Outcome::Unknown { cause } if may_be_saved => {
+                Self::Unknown(format!("this id may be saved ({cause}), and {fault}"))
+            }
+            Outcome::Unknown { .. } => Self::Rejected(format!(
+                "{fault}. Nothing was sent, and the ledger is out of reach: if this id was \
+                 submitted before, only `rootbook outcome` says what became of that"
+            )),
+        }
+    }
+
     fn of(outcome: Outcome, explain: impl FnOnce(&Reason) -> String) -> Self {
         match outcome {
             Outcome::Saved { batch, root } => Self::Saved { batch, root },

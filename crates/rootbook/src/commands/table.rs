@@ -104,10 +104,8 @@ pub enum Exchange {
 impl Exchange {
     fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Submit(submit) => on_this_thread(submit.run(output)),
-            Self::Outcome(ask) => {
-                on_this_thread(ask.run(output)).or_else(|error| ask.failed(error, output))
-            }
+            Self::Submit(submit) => Ok(submit.run(output)),
+            Self::Outcome(ask) => Ok(ask.run(output)),
             Self::Spool(spool) => on_this_thread(spool.run(output)),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),
@@ -243,7 +241,7 @@ impl Test {
     }
 }
 
-fn on_this_thread(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
+pub(super) fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     block_on(Builder::new_current_thread(), command)
 }
 
@@ -251,10 +249,7 @@ fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<Exit
     block_on(Builder::new_multi_thread(), command)
 }
 
-fn block_on(
-    mut builder: Builder,
-    command: impl Future<Output = Result<ExitCode>>,
-) -> Result<ExitCode> {
+fn block_on<T>(mut builder: Builder, command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = builder.enable_all().build()?;
     let ended = runtime.block_on(command);
     // A name lookup that timed out may still be running, and must not hold up the exit.

@@ -5,13 +5,17 @@ import os
 import ssl
 import tempfile
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from ..errors import Refused, require
 from ..headers import SignedHeader
+from ..signatures import key_id, signature_holds
 from ..store import sync_folder
 from ..strict_json import array, hex_bytes, text
+from ..trust import Trust
 from ..wire import decode
 
 log = logging.getLogger(__name__)
@@ -33,8 +37,9 @@ class Folder:
 
     def ledger_nodes(self) -> list[Node]:
         members = self._members("ledger")
-        require(members, f"{self.path / 'roster.toml'} lists no ledger node")
-        return [Node(text(member.get("name")), text(member.get("address"))) for member in members]
+        with self._roster_faults():
+            require(members, "it lists no ledger node")
+            return [Node(text(one.get("name")), text(one.get("address"))) for one in members]
 
     def public_url(self) -> str | None:
         urls = (member.get("public_url") for member in self._members("prover"))
@@ -51,19 +56,32 @@ class Folder:
         return context
 
     def seen(self) -> SignedHeader | None:
+        """A damaged file is an error. It may have held the only sign of a rolled-back ledger."""
         try:
-            return decode(SignedHeader.read, hex_bytes(self.read("seen").strip()))
-        except FileNotFoundError:
-            return None
+            try:
+                written = self.read("seen")
+            except FileNotFoundError:
+                return None
+            return self._if_ours(decode(SignedHeader.read, hex_bytes(written.strip())))
         except (OSError, ValueError, Refused) as error:
-            log.warning("ignoring %s: %s", self.path / "seen", error)
-            return None
+            raise OSError(f"cannot use {self.path / 'seen'}: {error}") from error
+
+    def _if_ours(self, header: SignedHeader) -> SignedHeader | None:
+        """A key that the trust file lacks may be newer than the file, so its header is kept."""
+        try:
+            keyring = Trust.load(self.path.parent / "trust.json").keyring
+        except FileNotFoundError:
+            return header
+        signers = [known.key for known in keyring.keys if key_id(known.key) == header.key_id]
+        holds = (signature_holds(key, header.message, header.signature) for key in signers)
+        require(not signers or any(holds), "its signature is wrong")
+        return header if header.ledger == keyring.ledger else None
 
     def keep_seen(self, header: SignedHeader) -> None:
         """Never fails: the batch is saved whether or not its header can be kept."""
-        if later(self.seen(), header) is not header:
-            return
         try:
+            if later(self.seen(), header) is not header:
+                return
             descriptor, staged = tempfile.mkstemp(prefix=".seen-", dir=self.path)
             try:
                 with os.fdopen(descriptor, "w") as file:
@@ -77,12 +95,17 @@ class Folder:
             log.warning("cannot write %s: %s", self.path / "seen", error)
 
     def _members(self, role: str) -> list[dict[str, object]]:
-        path = self.path / "roster.toml"
-        try:
-            members = array(tomllib.loads(self.read(path.name)).get("members", []))
-        except (ValueError, Refused) as error:
-            raise Refused(f"{path} is not a roster: {error}") from error
+        with self._roster_faults():
+            members = array(tomllib.loads(self.read("roster.toml")).get("members", []))
         return [one for one in members if isinstance(one, dict) and one.get("role") == role]
+
+    @contextmanager
+    def _roster_faults(self) -> Iterator[None]:
+        """`Refused` would say of a batch that its rows are at fault."""
+        try:
+            yield
+        except (ValueError, Refused) as error:
+            raise OSError(f"{self.path / 'roster.toml'} is not a roster: {error}") from error
 
 
 def later(kept: SignedHeader | None, new: SignedHeader) -> SignedHeader:

@@ -151,10 +151,10 @@ class Nodes:
         """Nodes move and certificates change, perhaps while the files are half copied."""
         try:
             self._nodes, self._tls = self._folder.ledger_nodes(), self._folder.tls()
-        except (OSError, Refused) as error:
+            if (kept := self._folder.seen()) is not None:
+                self._seen = later(self._seen, kept)
+        except OSError as error:
             self._troubles["the folder"] = str(error)
-        if (kept := self._folder.seen()) is not None:
-            self._seen = later(self._seen, kept)
 
 
 def pauses() -> Iterator[float]:
