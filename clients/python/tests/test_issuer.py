@@ -18,7 +18,8 @@ def test_keys_and_links_are_the_commands(running: Cluster, account: str) -> None
     assets = ["usdt", "BTC", "USDT", "x_1.-"]
     expected = rootbook("link", "-c", folder, "--url", url, account, *assets)
     assert Issuer(folder, url).link(account, *assets) == expected
-    assert Issuer(folder, url).link(account, *assets, batch=0) == expected + "&batch=0"
+    dated = expected.replace("&key=", "&batch=0&key=")
+    assert Issuer(folder, url).link(account, *assets, batch=0) == dated
 
 
 def test_a_running_issuer_takes_up_a_new_signing_key(running: Cluster) -> None:

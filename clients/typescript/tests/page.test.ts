@@ -248,6 +248,53 @@ test("offline, the saved page checks receipts that are chosen or dropped, and ex
   assert.deepEqual(visit.sent, []);
 });
 
+test("each of several files gets its own verdict, in either order", async (t) => {
+  const visit = await Visit.begin(t, browser, { ...SCREENS["a dark phone"], offline: true });
+  const [real, trust] = [cluster.receipt("kim", "BTC"), JSON.stringify(cluster.trust())];
+  const edited = real.replace('"0.5"', '"5"');
+  const verdicts = () => visit.page.locator("#files .file-name, #files .verdict h2").allTextContents();
+  await visit.open(COMMITTED_PAGE);
+  await visit.drop({ "trust.json": trust });
+  for (const files of [
+    { "edited.json": edited, "real.json": real },
+    { "real.json": real, "edited.json": edited },
+  ]) {
+    assert.equal(await visit.drop(files), "1 of 2 files did not pass");
+    assert.deepEqual(await verdicts(), [
+      "edited.json",
+      "This receipt is false",
+      "real.json",
+      "This receipt is genuine",
+    ]);
+    assert.deepEqual(await visit.balances(), KIM.slice(0, 1));
+  }
+  assert.equal(await visit.drop({ [HOSTILE]: " ".repeat(17 << 20), "real.json": real }), "1 of 2 files did not pass");
+  await visit.assertFitsScreen();
+  assert.equal(await visit.drop({ "a.json": real, "b.json": real }), "All 2 receipts are genuine");
+  await visit.drop({ "real.json": real, "ours.json": trust, "theirs.json": trust });
+  assert.equal(await visit.failure(), "several trust files");
+});
+
+test("a link that is cut, added to or changed says so, and one of 0.3.0 still works", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  await visit.open(cluster.url);
+  const keyAt = link.indexOf("&key=");
+  const cuts = [1, 2, 128, link.length - keyAt, link.length - link.indexOf(",ETH"), link.length - link.indexOf("H&")];
+  for (const damaged of [
+    ...cuts.map((lost) => link.slice(0, -lost)),
+    ...[".", ",", ")", ">", "%22", "0", "00"].map((added) => link + added),
+    ...["BC,USDT,ETH", "BTC,US DT,ETH", "BTC,ETH", ""].map((assets) => link.replace("BTC,USDT,ETH", assets)),
+  ]) {
+    await visit.paste(damaged);
+    assert.equal(await visit.failure(), "bad link", damaged);
+  }
+  const old = `${cluster.url}#account=kim&key=${cluster.key("kim")}&assets=BTC`;
+  assert.equal(await visit.paste(old), "Your balance is in the books");
+  assert.doesNotMatch(await visit.text("#summary"), /spelling/);
+  assert.equal(await visit.paste(`${old}.`), "The books show no balance");
+  assert.match(await visit.text("#summary"), /BTC\. No balance Check the spelling/);
+});
+
 test("a faulty trust file of the user's is not replaced by the exchange's", async (t) => {
   const visit = await Visit.begin(t, browser);
   await visit.open(cluster.url);
@@ -265,7 +312,7 @@ test("a faulty link is explained, and nothing is asked", async (t) => {
     link.replace(proofKey, "0".repeat(64)),
     link.replace("key=", "k="),
     `${link}&batch=-1`,
-    `${link},${MANY_ASSETS.join()}`,
+    `${cluster.link("kim")}&assets=BTC,${MANY_ASSETS.join()}`,
     cluster.key("kim"),
   ]) {
     await visit.paste(faulty);
@@ -365,6 +412,7 @@ test("the package and `rootbook verify` agree on joint receipts, sound and forge
     "a balance left out": { ...joint, entries: [btc, usdt, { ...eth, balance: undefined }] },
     "a balance of zero": { ...joint, entries: [btc, usdt, { ...eth, balance: "0" }] },
     "an unknown field": { ...joint, entries: [btc, usdt, { ...eth, note: "" }] },
+    "an entry as a list": { ...held, entries: [btc, [usdt?.asset, usdt?.balance, usdt?.nonce]] },
     "both shapes": { ...joint, ...btc },
     "an absence with no key": { ...joint, ...withoutKey },
     "a key with no absence": { ...held, proof_key: proofKey },

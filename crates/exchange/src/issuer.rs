@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use rootbook_client::prove::require_private;
 use rootbook_cluster::Cluster;
-use rootbook_protocol::{Account, Asset, Credential, LedgerId, Secret, SigningKey};
+use rootbook_protocol::{Account, Asset, Credential, Digest, LedgerId, Secret, SigningKey};
 
 /// Issues proof keys with no network and no disk, from any number of threads.
 ///
@@ -40,11 +40,14 @@ impl Issuer {
         require_private(server_url)?;
         let mut link = format!("{}/#account=", server_url.trim_end_matches('/'));
         link.extend(form_urlencoded::byte_serialize(account.as_bytes()));
-        link.extend(["&key=", &self.key(account).to_string()]);
-        // No character of an asset needs escaping.
-        for (place, asset) in assets.iter().enumerate() {
-            link.extend([if place == 0 { "&assets=" } else { "," }, asset.as_str()]);
+        if !assets.is_empty() {
+            // No character of an asset needs escaping.
+            let names = Vec::from_iter(assets.iter().map(Asset::as_str)).join(",");
+            let check = hex::encode(&Digest::of(names.as_bytes()).0[..4]);
+            link.extend(["&assets=", &names, "&check=", &check]);
         }
+        // Last, since a key that is cut or has a full stop added is no key. An asset is another asset.
+        link.extend(["&key=", &self.key(account).to_string()]);
         Ok(link)
     }
 }

@@ -3,19 +3,30 @@ import { verifyReceipt } from "../verifier/receipt.js";
 import { Refusal, unlessRefused } from "../verifier/refusal.js";
 import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
 import { Failure } from "./failure.js";
+import { filesView } from "./files.js";
 import { parseAssets, parseLink, type Link } from "./link.js";
 import { failureView, progress, prompt, trustFilePrompt } from "./notices.js";
 import { MOST_JSON_BYTES } from "./receipts.js";
-import { resultView } from "./result.js";
+import { resultView, type Result } from "./result.js";
 import { fetchReceipt, fetchTrustFile } from "./server.js";
 import { readTrustFile, type TrustFile } from "./trust-file.js";
 
+/** A file that should be a receipt: its text, or why it has none. */
+interface Offered {
+  name: string;
+  text: string | Failure;
+}
+
 /** All that the page knows. It lives in this tab's memory, and is stored nowhere. */
 export interface State {
-  /** A link, or the text of a receipt. */
-  subject: Link | string | null;
+  /** A link, or one or more receipts. */
+  subject: Link | Offered[] | null;
   /** Once the user has offered a trust file, even a faulty one, the exchange's never stands in for it. */
   trustFile: TrustFile | "faulty" | null;
+}
+
+export function linkOf({ subject }: State): Link | null {
+  return Array.isArray(subject) ? null : subject;
 }
 
 type Change = (state: State) => Promise<void> | void;
@@ -35,6 +46,20 @@ async function readText(file: File, cause: "bad file" | "bad trust file"): Promi
 async function takeTrustFile(state: State, file: File): Promise<void> {
   state.trustFile = "faulty";
   state.trustFile = readTrustFile(await readText(file, "bad trust file"), file.name, true);
+}
+
+async function checkReceipt({ text }: Offered, trustFile: TrustFile): Promise<Result> {
+  if (text instanceof Failure) throw text;
+  const receipt = asObject(parseJson(text), "the receipt");
+  const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));
+  return { proven, receipt, trustFile, subject: "file" };
+}
+
+async function checkReceipts(files: Offered[], trustFile: TrustFile): Promise<HTMLElement> {
+  const [only, other] = files;
+  if (only && !other) return resultView(await checkReceipt(only, trustFile));
+  const outcomes = await Promise.allSettled(files.map((file) => checkReceipt(file, trustFile)));
+  return filesView(outcomes.map((outcome, index) => ({ name: files[index]?.name ?? "", outcome })));
 }
 
 /** Takes what the user gives, checks it, and shows the outcome of the latest action only. */
@@ -73,12 +98,21 @@ export class Checker {
   /** A receipt may come with the trust file to check it by, so each file is told by what it holds. */
   openFiles(files: File[]): void {
     this.update(async (state) => {
+      const [receipts, trustFiles]: [Offered[], File[]] = [[], []];
       for (const file of files) {
-        const text = await readText(file, "bad file");
-        const isTrustFile = unlessRefused(() => "ledger_keys" in asObject(parseJson(text), "the file"));
-        if (isTrustFile) await takeTrustFile(state, file);
-        else state.subject = text;
+        const text = await readText(file, "bad file").catch((failure: unknown) => failure as Failure);
+        const isTrustFile =
+          typeof text === "string" && unlessRefused(() => "ledger_keys" in asObject(parseJson(text), "the file"));
+        if (isTrustFile) trustFiles.push(file);
+        else receipts.push({ name: file.name, text });
       }
+      if (receipts.length > 0) state.subject = receipts;
+      const [trustFile, another] = trustFiles;
+      if (another) {
+        state.trustFile = "faulty";
+        throw new Failure("several trust files");
+      }
+      if (trustFile) await takeTrustFile(state, trustFile);
     });
   }
 
@@ -100,8 +134,8 @@ export class Checker {
 
   private amendLink(amendment: () => Partial<Link>): void {
     this.update((state) => {
-      if (state.subject !== null && typeof state.subject === "object")
-        state.subject = { ...state.subject, ...amendment() };
+      const link = linkOf(state);
+      if (link) state.subject = { ...link, ...amendment() };
     });
   }
 
@@ -112,7 +146,7 @@ export class Checker {
     const newest = () => {
       this.amendLink(() => ({ batch: null }));
     };
-    const isOfFile = typeof this.state.subject === "string" && error instanceof Refusal;
+    const isOfFile = Array.isArray(this.state.subject) && error instanceof Refusal;
     return failureView(error, isOfFile ? null : { again, newest });
   }
 
@@ -130,11 +164,7 @@ export class Checker {
       );
     }
     if (trustFile === null || trustFile === "faulty") return trustFilePrompt();
-    if (typeof subject === "string") {
-      const receipt = asObject(parseJson(subject), "the receipt");
-      const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));
-      return resultView({ proven, receipt, trustFile, subject: "file" });
-    }
+    if (Array.isArray(subject)) return checkReceipts(subject, trustFile);
     if (subject.assets.length === 0) {
       return prompt(
         "Which assets do you hold?",

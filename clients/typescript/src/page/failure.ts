@@ -21,10 +21,10 @@ export const EXPLANATIONS = {
     next: "Update the browser and open your link again: Chrome and Edge have Ed25519 from version 137, Firefox from 129 and Safari from 17. The rootbook prove command makes the same check.",
   },
   "bad link": {
-    title: "This link is incomplete",
+    title: "This link is damaged",
     meaning:
-      "Part of it is missing or changed, which often happens when a link is copied from a message. Nothing was sent.",
-    next: "Copy the whole link, or get a new one from the exchange.",
+      "Part of it is missing, changed or added, which often happens when a link is copied from a message. Nothing was sent.",
+    next: "Copy the whole link, with no full stop or bracket after it, or get a new one from the exchange.",
   },
   "insecure server": {
     title: "This link is not private",
@@ -75,6 +75,11 @@ export const EXPLANATIONS = {
     title: "This trust file cannot be used",
     meaning: "It is something else, or has a mistake in it. Nothing is checked until there is a sound one.",
     next: "Mend what the detail below names, or get a new copy from an auditor or regulator, and choose it again.",
+  },
+  "several trust files": {
+    title: "These are several trust files",
+    meaning: "They may disagree on whose signatures to believe, so none of them is used.",
+    next: "Choose the one that you trust.",
   },
   "false receipt": {
     title: "This receipt is false",

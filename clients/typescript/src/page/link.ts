@@ -1,4 +1,4 @@
-import { equal, fromHex } from "../verifier/bytes.js";
+import { equal, fromHex, toHex } from "../verifier/bytes.js";
 import { readCredential, type Credential } from "../verifier/certificate.js";
 import { parseAsset } from "../verifier/commitment.js";
 import { decode } from "../verifier/reader.js";
@@ -32,7 +32,10 @@ export function serverOf(address: string): URL {
   return server;
 }
 
-/** Reads `SERVER/#account=A&key=K&assets=BTC,USDT&batch=N`. No reason that it gives quotes the link. */
+/**
+ * Reads `SERVER/#account=A&assets=BTC,USDT&check=C&batch=N&key=K`, with its fields in any order. Older links have
+ * no check. No reason that it gives quotes the link.
+ */
 export function* parseLink(address: string): Steps<Link> {
   try {
     demand(/^https?:\/\//i.test(address) && URL.canParse(address), "it does not start with a proof server's address");
@@ -44,7 +47,10 @@ export function* parseLink(address: string): Steps<Link> {
     demand(equal(proofKeyHash, yield* hash(credential.proofKey)), "its key does not match its certificate");
     demand(fields.get("account") === account, "its key is for another account");
     demand(batch === null || (/^\d{1,20}$/.test(batch) && BigInt(batch) < 1n << 64n), "its batch is not a number");
-    const assets = parseAssets(fields.get("assets") ?? "");
+    const [names, check] = [fields.get("assets") ?? "", fields.get("check")];
+    const digest = toHex(yield* hash(new TextEncoder().encode(names)));
+    demand(check === null || check === digest.slice(0, 8), "its assets do not match their check");
+    const assets = parseAssets(names);
     return { server: serverOf(address), account, credential, assets, batch: batch === null ? null : BigInt(batch) };
   } catch (error) {
     throw error instanceof Refusal ? new Failure("bad link", error.message) : error;

@@ -1,4 +1,4 @@
-import { Checker, type State } from "./checker.js";
+import { Checker, linkOf, type State } from "./checker.js";
 import { byId, download, html } from "./dom.js";
 import { trustView } from "./trust-file.js";
 
@@ -8,8 +8,8 @@ const assets = byId("assets", HTMLInputElement);
 const saveTrust = byId("save-trust", HTMLButtonElement);
 const checker = new Checker(home, show);
 
-function show(view: HTMLElement, { subject, trustFile }: State): void {
-  const link = typeof subject === "object" ? subject : null;
+function show(view: HTMLElement, state: State): void {
+  const [{ subject, trustFile }, link] = [state, linkOf(state)];
   const file = trustFile === "faulty" ? null : trustFile;
   outcome.replaceChildren(view);
   byId("trust-in-use", HTMLElement).replaceChildren(
@@ -61,13 +61,13 @@ function onSubmit(id: string, act: () => void): void {
   });
 }
 
-function onChoose(id: string, act: (file: File) => void): void {
+function onChoose(id: string, act: (files: [File, ...File[]]) => void): void {
   const input = byId(id, HTMLInputElement);
   input.addEventListener("change", () => {
-    const file = input.files?.[0];
+    const [file, ...others] = Array.from(input.files ?? []);
     // Otherwise choosing the same file again, once mended, would be no change.
     input.value = "";
-    if (file) act(file);
+    if (file) act([file, ...others]);
   });
 }
 
@@ -79,10 +79,10 @@ onSubmit("link-form", () => {
   openLink(input.value);
   input.value = "";
 });
-onChoose("receipt-file", (file) => {
-  checker.openFiles([file]);
+onChoose("receipt-file", (files) => {
+  checker.openFiles(files);
 });
-onChoose("trust-file", (file) => {
+onChoose("trust-file", ([file]) => {
   checker.useTrustFile(file);
 });
 

@@ -65,7 +65,7 @@ function freshness({ proven, subject }: Result): { text: string; isDoubtful: boo
   return calm(`Up to date, says the server. It was ${age} when checked.`);
 }
 
-function summaryCard(result: Result): HTMLElement {
+export function summaryCard(result: Result): HTMLElement {
   const { proven, trustFile, subject } = result;
   const { account, entries, header, cosigners } = proven;
   const held = entries.filter(({ balance }) => balance !== null).length;
@@ -94,12 +94,18 @@ function summaryCard(result: Result): HTMLElement {
       : null,
     html("p", { class: "account" }, "Account ", html("b", {}, quoted(account))),
     ...balanceTable(proven),
+    held === entries.length
+      ? null
+      : note(
+          "caution",
+          "Check the spelling of each asset with no balance. A code that is misspelt, or cut short in a link, has none either.",
+        ),
     html(
       "p",
       { class: "aside" },
       subject === "file"
         ? "Make sure that this is the account you expected. It may hold other assets too."
-        : "Only you can tell whether this is what you are owed. If it is not, save the receipt and take it to the exchange or its regulator.",
+        : "Only the assets listed here were checked, and only you can tell whether this is what you are owed. If it is not, save the receipt and take it to the exchange or its regulator.",
     ),
     html(
       "dl",

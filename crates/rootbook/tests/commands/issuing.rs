@@ -26,8 +26,8 @@ async fn the_example_pays_once_and_its_link_holds_a_key_that_proves_it() {
         shell.run("link -c c 1002 btc --url https://proofs.example/").succeeds().trim(),
         link
     );
-    let key = link.strip_prefix("https://proofs.example/#account=1002&key=").unwrap();
-    let key = key.strip_suffix("&assets=BTC").unwrap();
+    let start = "https://proofs.example/#account=1002&assets=BTC&check=da8562e7&key=";
+    let key = link.strip_prefix(start).unwrap();
     let own = shell.run("link -c c 1002").succeeds();
     let url = own.split_once("/#").unwrap().0;
     let prove =

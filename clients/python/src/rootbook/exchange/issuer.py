@@ -72,13 +72,15 @@ class Issuer:
             f"{self._url} is plain HTTP, which would show balances to others on the network: "
             "give the Issuer an https url",
         )
-        key, names = self.key(account), _distinct(assets)
+        key, names = self.key(account), ",".join(_distinct(assets))
         # Browsers' form encoding differs from Python's in these two characters.
         encoded = quote_plus(account, safe="*").replace("~", "%7E")
         return (
-            f"{self._url.rstrip('/')}/#account={encoded}&key={key}"
-            + (f"&assets={','.join(names)}" if names else "")
+            f"{self._url.rstrip('/')}/#account={encoded}"
+            + (f"&assets={names}&check={digest(names.encode())[:4].hex()}" if names else "")
             + ("" if batch is None else f"&batch={u64(batch)}")
+            # Last, since a key that is cut or has a full stop added is no key.
+            + f"&key={key}"
         )
 
     def _trust_version(self) -> tuple[int, int, int]:
