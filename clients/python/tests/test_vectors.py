@@ -5,7 +5,7 @@ from rootbook import Trust, verify_evidence
 from rootbook.conform import Responder
 
 
-@pytest.mark.parametrize("case", load_cases("*") + load_cases("optional/*"), ids=case_name)
+@pytest.mark.parametrize("case", load_cases("**/*"), ids=case_name)
 def test_every_step_gets_the_expected_answer(case: Case) -> None:
     responder = Responder()
     for step in case["steps"]:

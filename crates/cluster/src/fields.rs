@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
+use rootbook_protocol::Strict;
 use rootbook_wire::{Role, Roster};
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
@@ -48,7 +49,7 @@ pub fn from_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
 pub fn from_json<T: DeserializeOwned>(text: &str) -> Result<T> {
     let mut json = serde_json::Deserializer::from_str(text);
     let read = serde_path_to_error::deserialize(&mut json);
-    let read = read.map_err(|error| at(error.path(), error.inner()))?;
+    let Strict(read) = read.map_err(|error| at(error.path(), error.inner()))?;
     json.end()?;
     Ok(read)
 }

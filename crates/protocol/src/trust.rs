@@ -54,6 +54,8 @@ pub enum TrustError {
     Version(u32),
     #[error("the trust file lists the auditor's key {0} twice")]
     RepeatedKey(PublicKey),
+    #[error("the trust file lists the ledger's key {0} twice")]
+    RepeatedLedgerKey(PublicKey),
     #[error("the trust file withdraws the certificates of the key {0}, and has not retired it")]
     NotRetired(PublicKey),
     #[error("the header belongs to another ledger than the trust file")]
@@ -76,9 +78,14 @@ impl Requirement {
         format!("{} {open}cosignatures{group}", self.at_least)
     }
 
+    /// Whether this auditor's cosignatures can count towards it.
+    pub fn admits(&self, auditor: &Auditor) -> bool {
+        (auditor.form == Form::Open || !self.open)
+            && self.group.iter().all(|group| auditor.groups.contains(group))
+    }
+
     fn counts(&self, auditor: &Auditor, cosignature: &Cosignature) -> bool {
-        let is_open = auditor.form == Form::Open && cosignature.form == Form::Open;
-        (is_open || !self.open) && self.group.iter().all(|group| auditor.groups.contains(group))
+        self.admits(auditor) && (cosignature.form == Form::Open || !self.open)
     }
 }
 
@@ -129,6 +136,11 @@ impl Trust {
         if let Some(known) = self.ledger_keys.iter().find(is_unended) {
             return Err(TrustError::NotRetired(known.key));
         }
+        // The laxer of two lines would win, and undo a retirement.
+        let mut seen = BTreeSet::new();
+        if let Some(known) = self.ledger_keys.iter().find(|known| !seen.insert(known.key)) {
+            return Err(TrustError::RepeatedLedgerKey(known.key));
+        }
         let mut seen = BTreeSet::new();
         let repeated = self.auditors.iter().find(|auditor| !seen.insert(auditor.key));
         repeated.map_or(Ok(()), |auditor| Err(TrustError::RepeatedKey(auditor.key)))
@@ -148,9 +160,10 @@ impl Trust {
     pub fn check(&self, attested: &Attested) -> Result<Trusted, TrustError> {
         self.validate()?;
         let Attested { header: signed, handovers, cosignatures } = attested;
-        // Auditors cosign no header under a thief's key, so they confirm the key that signed this.
+        // Auditors cosign no header under a thief's key, so they confirm the key that this one
+        // holds. Its id is not enough: a thief who found a key with that id could sign it again.
         let is_confirmed = |key: &PublicKey| {
-            key.id() == signed.header.key_id
+            *key == signed.header.next_key
                 && signed.is_signed_by(key)
                 && self.cosigners(&signed.header, cosignatures) > 0
         };

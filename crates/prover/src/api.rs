@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootbook_protocol::{Attested, Cosignature, Encoded, ProofAnswer, ProofRequest, Tag};
+use rootbook_protocol::{Attested, Cosignature, Encoded, ProofAnswer, ProofRequest, Strict, Tag};
 use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
 use rootbook_wire::{declared_bytes, parse, query, read_body, reply};
@@ -172,7 +172,9 @@ impl Format {
     fn decode(self, body: &[u8]) -> Result<ProofRequest, Refusal> {
         let request: ProofRequest = match self {
             Self::Binary => ProofRequest::decode(body).map_err(Refusal::bad_request)?,
-            Self::Json => serde_json::from_slice(body).map_err(Refusal::bad_request)?,
+            Self::Json => {
+                serde_json::from_slice::<Strict<_>>(body).map_err(Refusal::bad_request)?.0
+            }
         };
         request.validate().map_err(Refusal::bad_request)?;
         Ok(request)

@@ -13,6 +13,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, request};
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
 use rootbook_host::Stream;
+use rootbook_protocol::Strict;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -203,6 +204,7 @@ impl Reply {
     /// The body as JSON, of up to 16 MiB.
     pub async fn json<T: DeserializeOwned>(self) -> Result<T, CallError> {
         serde_json::from_slice(&self.bytes(JSON_LIMIT_BYTES).await?)
+            .map(|Strict(body)| body)
             .map_err(|error| CallError::Malformed(error.to_string()))
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{StatusCode, Uri};
 use hyper::body::Body as _;
+use rootbook_protocol::Strict;
 use serde::de::DeserializeOwned;
 
 use crate::body::{ReadError, read_whole};
@@ -46,6 +47,7 @@ pub async fn read_body_watching(
 
 pub async fn read_json<T: DeserializeOwned>(request: Request, limit: usize) -> Result<T, Refusal> {
     serde_json::from_slice(&read_body(request, limit).await?)
+        .map(|Strict(body)| body)
         .map_err(|error| Refusal::bad_request(format!("the body is not the JSON wanted: {error}")))
 }
 

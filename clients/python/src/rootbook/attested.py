@@ -33,6 +33,8 @@ def verify_attested(trust: Trust, document: Mapping[str, object]) -> Attested:
     def is_confirmed(key: bytes) -> bool:
         return (
             cosigners >= 1
+            # The whole key: a thief who found one with its id could sign the header again.
+            and key == header.next_key
             and key_id(key) == header.key_id
             and signature_holds(key, header.message, header.signature)
         )

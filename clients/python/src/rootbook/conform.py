@@ -16,7 +16,7 @@ from .errors import Halted, Refused, require
 from .headers import SignedHeader
 from .proofs import verify_proof
 from .published import PublishedBatch
-from .receipts import verify_receipt
+from .receipts import verify_joint_receipt, verify_receipt
 from .replay import load_piece
 from .signatures import signature_holds
 from .slices import Slice
@@ -47,6 +47,7 @@ class Responder:
             "signature": _signature,
             "proof": _proof,
             "receipt": _receipt,
+            "joint-receipt": _joint_receipt,
             "totals": _totals,
             "start": self._start,
             "batch": self._batch,
@@ -154,6 +155,15 @@ def _proof(request: Json) -> Json:
 
 def _receipt(request: Json) -> Json:
     return verify_receipt(Trust.from_json(request.get("trust")), request.get("receipt")).to_json()
+
+
+def _joint_receipt(request: Json) -> Json:
+    trust = Trust.from_json(request.get("trust"))
+    each = [one.to_json() for one in verify_joint_receipt(trust, request.get("receipt"))]
+    shared = {name: each[0][name] for name in ("account", "batch", "root", "cosigners")}
+    return shared | {
+        "entries": [{"asset": one["asset"], "balance": one["balance"]} for one in each]
+    }
 
 
 def _totals(request: Json) -> Json:

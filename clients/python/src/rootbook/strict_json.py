@@ -2,16 +2,24 @@
 
 import binascii
 import json
+import re
 from collections.abc import Set
 
 from .errors import Refused, require
 
+_HALF_A_PAIR = re.compile("[\ud800-\udfff]")
+
 
 def parse(document: str | bytes) -> object:
     try:
-        return json.loads(document, object_pairs_hook=_without_repeats)
+        return json.loads(document, object_pairs_hook=_without_repeats, parse_int=_plain_digits)
     except (ValueError, RecursionError) as error:
         raise Refused(f"not JSON: {error}") from error
+
+
+def _plain_digits(number: str) -> int | float:
+    """No number of the spec has a sign, and `-0` would otherwise pass for 0."""
+    return float(number) if number == "-0" else int(number)
 
 
 def _without_repeats(pairs: list[tuple[str, object]]) -> dict[str, object]:
@@ -41,6 +49,7 @@ def array(value: object) -> list[object]:
 def text(value: object) -> str:
     if not isinstance(value, str):
         raise Refused("expected a JSON string")
+    require(value.isascii() or not _HALF_A_PAIR.search(value), "a JSON string is not Unicode")
     return value
 
 

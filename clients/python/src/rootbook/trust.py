@@ -51,6 +51,7 @@ class Trust:
         file = fields(value, {"version", "ledger", "ledger_keys", "auditors", "require"})
         require(u64(file["version"]) == 1, "the trust file is not version 1")
         keys = tuple(map(_ledger_key, array(file["ledger_keys"])))
+        require(len({known.key for known in keys}) == len(keys), "a ledger key is listed twice")
         listed = list(map(_auditor, array(file["auditors"])))
         auditors = {auditor.key: auditor for auditor in listed}
         require(len(auditors) == len(listed), "an auditor's key is listed twice")

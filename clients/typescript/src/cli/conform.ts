@@ -8,7 +8,15 @@ import { Keyring } from "../auditor/keyring.js";
 import { loadPiece } from "../auditor/piece.js";
 import { isCoherent, readPublished } from "../auditor/published.js";
 import { hashOf, makeLeaf, update } from "../auditor/tree.js";
-import { deriveEntry, parseTrust, toHex, verifyProof, verifyReceipt, verifySignature } from "../verifier/index.js";
+import {
+  deriveEntry,
+  parseTrust,
+  toHex,
+  verifyJointReceipt,
+  verifyProof,
+  verifyReceipt,
+  verifySignature,
+} from "../verifier/index.js";
 import { asBytes, asList, asObject, asString, formatJson, isAbsent, parseJson } from "../verifier/json.js";
 import { proofKeyOf } from "../verifier/noble.js";
 import { decode } from "../verifier/reader.js";
@@ -87,6 +95,8 @@ export class Conformance {
         return proof(request);
       case "receipt":
         return verifyReceipt(parseTrust(asObject(request.trust, "trust")), asObject(request.receipt, "receipt"));
+      case "joint-receipt":
+        return verifyJointReceipt(parseTrust(asObject(request.trust, "trust")), asObject(request.receipt, "receipt"));
       case "start":
         return this.start(request);
       case "batch":

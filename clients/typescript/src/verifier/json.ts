@@ -6,6 +6,8 @@ import { demand, Refusal } from "./refusal.js";
 // the closing quote is optional so that an unfinished one is not searched again from each quote inside it.
 const STRING_NUMBER_OR_COLON = /"[^"\\]*(?:\\.[^"\\]*)*"?|-?\d[\d.eE+-]*|:/g;
 const LONG_INTEGER = /^[1-9]\d{15,19}$/;
+// The spec's numbers are plain digits. Others become Infinity, so that `2.0` or `-0` cannot pass for an integer.
+const NOT_PLAIN_DIGITS = /^(?!\d+$)-?(?:0|[1-9]\d*)(?:\.\d+)?(?:[eE][+-]?\d+)?$/;
 const WRAPPER = "\0integer";
 
 /** As `JSON.parse`, but an integer of 16 to 20 digits becomes an exact bigint, and no field may repeat. */
@@ -16,6 +18,7 @@ export function parseJson(text: string): unknown {
   try {
     const wrapped = text.replace(STRING_NUMBER_OR_COLON, (token) => {
       if (token === ":") fieldsLost += 1;
+      if (NOT_PLAIN_DIGITS.test(token)) return "1e999";
       return LONG_INTEGER.test(token) ? JSON.stringify({ [WRAPPER]: token }) : token;
     });
     const parsed: unknown = JSON.parse(wrapped, (key, value: unknown) => {
@@ -58,6 +61,7 @@ export function asList(value: unknown, what: string): unknown[] {
 
 export function asString(value: unknown, what: string): string {
   demand(typeof value === "string", `${what} must be a string`);
+  demand(!/\p{Surrogate}/u.test(value), `${what} is not valid Unicode`);
   return value;
 }
 

@@ -34,6 +34,8 @@ export class LedgerKeys {
       demand(yield* keyring.trustsHeader(handover), `the handover at batch ${batch} is not trusted`, "untrusted");
       const isConfirmed =
         cosigned !== null &&
+        // The whole key: a thief who found one with its id could sign the header again.
+        equal(nextKey, cosigned.nextKey) &&
         equal(yield* keyIdOf(nextKey), cosigned.keyId) &&
         (yield* verifySignature(nextKey, cosigned.message, cosigned.signature));
       keyring = isConfirmed ? keyring.withKey(nextKey) : yield* keyring.introducedBy(handover);

@@ -76,16 +76,22 @@ function parseRequirement(value: unknown): Requirement {
   };
 }
 
+function areDistinct(keys: TrustedKey[]): boolean {
+  return new Set(keys.map(({ key }) => toHex(key))).size === keys.length;
+}
+
 /** Reads a trust file, given as JSON text or as a parsed object. */
 export function parseTrust(file: unknown): Trust {
   const allowed = ["version", "ledger", "ledger_keys", "auditors", "require"];
   const fields = asObject(typeof file === "string" ? parseJson(file) : file, "the trust file", allowed);
   demand(fields.version === 1, "the trust file's version is not 1");
   const auditors = asList(fields.auditors, "auditors").map(parseAuditor);
-  demand(new Set(auditors.map(({ key }) => toHex(key))).size === auditors.length, "an auditor key is listed twice");
+  const ledgerKeys = asList(fields.ledger_keys, "ledger_keys").map(parseLedgerKey);
+  demand(areDistinct(auditors), "an auditor key is listed twice");
+  demand(areDistinct(ledgerKeys), "a ledger key is listed twice");
   return {
     ledger: asBytes(fields.ledger, "ledger", 32),
-    ledgerKeys: asList(fields.ledger_keys, "ledger_keys").map(parseLedgerKey),
+    ledgerKeys,
     auditors,
     require: asList(fields.require, "require").map(parseRequirement),
   };

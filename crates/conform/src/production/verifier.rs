@@ -1,12 +1,16 @@
 //! The requests that need no auditor, put to the protocol crate.
 
 use anyhow::{Result, bail, ensure};
-use rootbook_protocol::{Account, Amount, Asset, Leaf, Proof, Receipt, Subtree, Trust, value_hash};
-use rootbook_protocol::{JointReceipt, Statement, TotalsStatement};
+use rootbook_protocol::{Account, Amount, Asset, Leaf, Proof, Receipt, Subtree, value_hash};
+use rootbook_protocol::{JointReceipt, Statement, Strict, TotalsStatement};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::{Answer, Request};
+
+fn read<'a, T: Deserialize<'a>>(json: &'a Value) -> Result<T> {
+    Ok(Strict::deserialize(json)?.0)
+}
 
 /// An error is a refusal.
 pub fn answer(request: &Request) -> Result<Answer> {
@@ -42,7 +46,7 @@ pub fn answer(request: &Request) -> Result<Answer> {
             json!({"values": Proof(proof.0.clone()).verify(root, paths)?})
         }
         Request::Receipt { trust, receipt } => {
-            let proved = Receipt::deserialize(receipt)?.verify(&Trust::deserialize(trust)?)?;
+            let proved = read::<Receipt>(receipt)?.verify(&read(trust)?)?;
             json!({
                 "account": proved.account,
                 "asset": proved.asset,
@@ -53,7 +57,7 @@ pub fn answer(request: &Request) -> Result<Answer> {
             })
         }
         Request::JointReceipt { trust, receipt } => {
-            let proved = JointReceipt::deserialize(receipt)?.verify(&Trust::deserialize(trust)?)?;
+            let proved = read::<JointReceipt>(receipt)?.verify(&read(trust)?)?;
             let entry =
                 |one: &Statement| json!({"asset": one.asset, "balance": one.holding.balance()});
             json!({
@@ -65,8 +69,7 @@ pub fn answer(request: &Request) -> Result<Answer> {
             })
         }
         Request::Totals { trust, statement } => {
-            let shown =
-                TotalsStatement::deserialize(statement)?.verify(&Trust::deserialize(trust)?)?;
+            let shown = read::<TotalsStatement>(statement)?.verify(&read(trust)?)?;
             json!({"batch": shown.header.batch, "root": shown.header.post_root, "totals": shown.totals})
         }
         Request::Unknown => return Ok(Answer::Unsupported(true)),

@@ -8,6 +8,7 @@ mod entries;
 mod joint_receipts;
 mod proofs;
 mod receipts;
+mod shapes;
 mod signatures;
 mod stolen_keys;
 
@@ -29,7 +30,7 @@ macro_rules! suite {
     };
 }
 
-pub const SUITES: [Suite; 9] = [
+pub const SUITES: [Suite; 12] = [
     suite!("entries.jsonl", entries::cases),
     suite!("signatures.jsonl", signatures::cases),
     suite!("proofs.jsonl", proofs::cases),
@@ -39,6 +40,9 @@ pub const SUITES: [Suite; 9] = [
     suite!("forged-chains.jsonl", chains::forged),
     suite!("stolen-keys.jsonl", stolen_keys::cases),
     suite!("joint/receipts.jsonl", joint_receipts::cases),
+    suite!("shapes.jsonl", shapes::cases),
+    suite!("joint/shapes.jsonl", shapes::of_joint_receipts),
+    suite!("optional/shapes.jsonl", shapes::of_totals),
 ];
 
 /// The protocol crate's tests make these, since they also check why each one is refused.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_cluster::read_trust;
-use rootbook_protocol::{JointReceipt, Receipt, Statement};
+use rootbook_protocol::{JointReceipt, Receipt, Statement, Strict};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -28,7 +28,7 @@ impl Verify {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let (trust, name) = (read_trust(&self.trust)?, name_of(&self.receipt));
         let (text, is_not_one) = (read_text(&self.receipt)?, || format!("{name} is not a receipt"));
-        let kind: Kind = serde_json::from_str(&text).with_context(is_not_one)?;
+        let Strict::<Kind>(kind) = serde_json::from_str(&text).with_context(is_not_one)?;
         if kind.totals.is_some() {
             return verify_statement(&text, &name, &trust, output);
         }
@@ -64,9 +64,9 @@ struct Kind {
 
 fn read_receipt(text: &str, is_joint: bool) -> serde_json::Result<JointReceipt> {
     if is_joint {
-        serde_json::from_str(text)
+        serde_json::from_str(text).map(|Strict(joint)| joint)
     } else {
-        serde_json::from_str::<Receipt>(text).map(Into::into)
+        serde_json::from_str(text).map(|Strict::<Receipt>(single)| single.into())
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use rootbook_history::{Entry, Rebuild, Sink};
 use rootbook_protocol::{AssetList, Endorsement, Header, Liabilities, OpenedSlice, Opening, Owed};
-use rootbook_protocol::{Secret, TotalsError, TotalsStatement, Trust};
+use rootbook_protocol::{Secret, Strict, TotalsError, TotalsStatement, Trust};
 use serde_json::{Value, json};
 
 use super::rebuild::each_slice;
@@ -167,7 +167,8 @@ fn read_statement(path: &Path) -> Result<TotalsStatement> {
 }
 
 fn parse_statement(text: &str, name: &str) -> Result<TotalsStatement> {
-    serde_json::from_str(text).with_context(|| format!("{name} is not a statement of totals"))
+    let statement = serde_json::from_str(text).map(|Strict(statement)| statement);
+    statement.with_context(|| format!("{name} is not a statement of totals"))
 }
 
 /// What `verify` does with a statement, which it has read from the file `name`.

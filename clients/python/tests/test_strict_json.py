@@ -1,0 +1,16 @@
+import pytest
+
+from rootbook import Refused
+from rootbook.strict_json import parse, text, u64
+
+
+@pytest.mark.parametrize("number", ["2.0", "2e0", "-0", "true", "NaN"])
+def test_a_number_that_is_not_plain_digits_is_no_integer(number: str) -> None:
+    with pytest.raises(Refused, match="whole number"):
+        u64(parse(number))
+
+
+def test_half_of_a_surrogate_pair_is_no_text() -> None:
+    assert text(parse(r'"\ud83d\ude00"')) == "\U0001f600"
+    with pytest.raises(Refused, match="not Unicode"):
+        text(parse(r'"\ud83d"'))
