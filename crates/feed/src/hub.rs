@@ -3,12 +3,16 @@
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
 use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub use crate::board::Cosigner;
 use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
 pub const MAX_COSIGNATURES: usize = 1024;
+/// The most runs of batches in one answer to [`uncosigned`].
+pub(crate) const MAX_GAPS: usize = 1024;
 
 /// Gives a relay's newest signed header, or nothing if it knows of none.
 pub(crate) const SEEN_PATH: &str = "/v1/seen";
@@ -59,6 +63,7 @@ pub async fn backfilled(hub: &Peer) -> Result<Option<Backfilled>, CallError> {
     }
 }
 
+/// Once this returns, they are on the hub's disk.
 pub async fn post_cosignatures(hub: &Peer, cosignatures: &[Cosignature]) -> Result<(), CallError> {
     for some in cosignatures.chunks(MAX_COSIGNATURES) {
         deliver(hub.post("/v1/cosignatures", joined(some)), TIMEOUT).await?;
@@ -70,6 +75,20 @@ pub async fn post_cosignatures(hub: &Peer, cosignatures: &[Cosignature]) -> Resu
 pub async fn cosignatures_of(hub: &Peer, batch: u64) -> Result<Vec<Cosignature>, CallError> {
     let call = hub.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
     Cosignature::decode_joined(&call.bytes(MAX_BATCH_COSIGNATURES_BYTES).await?).map_err(malformed)
+}
+
+/// Those of `batches` that a hub keeps without `cosigner`'s cosignature, oldest first. If there are
+/// many runs of them, it gives the newest.
+pub async fn uncosigned(
+    hub: &Peer,
+    Cosigner { auditor, form, slices }: Cosigner,
+    batches: RangeInclusive<u64>,
+) -> Result<Vec<RangeInclusive<u64>>, CallError> {
+    let (from, to) = batches.into_inner();
+    let path = format!("/v1/uncosigned/{form}/{auditor}?slices={slices}&from={from}&to={to}");
+    let bytes = hub.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
+    let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes));
+    Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
 }
 
 pub async fn post_report(hub: &Peer, report: &Report) -> Result<(), CallError> {

@@ -65,7 +65,7 @@ impl Default for ArchiveSettings {
 pub struct BoardSettings {
     /// For how many batches each auditor's cosignatures are kept.
     pub keep_batches: usize,
-    /// The least time between two syncs.
+    /// The least time between two syncs that nobody waits for.
     pub sync_ms: u64,
 }
 

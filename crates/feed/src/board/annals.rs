@@ -1,13 +1,14 @@
 //! A hub's cosignatures that have left the window, kept for as long as their batches' deltas. So a
 //! batch that can still be rebuilt and pinned can also still have a receipt.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeInclusive;
 
 use rootbook_host::Disk;
 use rootbook_protocol::Cosignature;
 
 use super::file;
+use super::window::PER_AUDITOR_AND_BATCH;
 
 const SUFFIX: &str = ".cosignatures";
 /// 300 KB with 30 auditors. A file is read whole, to look one batch up and to add to it.
@@ -25,33 +26,45 @@ fn last_batch_of(name: &str) -> Option<u64> {
     first_batch_of(name)?.checked_add(BATCHES_PER_FILE - 1)
 }
 
-/// Durably adds those of `archived` batches, and forgets older batches. An auditor can sign any
-/// batch number, so those that the archive has not reached get no file.
+/// Durably adds them, and forgets the batches before `oldest`.
 pub(super) fn add(
     disk: &dyn Disk,
-    mut cosignatures: Vec<Cosignature>,
-    archived: RangeInclusive<u64>,
+    cosignatures: &mut [Cosignature],
+    oldest: u64,
 ) -> io::Result<()> {
-    cosignatures.retain(|one| archived.contains(&one.batch));
     cosignatures.sort_by_key(|one| one.batch);
     let file_of = |one: &Cosignature| one.batch / BATCHES_PER_FILE;
+    let mut has_new_file = false;
     for new in cosignatures.chunk_by(|one, next| file_of(one) == file_of(next)) {
         let name = name(new[0].batch);
         let records = file::read(disk, &name)?;
-        if records.is_empty() {
-            forget_before(disk, *archived.start())?;
-            file::replace(disk, &name, new)?;
-        } else if records.contains(&None) {
-            let sound = records.into_iter().flatten().chain(new.iter().copied());
-            file::replace(disk, &name, &Vec::from_iter(sound))?;
-        } else {
+        if records.is_empty() && !std::mem::replace(&mut has_new_file, true) {
+            forget_before(disk, oldest)?;
+        }
+        let all = distinct(records.iter().flatten().chain(new));
+        // A record that is there already may be from a write whose sync failed.
+        if !records.is_empty() && all.len() == records.len() + new.len() {
             file::append(disk, &name, records.len(), new)?;
+        } else {
+            file::replace(disk, &name, &all)?;
         }
     }
     Ok(())
 }
 
-/// After a crash or a failed write, some may be there twice.
+/// Each once, and no more of an auditor's for a batch than the window takes.
+fn distinct<'a>(cosignatures: impl Iterator<Item = &'a Cosignature>) -> Vec<Cosignature> {
+    let mut kept = BTreeMap::<_, Vec<_>>::new();
+    let is_new = |one: &&Cosignature| {
+        let claims = kept.entry((one.batch, one.auditor)).or_default();
+        let claim = (one.header, one.form, one.slices);
+        let is_new = claims.len() < PER_AUDITOR_AND_BATCH && !claims.contains(&claim);
+        claims.extend(is_new.then_some(claim));
+        is_new
+    };
+    cosignatures.filter(is_new).copied().collect()
+}
+
 pub(super) fn of_batch(disk: &dyn Disk, batch: u64) -> io::Result<Vec<Cosignature>> {
     let sound = file::read(disk, &name(batch))?.into_iter().flatten();
     Ok(sound.filter(|one| one.batch == batch).collect())

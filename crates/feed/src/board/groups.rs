@@ -55,11 +55,7 @@ impl Board {
 
     /// Taken before any file is read, since a cosignature leaves memory only once it is on disk.
     fn in_memory(&self) -> BTreeMap<u64, Group> {
-        let all = {
-            let window = self.0.window.lock();
-            let unfiled = window.unfiled.iter().flatten();
-            Vec::from_iter(window.since(0).map(|(_, one)| one).chain(unfiled).copied())
-        };
+        let all = Vec::from_iter(self.0.window.lock().since(0).map(|(_, one)| *one));
         let mut groups = BTreeMap::<_, Group>::new();
         for one in all {
             let first = one.batch - one.batch % GROUP_BATCHES;

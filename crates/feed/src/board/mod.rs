@@ -1,13 +1,16 @@
 //! The board: recent cosignatures, each checked, kept across restarts. A hub keeps older ones too.
 
 mod annals;
+mod coverage;
 mod file;
 mod groups;
 mod window;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,12 +20,13 @@ use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header, Trust};
 use rootbook_wire::{CallError, Peer, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use coverage::Cosigner;
 pub(crate) use file::check;
 pub(crate) use groups::GROUP_BATCHES;
 use window::Window;
+use writer::Written;
 
 use crate::frames::{Frames, malformed};
 use crate::hub::MAX_COSIGNATURES;
@@ -57,6 +61,7 @@ struct Shared {
     sums: Arc<tokio::sync::Mutex<groups::Sums>>,
     /// The window's end.
     added: watch::Sender<u64>,
+    written: watch::Sender<Written>,
 }
 
 impl Board {
@@ -86,11 +91,9 @@ impl Board {
             file::read(&*disk, file::WINDOW).map(|records| (disk, records))
         };
         let (disk, records) = host.workers.run(Lane::Disk, read).await?;
-        let mut window = Window::new(settings.keep_batches);
+        let mut window = Window::new(settings.keep_batches, archive.is_some());
         let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
         records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
-        // Only now, since those that were pushed out just above had been filed before the restart.
-        window.unfiled = archive.is_some().then(Vec::new);
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
         let workers = host.workers.clone();
         let checks = Turns::new(workers.clone(), Lane::Compute, CHECKS_AT_ONCE);
@@ -106,10 +109,12 @@ impl Board {
             window,
             sums: Arc::default(),
             added,
+            written: watch::Sender::default(),
         })))
     }
 
-    /// Keeps those that an enrolled auditor signed. One that is here already costs no check.
+    /// Keeps those that an enrolled auditor signed. One that is here already costs no check. A hub
+    /// keeps them for any batch that it has, and [`Self::stored`] waits for its disk.
     pub async fn add(&self, mut cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
         let trust = self.0.trust.borrow().clone();
         let offered = cosignatures.len();
@@ -122,6 +127,7 @@ impl Board {
         }
         // In short jobs, so that a long list never holds a thread that a root is waiting for.
         for some in cosignatures.chunks(16).map(<[_]>::to_vec) {
+            self.wait_for_room().await;
             let check = move || some.into_iter().partition(Cosignature::is_signed);
             let (signed, forged): (Vec<_>, Vec<_>) = self.0.checks.run(check).await;
             if !forged.is_empty() {
@@ -148,12 +154,24 @@ impl Board {
         // Memory first, since a cosignature leaves it only once it is on disk.
         let mut found: Vec<_> = {
             let window = self.0.window.lock();
-            let unfiled = window.unfiled.iter().flatten().filter(|one| one.batch == batch);
+            let unfiled = window.unfiled().map(|(_, one)| one).filter(|one| one.batch == batch);
             window.of_batch(batch).chain(unfiled).copied().collect()
         };
         let disk = self.0.disk.clone();
         found.extend(self.0.look_ups.run(move || annals::of_batch(&*disk, batch)).await?);
         Ok(found)
+    }
+
+    /// Those of `batches` that this hub keeps, and knows that it lacks `cosigner`'s word on.
+    pub(crate) fn uncosigned(
+        &self,
+        cosigner: Cosigner,
+        batches: RangeInclusive<u64>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let kept = self.0.archive.as_ref().and_then(|it| Some((it.oldest()?, it.head()?.batch())));
+        let Some((oldest, newest)) = kept else { return Vec::new() };
+        let (from, to) = batches.into_inner();
+        self.0.window.lock().gaps(cosigner, from.max(oldest)..=to.min(newest))
     }
 
     /// Waits, with no time-out of its own, until [`Self::cosignatures`] are `enough`.
@@ -197,63 +215,6 @@ impl Board {
                 return some;
             }
         }
-    }
-
-    /// Writes behind until `shutdown`. Cosignatures can be had again from their auditors, so a
-    /// failing disk is logged and tried again, and does not stop the node.
-    pub async fn run(&self, shutdown: CancellationToken) {
-        let mut written = Written { cursor: 0, records: None };
-        let mut is_failing = false;
-        loop {
-            shutdown.run_until_cancelled(self.grown_past(written.cursor)).await;
-            let is_last = shutdown.is_cancelled();
-            match self.write(&mut written).await {
-                Err(error) if !is_failing => {
-                    tracing::error!(%error, "cannot write cosignatures; will keep trying");
-                    is_failing = true;
-                }
-                outcome => is_failing = outcome.is_err(),
-            }
-            if is_last {
-                return;
-            }
-            let pause = Duration::from_millis(self.0.settings.sync_ms);
-            shutdown.run_until_cancelled(sleep(pause)).await;
-        }
-    }
-
-    async fn write(&self, written: &mut Written) -> io::Result<()> {
-        let (records, cosignatures, end, unfiled) = {
-            let window = self.0.window.lock();
-            // Taken, so that after a failure the file is replaced, and nothing in it is relied on.
-            let records = written.records.take().filter(|&records| records <= 4 * window.len());
-            let cursor = if records.is_some() { written.cursor } else { 0 };
-            let cosignatures: Vec<_> = window.since(cursor).map(|(_, one)| *one).collect();
-            (records, cosignatures, window.end(), window.unfiled.clone().unwrap_or_default())
-        };
-        // First, so that after a crash each is in the annals or in the window's file.
-        self.file_away(unfiled).await?;
-        let (disk, count) = (self.0.disk.clone(), cosignatures.len());
-        let write = move || match records {
-            Some(records) => file::append(&*disk, file::WINDOW, records, &cosignatures),
-            None => file::replace(&*disk, file::WINDOW, &cosignatures),
-        };
-        self.0.workers.run(Lane::Disk, write).await?;
-        *written = Written { cursor: end, records: Some(records.unwrap_or(0) + count) };
-        Ok(())
-    }
-
-    async fn file_away(&self, unfiled: Vec<Cosignature>) -> io::Result<()> {
-        let Some(archive) = self.0.archive.as_ref().filter(|_| !unfiled.is_empty()) else {
-            return Ok(());
-        };
-        let (disk, count) = (self.0.disk.clone(), unfiled.len());
-        if let (Some(oldest), Some(head)) = (archive.oldest(), archive.head()) {
-            let add = move || annals::add(&*disk, unfiled, oldest..=head.batch());
-            self.0.workers.run(Lane::Disk, add).await?;
-        }
-        self.0.window.lock().unfiled.get_or_insert_default().drain(..count);
-        Ok(())
     }
 
     /// Copies from every hub in the roster, those that join later too. `from` gives the oldest
@@ -312,11 +273,4 @@ impl Board {
             }
         }
     }
-}
-
-struct Written {
-    /// The window's end when it was last written.
-    cursor: u64,
-    /// How many records the file has, if it is known to be sound.
-    records: Option<usize>,
 }

@@ -1,28 +1,34 @@
 //! The cosignatures in memory, bounded for each auditor so that none can push out another's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use rootbook_protocol::{Cosignature, PublicKey};
 
-/// One for each key range of an auditor that is split over machines.
-const PER_AUDITOR_AND_BATCH: usize = 64;
-/// 10 MB. Past it, while the disk fails, those that leave the window are lost to this hub.
-const MOST_UNFILED: usize = 1 << 16;
+use super::coverage::{Cosigner, Coverage};
 
+/// One for each key range of an auditor that is split over machines.
+pub(super) const PER_AUDITOR_AND_BATCH: usize = 64;
+
+#[derive(Default)]
 pub(super) struct Window {
-    /// Those that have left, and are not yet in the annals. `None` on a node that keeps no annals.
-    pub(super) unfiled: Option<Vec<Cosignature>>,
     keep_batches: usize,
+    has_annals: bool,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
     arrived: BTreeMap<u64, Cosignature>,
     arrivals: u64,
+    /// The arrivals of each auditor's newest batches.
     by_auditor: BTreeMap<PublicKey, BTreeMap<u64, Vec<u64>>>,
+    /// The other arrivals, which stay until the annals have them.
+    unfiled: BTreeSet<u64>,
+    pub(super) filed: Coverage,
+    /// From which batch on `filed` tells of what earlier runs left in the annals.
+    pub(super) surveyed_from: Option<u64>,
 }
 
 impl Window {
-    pub(super) fn new(keep_batches: usize) -> Self {
-        let (arrived, by_auditor) = Default::default();
-        Self { unfiled: None, keep_batches, arrived, arrivals: 0, by_auditor }
+    pub(super) fn new(keep_batches: usize, has_annals: bool) -> Self {
+        Self { keep_batches, has_annals, ..Self::default() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -38,7 +44,9 @@ impl Window {
     pub(super) fn wants(&self, new: &Cosignature) -> bool {
         let Some(batches) = self.by_auditor.get(&new.auditor) else { return true };
         let Some(kept) = batches.get(&new.batch) else {
-            return batches.len() < self.keep_batches || batches.keys().next() < Some(&new.batch);
+            return batches.len() < self.keep_batches
+                || batches.keys().next() < Some(&new.batch)
+                || (self.has_annals && !self.filed.has(new));
         };
         let claim = |one: &Cosignature| (one.header, one.form, one.slices);
         kept.len() < PER_AUDITOR_AND_BATCH
@@ -55,12 +63,35 @@ impl Window {
         self.arrivals += 1;
         if batches.len() > self.keep_batches {
             for arrival in batches.pop_first().into_iter().flat_map(|(_, oldest)| oldest) {
-                let left = self.arrived.remove(&arrival);
-                if let Some(unfiled) = self.unfiled.as_mut().filter(|it| it.len() < MOST_UNFILED) {
-                    unfiled.extend(left);
+                if self.has_annals {
+                    self.unfiled.insert(arrival);
+                } else {
+                    self.arrived.remove(&arrival);
                 }
             }
         }
+    }
+
+    /// Each with its number of arrival.
+    pub(super) fn unfiled(&self) -> impl ExactSizeIterator<Item = (u64, &Cosignature)> {
+        self.unfiled.iter().map(|arrival| (*arrival, &self.arrived[arrival]))
+    }
+
+    pub(super) fn forget(&mut self, arrival: u64) {
+        assert!(self.unfiled.remove(&arrival), "only those that have left the window may go");
+        self.arrived.remove(&arrival);
+    }
+
+    /// Those of `batches` of which `cosigner`'s is known to be neither here nor in the annals.
+    pub(super) fn gaps(
+        &self,
+        cosigner: Cosigner,
+        batches: RangeInclusive<u64>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let Some(surveyed_from) = self.surveyed_from else { return Vec::new() };
+        let here = self.arrived.values().filter(|one| Cosigner::of(one) == cosigner);
+        let known = surveyed_from.max(*batches.start())..=*batches.end();
+        self.filed.gaps(cosigner, known, here.map(|one| one.batch))
     }
 
     pub(super) fn of_batch(&self, batch: u64) -> impl Iterator<Item = &Cosignature> {

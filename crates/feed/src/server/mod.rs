@@ -20,10 +20,11 @@ use rootbook_host::Host;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
 use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::Wanted;
-use crate::hub::{MAX_COSIGNATURES, Report, joined};
+use crate::hub::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
 use crate::{Archive, Board, FeedClient, MAX_HEADERS, ServerSettings};
 use desk::Desk;
 use shelf::Shelf;
@@ -33,6 +34,8 @@ use stopwatch::Stopwatch;
 pub const SEEN: &str = "rootbook-seen";
 
 const MAX_REPORT_BYTES: usize = 16 << 10;
+/// An auditor's next cosignature waits for its last post, so a hung disk must not hold one long.
+const STORING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
 const OPEN_READERS: &[Role] =
@@ -185,8 +188,20 @@ impl FeedServer {
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
                 let cosignatures =
                     Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
-                board.add(cosignatures).await.map_err(Refusal::bad_request)?;
-                Ok(reply::empty())
+                let verdict = board.add(cosignatures).await;
+                let stored = timeout(STORING_TIMEOUT, board.stored()).await;
+                stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;
+                verdict.map(|()| reply::empty()).map_err(Refusal::bad_request)
+            }
+            (Method::GET, ["v1", "uncosigned", text, key]) => {
+                let (form, auditor) = (parse(text, "the form")?, parse(key, "the key")?);
+                let slices = query(&uri, "slices")?;
+                let slices = slices.ok_or_else(|| Refusal::bad_request("slices is missing"))?;
+                let batches = from()?..=query(&uri, "to")?.unwrap_or(u64::MAX);
+                let gaps = board.uncosigned(Cosigner { auditor, form, slices }, batches);
+                let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();
+                let ends = newest.flat_map(|gap| [*gap.start(), *gap.end()]);
+                Ok(reply::bytes(Vec::from_iter(ends.flat_map(u64::to_be_bytes))))
             }
             (Method::GET, ["v1", "recent"]) => {
                 caller.require(&[Role::Exchange])?;

@@ -1,0 +1,123 @@
+//! Which batches the annals hold each auditor's cosignature of, as runs of batches in a row.
+//!
+//! It may leave out what is there, which only costs a second post, and never lists what is not.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use rootbook_protocol::{Cosignature, Form, PublicKey, SliceRange};
+
+/// An auditor has one for each key range and each time that it joined.
+const RUNS_PER_AUDITOR: usize = 4096;
+
+/// Who vouches, and for what part of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cosigner {
+    pub auditor: PublicKey,
+    pub form: Form,
+    pub slices: SliceRange,
+}
+
+impl Cosigner {
+    pub fn of(cosignature: &Cosignature) -> Self {
+        let &Cosignature { auditor, form, slices, .. } = cosignature;
+        Self { auditor, form, slices }
+    }
+}
+
+/// Each run's last batch, by its first.
+type Runs = BTreeMap<(Form, SliceRange, u64), u64>;
+
+#[derive(Default)]
+pub(super) struct Coverage(BTreeMap<PublicKey, Runs>);
+
+impl Coverage {
+    pub(super) fn has(&self, one: &Cosignature) -> bool {
+        self.runs(Cosigner::of(one), one.batch).next_back().is_some_and(|run| run.1 >= one.batch)
+    }
+
+    pub(super) fn insert(&mut self, one: &Cosignature) {
+        let before = self.runs(Cosigner::of(one), one.batch).next_back();
+        let first = match before {
+            Some((_, last)) if last >= one.batch => return,
+            Some((first, last)) if last + 1 == one.batch => first,
+            _ => one.batch,
+        };
+        let runs = self.0.entry(one.auditor).or_default();
+        let key = |first| (one.form, one.slices, first);
+        let after = one.batch.checked_add(1).and_then(|next| runs.remove(&key(next)));
+        if first < one.batch || runs.len() < RUNS_PER_AUDITOR {
+            runs.insert(key(first), after.unwrap_or(one.batch));
+        }
+    }
+
+    pub(super) fn forget_before(&mut self, batch: u64) {
+        for runs in self.0.values_mut() {
+            let kept = runs.iter().filter(|(_, last)| **last >= batch);
+            let cut = kept
+                .map(|(&(form, slices, first), &last)| ((form, slices, first.max(batch)), last));
+            *runs = cut.collect();
+        }
+    }
+
+    /// Those of `batches` that are neither in a run nor among `others`, oldest first.
+    pub(super) fn gaps(
+        &self,
+        cosigner: Cosigner,
+        batches: RangeInclusive<u64>,
+        others: impl Iterator<Item = u64>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let (mut next, end) = batches.into_inner();
+        let others = others.filter(|&batch| batch <= end).map(|batch| (batch, batch));
+        let mut held = Vec::from_iter(self.runs(cosigner, end).chain(others));
+        held.sort_unstable();
+        let mut gaps = Vec::new();
+        for (first, last) in held {
+            gaps.extend((next < first).then(|| next..=first - 1));
+            next = next.max(last.saturating_add(1));
+        }
+        gaps.extend((next <= end).then_some(next..=end));
+        gaps
+    }
+
+    /// The first and last batch of each run that starts at or before `batch`.
+    fn runs(&self, cosigner: Cosigner, batch: u64) -> impl DoubleEndedIterator<Item = (u64, u64)> {
+        let key = |first| (cosigner.form, cosigner.slices, first);
+        let runs = self.0.get(&cosigner.auditor).map(|runs| runs.range(key(0)..=key(batch)));
+        runs.into_iter().flatten().map(|(&(.., first), &last)| (first, last))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_protocol::{HeaderHash, Signature};
+
+    use super::*;
+
+    #[test]
+    fn the_gaps_are_exactly_the_batches_that_were_not_added() {
+        let of_batch = |batch| Cosignature {
+            batch,
+            header: HeaderHash([0; 32]),
+            form: Form::Blind,
+            slices: SliceRange::new(0, 3).unwrap(),
+            since: 0,
+            auditor: PublicKey([1; 32]),
+            signature: Signature::ZERO,
+        };
+        for (added, forgotten) in (0..1 << 9).flat_map(|added| (0..4).map(move |to| (added, to))) {
+            let is_added = |batch: &u64| added >> batch & 1 == 1;
+            let mut coverage = Coverage::default();
+            for batch in [4, 0, 8, 2, 3, 7, 1, 6, 5, 4].into_iter().filter(is_added) {
+                coverage.insert(&of_batch(batch));
+                coverage.insert(&Cosignature { form: Form::Open, ..of_batch(8 - batch) });
+            }
+            coverage.forget_before(forgotten);
+            let is_kept = |batch: &u64| is_added(batch) && *batch >= forgotten;
+            assert!((0..10).all(|batch| coverage.has(&of_batch(batch)) == is_kept(&batch)));
+            let gaps = coverage.gaps(Cosigner::of(&of_batch(0)), 1..=7, [5, 9].into_iter());
+            let lacking = (1..=7).filter(|batch| !is_kept(batch) && *batch != 5);
+            assert!(gaps.into_iter().flatten().eq(lacking), "{added:b} from {forgotten}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The one task that changes the board's files.
+//!
+//! The window's file is a write-ahead log of all that is in memory. What has left the window stays
+//! in both until the annals have it, so a cosignature that was once on disk is there after any crash.
+
+use std::io;
+use std::time::Duration;
+
+use rootbook_host::{Lane, reached};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{Board, annals, file};
+
+/// A hub's auditors wait for its syncs. This lets one batch's cosignatures share a few.
+const HUB_PAUSE: Duration = Duration::from_millis(25);
+/// Past this, those that have left are filed at once, and adding waits for that.
+const FILED_AT_ONCE: usize = 4096;
+/// 10 MB. Past it, while the disk fails, a hub forgets them, and their auditors send them again.
+const MOST_UNFILED: usize = 1 << 16;
+/// An auditor can sign any batch number, but a hub can also be hours behind its auditors.
+const MOST_BATCHES_AHEAD: u64 = 1 << 16;
+/// Between two files, as the annals are read after a start.
+const SURVEY_PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Default)]
+pub(super) struct Written {
+    /// The window's end when it was last written.
+    cursor: u64,
+    /// How many records the file has, if it is known to be sound.
+    records: Option<usize>,
+    /// Why the last attempt failed.
+    failure: Option<String>,
+}
+
+impl Board {
+    /// On a hub, waits until all that was added before this call would outlast a power cut.
+    pub async fn stored(&self) -> io::Result<()> {
+        if self.0.archive.is_none() {
+            return Ok(());
+        }
+        let end = self.0.window.lock().end();
+        let written = self.until_written(|written| written.cursor >= end).await;
+        written.failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
+    }
+
+    /// Keeps a backlog from arriving faster than it is filed.
+    pub(super) async fn wait_for_room(&self) {
+        self.until_written(|_| self.0.window.lock().unfiled().len() <= FILED_AT_ONCE).await;
+    }
+
+    async fn until_written(&self, is_done: impl Fn(&Written) -> bool) -> Written {
+        let mut changes = self.0.written.subscribe();
+        loop {
+            let written = changes.borrow_and_update().clone();
+            if written.failure.is_some() || is_done(&written) {
+                return written;
+            }
+            changes.changed().await.expect("the board holds the sender");
+        }
+    }
+
+    /// Writes until `shutdown`. Cosignatures can be had again from their auditors, so a failing disk
+    /// is logged and tried again, and does not stop the node.
+    pub async fn run(&self, shutdown: CancellationToken) {
+        tokio::join!(biased; self.write_until(&shutdown), shutdown.run_until_cancelled(self.survey()));
+    }
+
+    async fn write_until(&self, shutdown: &CancellationToken) {
+        let period = Duration::from_millis(self.0.settings.sync_ms);
+        let (mut written, mut filing_at) = (Written::default(), Instant::now());
+        loop {
+            let is_last = shutdown.is_cancelled();
+            let mut outcome = self.write_window(&mut written).await;
+            // Filing reads a whole file, so it waits for more than one batch's worth.
+            if Instant::now() >= filing_at || self.0.window.lock().unfiled().len() > FILED_AT_ONCE {
+                outcome = outcome.and(self.file_away().await);
+                filing_at = Instant::now() + period;
+            }
+            if let Err(error) = &outcome {
+                if written.failure.is_none() {
+                    tracing::error!(%error, "cannot write cosignatures; will keep trying");
+                }
+                let mut window = self.0.window.lock();
+                let excess = window.unfiled().skip(MOST_UNFILED).map(|(arrival, _)| arrival);
+                Vec::from_iter(excess).into_iter().for_each(|arrival| window.forget(arrival));
+            }
+            written.failure = outcome.err().map(|error| error.to_string());
+            self.0.written.send_replace(written.clone());
+            if is_last {
+                return;
+            }
+            let is_awaited = self.0.archive.is_some() && written.failure.is_none();
+            let pause = async {
+                sleep(if is_awaited { HUB_PAUSE.min(period) } else { period }).await;
+                if written.failure.is_none() && self.0.window.lock().unfiled().len() == 0 {
+                    self.grown_past(written.cursor).await;
+                }
+            };
+            shutdown.run_until_cancelled(pause).await;
+        }
+    }
+
+    async fn write_window(&self, written: &mut Written) -> io::Result<()> {
+        let (records, cosignatures, end) = {
+            let window = self.0.window.lock();
+            if window.end() == written.cursor {
+                return Ok(());
+            }
+            // Taken, so that after a failure the file is replaced, and nothing in it is relied on.
+            let records = written.records.take().filter(|&records| records <= 4 * window.len());
+            let cursor = if records.is_some() { written.cursor } else { 0 };
+            (records, Vec::from_iter(window.since(cursor).map(|(_, one)| *one)), window.end())
+        };
+        let (disk, count) = (self.0.disk.clone(), cosignatures.len());
+        let write = move || match records {
+            Some(records) => file::append(&*disk, file::WINDOW, records, &cosignatures),
+            None => file::replace(&*disk, file::WINDOW, &cosignatures),
+        };
+        self.0.workers.run(Lane::Disk, write).await?;
+        (written.cursor, written.records) = (end, Some(records.unwrap_or(0) + count));
+        Ok(())
+    }
+
+    async fn file_away(&self) -> io::Result<()> {
+        let Some(archive) = &self.0.archive else { return Ok(()) };
+        let (arrivals, mut unfiled): (Vec<_>, Vec<_>) =
+            self.0.window.lock().unfiled().map(|(arrival, one)| (arrival, *one)).unzip();
+        if let (Some(oldest), Some(head)) = (archive.oldest(), archive.head()) {
+            let kept = oldest..=head.batch().saturating_add(MOST_BATCHES_AHEAD);
+            unfiled.retain(|one| kept.contains(&one.batch));
+            // Before their files go, so that it never lists what is not there.
+            self.0.window.lock().filed.forget_before(oldest);
+            let disk = self.0.disk.clone();
+            let add = move || annals::add(&*disk, &mut unfiled, oldest).map(|()| unfiled);
+            let filed = self.0.workers.run(Lane::Disk, add).await?;
+            let mut window = self.0.window.lock();
+            filed.iter().for_each(|one| window.filed.insert(one));
+        }
+        let mut window = self.0.window.lock();
+        arrivals.into_iter().for_each(|arrival| window.forget(arrival));
+        Ok(())
+    }
+
+    /// Learns what the annals hold, newest first.
+    async fn survey(&self) {
+        if self.0.archive.is_none() {
+            return;
+        }
+        let names = loop {
+            let disk = self.0.disk.clone();
+            match self.0.workers.run(Lane::Background, move || annals::names(&*disk)).await {
+                Ok(names) => break names,
+                Err(_) => sleep(Duration::from_millis(self.0.settings.sync_ms.max(1))).await,
+            }
+        };
+        for name in names.into_iter().rev() {
+            let (disk, first) = (self.0.disk.clone(), annals::first_batch_of(&name));
+            let read =
+                self.0.workers.run(Lane::Background, move || file::read(&*disk, &name)).await;
+            {
+                let mut window = self.0.window.lock();
+                match read {
+                    Ok(records) => {
+                        records.iter().flatten().for_each(|one| window.filed.insert(one))
+                    }
+                    // Nobody can be given these, so their auditors are asked for them again.
+                    Err(error) => {
+                        reached!("board: a file of the annals cannot be read");
+                        tracing::warn!(%error, first, "cannot read a file of cosignatures");
+                    }
+                }
+                window.surveyed_from = first;
+            }
+            sleep(SURVEY_PAUSE).await;
+        }
+        self.0.window.lock().surveyed_from = Some(0);
+    }
+}

@@ -1,0 +1,123 @@
+//! What a relay owes an auditor: to keep what it took, and to say what it lacks.
+
+use std::ops::RangeInclusive;
+
+use rootbook_feed::hub::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
+use rootbook_host::MemoryDisk;
+use rootbook_protocol::{Cosignature, Form};
+use rootbook_wire::{CallError, StatusCode};
+
+use crate::support::*;
+
+/// A relay that has followed batches 0 to 200, and holds four of an auditor's in memory.
+struct Site {
+    cluster: Cluster,
+    chain: Chain,
+    disk: MemoryDisk,
+    relay: Relay,
+    _ledger: Hub,
+}
+
+impl Site {
+    async fn new(batches: u64) -> Self {
+        let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
+        cluster.settings.board.keep_batches = 4;
+        let (ledger, relay) =
+            (cluster.hub("ledger-1", &chain, 0..=0).await, cluster.relay("relay-1", &disk));
+        pass_seconds(3).await;
+        ledger.kept.add(&chain, 1..=batches).await;
+        pass_seconds(3).await;
+        Self { cluster, chain, disk, relay, _ledger: ledger }
+    }
+
+    fn cosign(&self, batch: u64) -> Cosignature {
+        let header = self.chain.signed(batch).header;
+        Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(1))
+    }
+
+    async fn post(&self, batches: RangeInclusive<u64>) -> Result<(), CallError> {
+        let signed = Vec::from_iter(batches.map(|batch| self.cosign(batch)));
+        post_cosignatures(&self.cluster.peer("auditor-1", "relay-1"), &signed).await
+    }
+
+    async fn restart_after_a_power_cut(&mut self) {
+        self.disk = self.disk.power_cut(0);
+        self.relay.task.abort();
+        pass_seconds(1).await;
+        self.relay = self.cluster.relay("relay-1", &self.disk);
+        pass_seconds(3).await;
+    }
+
+    async fn assert_keeps(&self, batches: RangeInclusive<u64>) {
+        let relay = self.cluster.peer("prover-1", "relay-1");
+        for batch in batches {
+            assert_eq!(cosignatures_of(&relay, batch).await.unwrap(), [self.cosign(batch)]);
+        }
+    }
+
+    async fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+        let relay = self.cluster.peer("auditor-1", "relay-1");
+        uncosigned(&relay, Cosigner::of(&self.cosign(0)), 0..=u64::MAX).await.unwrap()
+    }
+}
+
+/// They were written up to a second after the answer.
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_just_after_the_answer_loses_none() {
+    let mut site = Site::new(200).await;
+    site.post(0..=99).await.unwrap();
+    site.post(100..=200).await.unwrap();
+    site.restart_after_a_power_cut().await;
+    site.assert_keeps(0..=200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_older_than_the_window_are_kept_once_however_often_they_come() {
+    let site = Site::new(200).await;
+    site.post(190..=200).await.unwrap();
+    for _ in 0..3 {
+        site.post(0..=189).await.unwrap();
+    }
+    pass_seconds(3).await;
+    site.assert_keeps(0..=200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn those_that_come_before_their_batches_are_kept() {
+    let site = Site::new(10).await;
+    site.post(0..=200).await.unwrap();
+    pass_seconds(3).await;
+    site.assert_keeps(0..=200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn none_is_acknowledged_while_the_disk_is_full() {
+    let mut site = Site::new(200).await;
+    site.disk.set_capacity(Some(site.disk.used_bytes()));
+    let refused = site.post(0..=200).await.unwrap_err();
+    assert_eq!(refused.status(), Some(StatusCode::SERVICE_UNAVAILABLE));
+    site.assert_keeps(0..=200).await;
+
+    site.disk.set_capacity(None);
+    pass_seconds(3).await;
+    site.post(0..=200).await.unwrap();
+    site.restart_after_a_power_cut().await;
+    site.assert_keeps(0..=200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_says_which_it_lacks_and_counts_a_damaged_one() {
+    let mut site = Site::new(200).await;
+    site.post(5..=70).await.unwrap();
+    site.post(150..=198).await.unwrap();
+    assert_eq!(site.gaps().await, [0..=4, 71..=149, 199..=200]);
+
+    pass_seconds(3).await;
+    site.post(199..=200).await.unwrap();
+    site.disk.flip_bit("board/000000000064.cosignatures", 9);
+    site.restart_after_a_power_cut().await;
+    assert_eq!(site.gaps().await, [0..=4, 64..=64, 71..=149]);
+
+    site.post(0..=200).await.unwrap();
+    assert_eq!(site.gaps().await, []);
+}
