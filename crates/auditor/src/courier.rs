@@ -9,29 +9,30 @@ use std::time::Duration;
 
 use rootbook_feed::FeedClient;
 use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
-use rootbook_protocol::{Cosignature, PROVABLE_ROOTS};
-use rootbook_replica::{Phase, Progress};
+use rootbook_host::Host;
+use rootbook_protocol::{Cosignature, SigningKey};
+use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Settings;
+use crate::backlog::Failure;
 
 /// An auditor that has seen a header further ahead than this calls itself stale.
 const FRESH_WITHIN_BATCHES: u64 = 2;
-/// A backlog of small batches can be replayed at thousands a second, while a distant hub answers
-/// one post. Any of them may be pinned later, so the hub must get them all.
-pub const MOST_UNSENT: usize = 8192;
 
 /// All that the hubs should know.
 #[derive(Clone)]
 pub struct Outbox {
+    pub host: Host,
     pub transport: Transport,
     pub feed: FeedClient,
+    pub key: SigningKey,
     pub progress: watch::Receiver<Progress>,
-    /// The last [`MOST_UNSENT`], oldest first.
-    pub cosignatures: watch::Receiver<VecDeque<Cosignature>>,
+    /// The provable roots, oldest first. Older cosignatures are made again when a hub lacks them.
+    pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
     pub settings: Settings,
 }
 
@@ -45,7 +46,8 @@ impl Outbox {
             for hub in roster.hubs() {
                 couriers.entry(hub.name.clone()).or_insert_with(|| {
                     let hub = self.transport.peer(&hub.name);
-                    let courier = Courier { outbox: self.clone(), hub, is_back: Notify::new() };
+                    let (is_back, has_gap) = Default::default();
+                    let courier = Courier { outbox: self.clone(), hub, is_back, has_gap };
                     AbortOnDropHandle::new(tokio::spawn(courier.run()))
                 });
             }
@@ -55,6 +57,10 @@ impl Outbox {
 
     fn report_period(&self) -> Duration {
         Duration::from_millis(self.settings.report_ms.max(1))
+    }
+
+    fn repost_period(&self) -> Duration {
+        Duration::from_millis(self.settings.repost_ms.max(1))
     }
 
     pub fn status(&self) -> NodeStatus {
@@ -98,26 +104,40 @@ struct Courier {
     hub: Peer,
     /// The hub answers again after a failure, and may have lost what it was sent.
     is_back: Notify,
+    /// The hub may lack cosignatures that are no longer among the recent ones.
+    has_gap: Notify,
 }
 
 impl Courier {
     async fn run(self) {
-        tokio::join!(self.send_cosignatures(), self.send_reports(), self.send_evidence());
+        tokio::join!(
+            self.send_cosignatures(),
+            self.send_older(),
+            self.send_reports(),
+            self.send_evidence()
+        );
     }
 
     async fn send_cosignatures(&self) -> Infallible {
-        let mut cosignatures = self.outbox.cosignatures.clone();
-        let repost_period = Duration::from_millis(self.outbox.settings.repost_ms.max(1));
+        let mut recent = self.outbox.recent.clone();
+        let repost_period = self.outbox.repost_period();
         let mut repost_at = Instant::now() + repost_period;
         // A shared pool may have no connection idle, and a new one costs two round trips.
         let hub = self.hub.dedicated();
         let (mut delivered, mut is_repost) = (None, false);
         loop {
-            let unsent = lacking(&cosignatures.borrow_and_update(), delivered, is_repost);
+            let mut unsent = Vec::from_iter(recent.borrow_and_update().iter().map(|(_, one)| *one));
+            unsent.retain(|one| is_repost || Some(one.batch) > delivered);
             if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
                 delivered = None;
                 sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
                 continue;
+            }
+            if unsent
+                .first()
+                .is_some_and(|one| one.batch > delivered.map_or(one.since, |it| it + 1))
+            {
+                self.has_gap.notify_one();
             }
             delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
             is_repost = tokio::select! {
@@ -128,8 +148,24 @@ impl Courier {
                     true
                 }
                 // The sender goes when the auditor halts, and the hubs still need what it signed.
-                Ok(()) = cosignatures.changed() => false,
+                Ok(()) = recent.changed() => false,
             };
+        }
+    }
+
+    /// Apart from the recent ones, so that a long absence does not delay the newest.
+    async fn send_older(&self) -> Infallible {
+        loop {
+            let _or_it_is_time =
+                timeout(self.outbox.repost_period(), self.has_gap.notified()).await;
+            match self.outbox.fill_gaps(&self.hub).await {
+                Ok(()) => {}
+                // The reports log a lost hub, and one of release 0.3.0 cannot be asked.
+                Err(Failure::Call(error)) => {
+                    tracing::debug!(%error, "older cosignatures must wait")
+                }
+                Err(error) => tracing::warn!(hub = self.hub.name(), %error, "cannot cosign again"),
+            }
         }
     }
 
@@ -172,18 +208,6 @@ impl Courier {
             sleep(self.outbox.report_period()).await;
         }
     }
-}
-
-/// All after `delivered`, and for a repost the provable roots' too. A hub that was out of touch
-/// gets only those, so that a long absence does not delay the newest.
-fn lacking(
-    signed: &VecDeque<Cosignature>,
-    delivered: Option<u64>,
-    is_repost: bool,
-) -> Vec<Cosignature> {
-    let provable = signed.len().saturating_sub(PROVABLE_ROOTS as usize);
-    let new = delivered.map_or(provable, |last| signed.partition_point(|one| one.batch <= last));
-    signed.range(if is_repost { new.min(provable) } else { new }..).copied().collect()
 }
 
 /// A 403 is, since a hub may not have read the roster that admits this auditor yet.

@@ -3,6 +3,7 @@
 //! Replay, repair and the halt are the [`Follower`]'s. This crate signs what it accepts, and keeps
 //! every hub told. An auditor only dials out, and no hub can hold it up.
 
+mod backlog;
 mod courier;
 
 use std::collections::VecDeque;
@@ -12,22 +13,21 @@ use std::future::ready;
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
 use rootbook_protocol::SigningKey;
-use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
+use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord, PROVABLE_ROOTS};
 use rootbook_replica::{Accepted, Follower, Kept, Reader};
 use rootbook_wire::Transport;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use courier::{MOST_UNSENT, Outbox};
+use courier::Outbox;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How often each hub hears where the auditor stands.
     pub report_ms: u64,
-    /// How often each hub is sent all the recent cosignatures again, in case it lost them in a
-    /// restart too quick to notice.
+    /// How often each hub is asked which cosignatures it lacks, and sent the recent ones again.
     pub repost_ms: u64,
     /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
     pub replica: rootbook_replica::Settings,
@@ -76,8 +76,7 @@ pub async fn run(
 /// An auditor of one form, for a caller that wants to look inside while it runs.
 pub struct Auditor<R> {
     follower: Follower<R>,
-    key: SigningKey,
-    cosignatures: watch::Sender<VecDeque<Cosignature>>,
+    recent: watch::Sender<VecDeque<(Accepted, Cosignature)>>,
     outbox: Outbox,
 }
 
@@ -92,16 +91,12 @@ impl<R: Kept> Auditor<R> {
         // With two, folding stops a batch short, and a restart gets its blinders from that delta.
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
-        let follower = Follower::new(host, feed.clone(), settings.replica.clone()).auditing();
-        let (cosignatures, signed) = watch::channel(VecDeque::new());
-        let outbox = Outbox {
-            transport,
-            feed,
-            progress: follower.progress(),
-            cosignatures: signed,
-            settings,
-        };
-        Self { follower, key, cosignatures, outbox }
+        let follower =
+            Follower::new(host.clone(), feed.clone(), settings.replica.clone()).auditing();
+        let (sender, recent) = watch::channel(VecDeque::new());
+        let progress = follower.progress();
+        let outbox = Outbox { host, transport, feed, key, progress, recent, settings };
+        Self { follower, recent: sender, outbox }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -109,13 +104,14 @@ impl<R: Kept> Auditor<R> {
     }
 
     pub async fn run(self, shutdown: CancellationToken) {
-        let Self { follower, key, cosignatures, outbox } = self;
+        let Self { follower, recent, outbox } = self;
+        let key = outbox.key.clone();
         // Ed25519 is deterministic, so after a restart this makes the very same cosignatures.
-        let cosign = move |Accepted { signed, form, slices, since }| {
+        let cosign = move |accepted @ Accepted { signed, form, slices, since }| {
             let cosignature = Cosignature::new(&signed.header, form, slices, since, &key);
-            cosignatures.send_modify(|recent| {
-                recent.push_back(cosignature);
-                recent.drain(..recent.len().saturating_sub(MOST_UNSENT));
+            recent.send_modify(|recent| {
+                recent.push_back((accepted, cosignature));
+                recent.drain(..recent.len().saturating_sub(PROVABLE_ROOTS as usize));
             });
         };
         let watched = outbox.clone();

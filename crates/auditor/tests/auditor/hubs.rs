@@ -35,6 +35,9 @@ async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
 async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     let mut rig = Rig::new(Form::Blind, 2).await;
     rig.settings.repost_ms = 3_600_000;
+    // As hubs of release 0.3.0 do.
+    let no_such_route = Some(("/v1/uncosigned", 404.try_into().unwrap()));
+    rig.world.hubs.iter().for_each(|hub| hub.lock().refusal = no_such_route);
     rig.start();
     rig.world.hubs[1].lock().is_down = true;
     rig.cosigns(rig.world.grow(140)).await;
@@ -78,7 +81,7 @@ async fn a_backlog_that_is_replayed_during_one_slow_post_loses_no_cosignature() 
     let rig = Rig::following(Form::Blind, 1).await;
     rig.world.hub().posting_time = Duration::from_millis(2900);
     rig.cosigns(rig.world.grow(300)).await;
-    assert_eq!(rig.cosigned(), Vec::from_iter(0..=301));
+    until("it has them all", || rig.cosigned() == Vec::from_iter(0..=301)).await;
 }
 
 #[tokio::test(start_paused = true)]

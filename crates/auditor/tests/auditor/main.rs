@@ -1,5 +1,6 @@
 //! A whole auditor, in each form, against mock hubs and a ledger that can be told to lie.
 
+mod backlogs;
 mod comparing;
 mod crashes;
 mod damage;

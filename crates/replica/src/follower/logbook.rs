@@ -7,6 +7,9 @@
 //! A second, longer ring follows, of every 64th header: the *milestones*. Any follower's recent
 //! headers include one, so two followers can compare histories that were taken days apart.
 //!
+//! When replay begins anew, the last entry of the *stretch* that has ended goes to a file of its own,
+//! so that an auditor still knows which older batches it may cosign again.
+//!
 //! ```text
 //! entry = "RBl" 1 ‖ signed header ‖ u8 open ‖ u8 first slice ‖ u8 last slice ‖ u64 since ‖ SHA-256 of all that
 //! ```
@@ -20,6 +23,8 @@ use rootbook_host::{Disk, File};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
 pub const ACCEPTED_FILE: &str = "accepted";
+const STRETCHES_FILE: &str = "stretches";
+const STRETCHES: usize = 64;
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 /// More than the provable roots, whose cosignatures an auditor must be able to make again.
 const ENTRIES: usize = 128;
@@ -45,6 +50,10 @@ pub struct Accepted {
 impl Accepted {
     pub fn batch(&self) -> u64 {
         self.signed.header.batch
+    }
+
+    fn stretch(&self) -> (Form, SliceRange, u64) {
+        (self.form, self.slices, self.since)
     }
 
     fn to_slot(self) -> Vec<u8> {
@@ -95,14 +104,24 @@ pub fn read(file: &[u8]) -> [Vec<Accepted>; 2] {
     })
 }
 
+/// The last batch of each earlier stretch of unbroken replay, oldest first.
+pub fn ended_stretches(data: &dyn Disk) -> io::Result<Vec<Accepted>> {
+    let bytes = data.read(STRETCHES_FILE)?.unwrap_or_default();
+    Ok(bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok()).collect())
+}
+
 /// The slots that are neither unused nor whole.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    let bytes = data.read(ACCEPTED_FILE)?.unwrap_or_default();
+    Ok([check_file(data, ACCEPTED_FILE)?, check_file(data, STRETCHES_FILE)?].concat())
+}
+
+fn check_file(data: &dyn Disk, name: &str) -> io::Result<Vec<Damage>> {
+    let bytes = data.read(name)?.unwrap_or_default();
     let slots = bytes.chunks(SLOT_BYTES).zip((0..).step_by(SLOT_BYTES));
     let used = slots.filter(|(slot, _)| slot.iter().any(|&byte| byte != 0));
     let damage = |(slot, offset)| {
         let problem = Accepted::from_slot(slot).err()?.to_string();
-        Some(Damage { file: ACCEPTED_FILE.into(), offset, problem })
+        Some(Damage { file: name.into(), offset, problem })
     };
     Ok(used.filter_map(damage).collect())
 }
@@ -156,6 +175,11 @@ impl Logbook {
 
     /// Durably adds up to [`MAX_GROUP`] entries. After an error it may be called again.
     pub fn add(&mut self, group: &[Accepted]) -> io::Result<()> {
+        if let (Some(last), Some(next)) = (self.last(), group.first())
+            && last.stretch() != next.stretch()
+        {
+            self.end_stretch(last)?;
+        }
         // A file whose write or sync has failed can never be believed again, so it is replaced.
         match self.file.take() {
             None => self.rewrite(group)?,
@@ -171,6 +195,14 @@ impl Logbook {
         self.entries.extend(group);
         self.entries.drain(..self.entries.len().saturating_sub(ENTRIES));
         Ok(())
+    }
+
+    fn end_stretch(&self, last: Accepted) -> io::Result<()> {
+        let mut ended = ended_stretches(&*self.disk)?;
+        ended.retain(|earlier| earlier.stretch() != last.stretch());
+        ended.push(last);
+        let newest = ended[ended.len().saturating_sub(STRETCHES)..].iter();
+        self.disk.replace(STRETCHES_FILE, &Vec::from_iter(newest.flat_map(|it| it.to_slot())))
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {

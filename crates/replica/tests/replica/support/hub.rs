@@ -91,6 +91,23 @@ impl Hub {
                 let posting_time = self.lock().posting_time;
                 sleep(posting_time).await;
             }
+            ["uncosigned", form, _key] => {
+                let (form, slices) = (form.parse().unwrap(), query(&uri, "slices")?.unwrap());
+                let (from, to) = (query(&uri, "from")?.unwrap(), query(&uri, "to")?.unwrap());
+                let hub = self.lock();
+                let is_lacking = |batch: &u64| {
+                    let held = hub.cosignatures.get(batch);
+                    held.is_none_or(|one| (one.form, one.slices) != (form, slices))
+                };
+                let lacking = (hub.kept_from.max(from)..=to).filter(is_lacking);
+                let newest = Vec::from_iter(lacking.rev().take(1024));
+                let ends = newest
+                    .into_iter()
+                    .rev()
+                    .flat_map(|batch| [batch; 2])
+                    .flat_map(u64::to_be_bytes);
+                return Ok(reply::bytes(Vec::from_iter(ends)));
+            }
             ["reports"] => {
                 let report = read_json(request, 1 << 20).await?;
                 self.lock().reports.push(report);
