@@ -102,6 +102,10 @@ class _Handler(BaseHTTPRequestHandler):
             case ["headers"]:
                 batches = ledger.batches[int(query["from"]) :][: int(query["count"])]
                 self._answer(200, b"".join(batch.header for batch in batches))
+            case ["uncosigned", _, _]:
+                kept = range(int(query["from"]), int(query["to"]) + 1)
+                lacking = [batch for batch in kept if batch not in relay.cosignatures]
+                self._answer(200, b"".join(batch.to_bytes(8) * 2 for batch in lacking))
             case ["pieces", form, number]:
                 self._answer(200, ledger.piece(form, relay.piece_batches[int(number)], int(number)))
             case ["stream", _] if int(query["from"]) < relay.oldest_delta:

@@ -107,6 +107,46 @@ def test_it_fails_over_and_resends_to_a_relay_that_returns(cluster: Cluster) -> 
     assert sorted(first.cosignatures) == [0, 1, 2, 3]
 
 
+def test_a_relay_gets_every_replayed_batch_that_it_lacks_even_after_a_restart(
+    cluster: Cluster,
+) -> None:
+    first, second = cluster.relays
+    second.down.set()
+    cluster.grow(3)
+    with cluster.auditing():
+        cluster.await_cosignature(3)
+    cluster.grow(4)
+    first.piece_batches = second.piece_batches = [6 for _ in SLICES]
+    second.down.clear()
+    with cluster.auditing():
+        eventually(lambda: len(second.cosignatures) >= 6)
+    assert sorted(second.cosignatures) == [0, 1, 2, 3, 6, 7]
+    assert all(second.cosignatures[batch] == first.cosignatures[batch] for batch in range(4))
+
+
+def test_it_does_not_sign_again_a_header_that_it_never_replayed(
+    cluster: Cluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    cluster.grow(3)
+    with cluster.auditing():
+        cluster.await_cosignature(3)
+        forked, liar = ModelLedger(), cluster.relays[1]
+        forked.publish({1: 12345})
+        forked.publish({2: 12345})
+        liar.ledger = forked
+        liar.ledger.batches.append(cluster.ledger.batches[3])
+        del liar.cosignatures[1]
+        eventually(lambda: "it has another batch 2" in caplog.text)
+    assert 1 not in liar.cosignatures
+
+
+def test_a_header_that_release_0_3_0_stored_is_read(tmp_path: Path) -> None:
+    stored = ModelLedger().batches[0].header
+    (tmp_path / "last-header.bin").write_bytes(stored)
+    with closing(Store(tmp_path)) as store:
+        assert (store.last_header(), store.stretches) == (decode(SignedHeader.read, stored), ())
+
+
 def test_damaged_slices_are_fetched_elsewhere(cluster: Cluster) -> None:
     cluster.relays[0].damages_slices = True
     cluster.grow(2)

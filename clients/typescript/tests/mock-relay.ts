@@ -79,6 +79,11 @@ export class MockRelay {
       else this.cosignatures.push(...posted);
       await this.answering;
     }
+    if (call === "uncosigned") {
+      for (let batch = BigInt(from); batch <= BigInt(url.searchParams.get("to") ?? 0); batch++)
+        if (!this.cosignatures.some((one) => one.batch === batch))
+          response.write(concat([uint(8, batch), uint(8, batch)]));
+    }
     if (call === "reports") this.state = (JSON.parse(body.toString()) as { state: string }).state;
     if (call === "evidence") this.evidence = body;
     if (call === "head") response.write(this.batches.at(-1)?.published);

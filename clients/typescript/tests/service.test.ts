@@ -230,8 +230,30 @@ test("delivers every cosignature that it makes during one post", async (t) => {
   start();
   await until(() => cosigned(second, 120n));
   answer();
-  await until(() => cosigned(first, 120n));
-  assert.equal(new Set(first.cosignatures.map(({ batch }) => batch)).size, 121);
+  await until(() => new Set(first.cosignatures.map(({ batch }) => batch)).size === 121);
+});
+
+test("after a restart, signs again what a relay lacks, but nothing that it did not replay", async (t) => {
+  const { ledger, first, second, logged, start, stop } = await setUp(t);
+  for (const amount of [2, 3, 4]) ledger.publish([[1, amount]]);
+  start();
+  await until(() => cosigned(first, 3n) && cosigned(second, 3n));
+  await stop();
+  const before = first.cosignatures;
+
+  for (const amount of [5, 6, 7]) ledger.publish([[1, amount]]);
+  const forked = new ModelLedger(2, 60);
+  for (const amount of [8, 9]) forked.publish([[1, amount]]);
+  forked.batches.push(...ledger.batches.slice(3));
+  second.ledger = forked;
+  for (const relay of [first, second]) Object.assign(relay, { pieces: ledger.pieces(), cosignatures: [] });
+  start();
+  await until(() => cosigned(first, 0n) && logged.some((line) => line.includes("another batch 2")));
+
+  const batches = (relay: MockRelay) => new Set(relay.cosignatures.map(({ batch }) => batch));
+  assert.deepEqual(batches(first), new Set([0n, 1n, 2n, 3n, 6n]));
+  assert.deepEqual(batches(second), new Set([3n, 6n]));
+  for (const old of before) assert.deepEqual(cosigned(first, old.batch), old);
 });
 
 // The saved header once introduced its own signer, whom the trust file no longer led to.

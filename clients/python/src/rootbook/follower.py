@@ -13,6 +13,7 @@ from itertools import cycle
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .auditor import Auditor
+from .backlog import Backlog
 from .cosignatures import cosign
 from .courier import RESENT_COSIGNATURES, Courier
 from .errors import Halted, Refused, StateDamaged, require
@@ -22,7 +23,7 @@ from .joining import join
 from .keyring import Keyring
 from .published import PublishedBatch
 from .slices import form_name
-from .store import Store
+from .store import Store, Stretch
 from .wire import decode
 
 _HEARTBEAT, _PUBLISHED, _ASSETS, _SLICE = range(4)
@@ -68,6 +69,9 @@ class Follower:
         self._report("joining" if evidence is None else "halted")
         for courier in self._couriers:
             courier.start()
+        for address in self._settings.relays:
+            relay = Relay(address, self._settings.tls)
+            Backlog(relay, self._store, self._settings.key, self._stopping).start()
         try:
             if evidence is None:
                 self._audit_until_stopped()
@@ -77,6 +81,7 @@ class Follower:
             self._store.save_evidence(halted.evidence)
             self._stay_halted(halted.fault, halted.evidence)
         finally:
+            self.stop()
             for courier in self._couriers:
                 courier.stop()
 
@@ -167,7 +172,7 @@ class Follower:
         # Until replay meets the durable header, this history could be a fork of the cosigned one.
         if self._is_retracing(auditor):
             return
-        self._store.save_header(header)
+        self._store.save(Stretch(auditor.is_open, auditor.slices, auditor.since, header))
         self._durable = header
         while self._uncosigned:
             cosignature = cosign(

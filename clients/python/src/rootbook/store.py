@@ -2,11 +2,34 @@
 
 import fcntl
 import os
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 from .errors import Refused
 from .headers import SignedHeader
-from .wire import decode
+from .wire import Reader, decode_joined
+
+_STRETCHES_KEPT = 64
+
+
+@dataclass(frozen=True, slots=True)
+class Stretch:
+    """The batches from `since` to `last`, which were replayed without a break."""
+
+    is_open: bool
+    slices: range
+    since: int
+    last: SignedHeader
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        is_open, slices = reader.flag(), range(reader.uint(1), reader.uint(1) + 1)
+        return cls(is_open, slices, reader.uint(8), SignedHeader.read(reader))
+
+    @property
+    def scope(self) -> bytes:
+        return bytes([self.is_open, self.slices[0], self.slices[-1]]) + self.since.to_bytes(8)
 
 
 class Store:
@@ -24,20 +47,32 @@ class Store:
         except BlockingIOError as error:
             self._lock.close()
             raise Refused(f"another auditor is using {folder}") from error
+        self._last_header, self.stretches = self._load()
 
     def close(self) -> None:
         self._lock.close()
 
     def last_header(self) -> SignedHeader | None:
-        if not self._header_path.exists():
-            return None
+        return self._last_header
+
+    def _load(self) -> tuple[SignedHeader | None, tuple[Stretch, ...]]:
         try:
-            return decode(SignedHeader.read, self._header_path.read_bytes())
+            stored = self._header_path.read_bytes()
+            header = SignedHeader.read(Reader(stored))
+            return header, tuple(decode_joined(Stretch.read, stored[len(header.encoded) :]))
+        except FileNotFoundError:
+            return None, ()
         except Refused as error:
+            self.close()
             raise Refused(f"{self._header_path} is damaged: {error}") from error
 
-    def save_header(self, header: SignedHeader) -> None:
-        self._replace_durably(self._header_path, header.encoded)
+    def save(self, newest: Stretch) -> None:
+        """Makes its last header the last accepted one."""
+        earlier = [stretch for stretch in self.stretches if stretch.scope != newest.scope]
+        stretches = (*earlier, newest)[-_STRETCHES_KEPT:]
+        encoded = b"".join(stretch.scope + stretch.last.encoded for stretch in stretches)
+        self._replace_durably(self._header_path, newest.last.encoded + encoded)
+        self._last_header, self.stretches = newest.last, stretches
 
     def repair_limit(self) -> int | None:
         """The batch that a repair under way must not pass without replaying the next."""

@@ -1,4 +1,4 @@
-import { concat, preamble, sized, uint } from "../verifier/bytes.js";
+import { sized } from "../verifier/bytes.js";
 import { demand, unlessRefused } from "../verifier/refusal.js";
 import type { Form } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
@@ -11,6 +11,7 @@ import type { Keyring } from "./keyring.js";
 import type { Piece } from "./piece.js";
 import { isCoherent, rowOf, type Published } from "./published.js";
 import { applyDelta, decodeDelta } from "./replay.js";
+import { cosign, type Stretch } from "./stretch.js";
 
 /** Replay failed but its evidence is unfounded, so the damage is in the auditor's own state. */
 export class OwnDamage extends Error {
@@ -110,14 +111,16 @@ export class Auditor {
     if (b.batch > this.headersKept) this.held.delete(b.batch - BigInt(this.headersKept));
   }
 
+  /** What has been replayed, up to the last accepted header. */
+  get stretch(): Stretch {
+    this.demandRunning();
+    demand(this.header.batch >= this.since, "replay has not yet reached the newest piece");
+    return { form: this.form, since: this.since, last: this.header };
+  }
+
   /** Cosigns the last accepted header, which the caller must first make durable. */
   cosign(identity: Identity): Uint8Array {
-    this.demandRunning();
-    const { batch, hash } = this.header;
-    demand(batch >= this.since, "replay has not yet reached the newest piece");
-    const scope = Uint8Array.of(this.form === "open" ? 1 : 0, 0, this.pieces.length - 1);
-    const message = concat([preamble("C"), uint(8, batch), hash, scope, uint(8, this.since), identity.publicKey]);
-    return concat([message, identity.sign(message)]);
+    return cosign(this.stretch, identity);
   }
 
   private checkAssets(bytes: Uint8Array | null, b: SignedHeader): Assets {

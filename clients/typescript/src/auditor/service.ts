@@ -6,6 +6,7 @@ import { decodeJoined } from "../verifier/reader.js";
 import { demand, Refusal } from "../verifier/refusal.js";
 import type { Form, Trust } from "../verifier/trust.js";
 import { OwnDamage, type Auditor } from "./auditor.js";
+import { fillGaps } from "./backlog.js";
 import { Halt } from "./evidence.js";
 import { readSignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
@@ -19,6 +20,7 @@ const REPORT_MS = 500;
 const RETRY_MS = 500;
 const IDLE_BEATS_A_CHECK = 3;
 const FORK_CHECK_MS = 2_000;
+const GAP_CHECK_MS = 5_000;
 
 export interface AuditorOptions {
   /** Each as `HOST:PORT`. */
@@ -60,7 +62,11 @@ class Service {
     signal.addEventListener("abort", this.stop);
     const earlierHalt = this.store.loadHalt();
     if (earlierHalt) this.enterHalt(earlierHalt);
-    const tasks = this.outboxes.flatMap((outbox) => [this.report(outbox), this.watchForForks(outbox.relay)]);
+    const tasks = this.outboxes.flatMap((outbox) => [
+      this.report(outbox),
+      this.watchForForks(outbox.relay),
+      this.sendOlder(outbox.relay),
+    ]);
     await Promise.all([this.audit(), ...tasks].map((task) => task.catch(this.fail)));
     signal.removeEventListener("abort", this.stop);
     for (const { relay } of this.outboxes) relay.close();
@@ -187,7 +193,7 @@ class Service {
 
   private commit(auditor: Auditor): void {
     if (!this.canCosign(auditor)) return;
-    this.store.saveHeader(auditor.header);
+    this.store.save(auditor.stretch);
     const cosignature = auditor.cosign(this.options.identity);
     for (const outbox of this.outboxes) {
       outbox.add(cosignature);
@@ -209,6 +215,22 @@ class Service {
         else if (!isPassing(error)) throw error;
       }
       await this.pause(FORK_CHECK_MS);
+    }
+  }
+
+  /** Apart from the outbox, so that a long absence does not delay the newest cosignature. */
+  private async sendOlder(relay: Relay): Promise<void> {
+    const { signal } = this.stopping;
+    while (!signal.aborted) {
+      await this.pause(GAP_CHECK_MS);
+      try {
+        for (const stretch of [...this.store.stretches].reverse())
+          await fillGaps(relay, stretch, this.options.identity, signal);
+      } catch (error) {
+        // A relay may be down, and one of release 0.3.0 cannot be asked.
+        if (error instanceof Refusal) this.options.log(`cannot cosign again for ${relay.address}: ${error.message}`);
+        else if (!(error instanceof FeedError)) throw error;
+      }
     }
   }
 

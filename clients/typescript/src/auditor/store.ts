@@ -1,18 +1,12 @@
-import {
-  closeSync,
-  existsSync,
-  fsyncSync,
-  mkdirSync,
-  openSync,
-  readFileSync,
-  renameSync,
-  rmSync,
-  writeFileSync,
-} from "node:fs";
+import { closeSync, fsyncSync, mkdirSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { readSignedHeader, type SignedHeader } from "./header.js";
-import { decode } from "../verifier/reader.js";
+import { concat } from "../verifier/bytes.js";
+import { decodeJoined, Reader } from "../verifier/reader.js";
 import { Halt } from "./evidence.js";
+import { encodeStretch, readStretch, type Stretch } from "./stretch.js";
+
+const STRETCHES_KEPT = 64;
 
 /** Never worth retrying: an auditor that cannot keep its promises on disk must not go on. */
 export class StorageFailure extends Error {
@@ -28,9 +22,21 @@ function sync(path: string): void {
   }
 }
 
+/** Null only if there is no such file: one that cannot be read is not one that was never written. */
+function readIfThere(path: string): Buffer | null {
+  try {
+    return readFileSync(path);
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code === "ENOENT") return null;
+    throw new StorageFailure(`cannot read ${path}: ${String(error)}`);
+  }
+}
+
 /** What an auditor must remember across a crash. The tree is not here: it comes from pieces. */
 export class Store {
-  private saved: SignedHeader | null;
+  /** Oldest first. */
+  stretches: readonly Stretch[] = [];
+  private saved: SignedHeader | null = null;
   private readonly headerPath: string;
   private readonly repairPath: string;
   readonly evidencePath: string;
@@ -41,8 +47,11 @@ export class Store {
     this.headerPath = join(folder, "header.bin");
     this.repairPath = join(folder, "repairing");
     this.evidencePath = join(folder, "evidence.bin");
+    const stored = readIfThere(this.headerPath);
+    if (!stored) return;
     try {
-      this.saved = existsSync(this.headerPath) ? decode(readFileSync(this.headerPath), readSignedHeader) : null;
+      this.saved = readSignedHeader(new Reader(stored));
+      this.stretches = decodeJoined(stored.subarray(this.saved.bytes.length), readStretch);
     } catch (error) {
       throw new StorageFailure(`cannot read ${this.headerPath}: ${String(error)}`);
     }
@@ -54,13 +63,17 @@ export class Store {
 
   /** While true, no piece after the saved header may be used, or a suspect batch would be skipped. */
   get isRepairing(): boolean {
-    return existsSync(this.repairPath);
+    return readIfThere(this.repairPath) !== null;
   }
 
-  saveHeader(header: SignedHeader): void {
-    const hasAdvanced = header.batch !== this.saved?.batch;
-    this.write(this.headerPath, header.bytes);
-    this.saved = header;
+  /** Makes its last header the last accepted one. */
+  save(newest: Stretch): void {
+    const hasAdvanced = newest.last.batch !== this.saved?.batch;
+    const earlier = this.stretches.filter(({ form, since }) => form !== newest.form || since !== newest.since);
+    const stretches = [...earlier, newest].slice(-STRETCHES_KEPT);
+    this.write(this.headerPath, concat([newest.last.bytes, ...stretches.map(encodeStretch)]));
+    this.saved = newest.last;
+    this.stretches = stretches;
     if (hasAdvanced) rmSync(this.repairPath, { force: true });
   }
 
@@ -69,7 +82,8 @@ export class Store {
   }
 
   loadHalt(): Halt | null {
-    return existsSync(this.evidencePath) ? new Halt("halted before a restart", readFileSync(this.evidencePath)) : null;
+    const evidence = readIfThere(this.evidencePath);
+    return evidence && new Halt("halted before a restart", evidence);
   }
 
   saveHalt(halt: Halt): void {

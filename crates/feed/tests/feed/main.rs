@@ -6,5 +6,6 @@ mod archive;
 mod board;
 mod disks;
 mod following;
+mod old_cosignatures;
 mod relaying;
 mod serving;

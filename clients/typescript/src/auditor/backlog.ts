@@ -1,0 +1,50 @@
+import { concat, equal, toHex } from "../verifier/bytes.js";
+import { decodeJoined } from "../verifier/reader.js";
+import { demand } from "../verifier/refusal.js";
+import { readSignedHeader, type SignedHeader } from "./header.js";
+import type { Identity } from "./identity.js";
+import type { Relay } from "./relay.js";
+import { cosign, type Stretch } from "./stretch.js";
+
+const BATCHES_A_CALL = 1024n;
+
+/** Signs again those of a stretch's batches that a relay says it lacks, newest first. */
+export async function fillGaps(relay: Relay, stretch: Stretch, identity: Identity, signal: AbortSignal): Promise<void> {
+  const { form, since, last } = stretch;
+  const query = `slices=0-${2 ** last.sliceBits - 1}&from=${since}&to=${last.batch}`;
+  const answer = await relay.get(`/v1/uncosigned/${form}/${toHex(identity.publicKey)}?${query}`, signal);
+  const gaps = decodeJoined(answer, (reader) => ({ from: reader.bigint(8), to: reader.bigint(8) }));
+  if (!gaps[0]) return;
+  for await (const run of headersBack(relay, last, gaps[0].from > since ? gaps[0].from : since, signal)) {
+    const lacking = run.filter(({ batch }) => gaps.some(({ from, to }) => from <= batch && batch <= to));
+    const signed = lacking.map((header) => cosign({ form, since, last: header }, identity));
+    if (signed.length > 0) await relay.post("/v1/cosignatures", concat(signed), signal);
+  }
+}
+
+/** Runs of headers, newest first. Their hashes show them to be those that were replayed. */
+async function* headersBack(
+  relay: Relay,
+  accepted: SignedHeader,
+  oldest: bigint,
+  signal: AbortSignal,
+): AsyncGenerator<SignedHeader[]> {
+  let later = accepted;
+  yield [later];
+  while (later.batch > oldest) {
+    const run: SignedHeader[] = [];
+    let wanted = later.batch - oldest < BATCHES_A_CALL ? later.batch - oldest : BATCHES_A_CALL;
+    while (wanted > 0n) {
+      const answer = await relay.get(`/v1/headers?from=${later.batch - wanted}&count=${wanted}`, signal);
+      const more = decodeJoined(answer, readSignedHeader);
+      demand(more.length > 0 && more.length <= wanted, "the relay sent the wrong number of headers");
+      run.push(...more);
+      wanted -= BigInt(more.length);
+    }
+    for (const header of [...run].reverse()) {
+      demand(equal(header.hash, later.previous), `the relay has another batch ${later.batch - 1n}`);
+      later = header;
+    }
+    yield run;
+  }
+}
