@@ -8,11 +8,11 @@ use crate::books::{Books, ENTRIES};
 use crate::record::{Proved, Record, Submit};
 
 /// The published chain, with what each batch did.
-struct History<'a> {
+pub struct History<'a> {
     chain: Vec<Header>,
     books: Vec<Books>,
     /// The submit that each batch after genesis applied.
-    applied: Vec<&'a Submit>,
+    pub applied: Vec<&'a Submit>,
 }
 
 pub fn check(record: &Record, genesis: &Books, window: u64) -> Result<()> {
@@ -42,7 +42,7 @@ pub fn check(record: &Record, genesis: &Books, window: u64) -> Result<()> {
 
 impl<'a> History<'a> {
     /// Each batch must be a whole submit that had begun, and that nobody was told had failed.
-    fn replay(record: &'a Record, genesis: &Books) -> Result<Self> {
+    pub fn replay(record: &'a Record, genesis: &Books) -> Result<Self> {
         let first = record.headers[&0].0.header;
         ensure!(first.post_root == genesis.root(), "genesis has another root");
         let mut history =

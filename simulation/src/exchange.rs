@@ -17,7 +17,7 @@ use crate::books::Batch;
 use crate::machine::now;
 use crate::process::Process;
 use crate::record::Submit;
-use crate::world::{CLUSTER, EXCHANGE, STORM, World};
+use crate::world::{CLUSTER, EXCHANGE, World};
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 const PATIENCES: [Duration; 3] = [Duration::from_millis(15), Duration::from_millis(400), FOR_EVER];
@@ -30,7 +30,8 @@ pub fn seen_path() -> PathBuf {
 pub async fn run(world: &World, process: &Process) -> Result<()> {
     let mut random = process.machine.random();
     // A ledger that has lost batches shows it only when it is given another.
-    let goes_on = || now() < STORM || world.record.lock().has_lost_most();
+    let is_wanted = || now() < world.shape.storm || world.record.lock().has_lost_most();
+    let goes_on = || is_wanted() && !process.life.lock().stop.is_cancelled();
     loop {
         let asker = Session::open(world, process, FOR_EVER)?;
         asker.settle().await;

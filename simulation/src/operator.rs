@@ -9,12 +9,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::machine::now;
 use crate::process::Process;
-use crate::world::{STORM, World};
+use crate::world::World;
 
 /// It is started again if it fails, or is killed at a named point. The last checks wait for its end.
 pub async fn run(world: &World, shell: &Process) -> Result<()> {
     let _may_not_finish =
-        timeout(STORM.saturating_sub(now()), change_signing_key(world, shell)).await;
+        timeout(world.shape.storm.saturating_sub(now()), change_signing_key(world, shell)).await;
     world.nodes().iter().for_each(|node| node.start());
     Ok(())
 }
@@ -27,14 +27,14 @@ async fn change_signing_key(world: &World, shell: &Process) -> Result<()> {
     let cluster = shell.cluster()?;
     // Before the nodes' first start, or else they must be restarted for it.
     if random.random_bool(0.3) {
-        sleep(STORM.mul_f64(random.random_range(0.0..0.3))).await;
+        sleep(world.shape.storm.mul_f64(random.random_range(0.0..0.3))).await;
     }
     cluster.add_signing_key()?;
     for node in world.nodes().iter().filter(|node| node.role == Role::Ledger) {
         node.stop().await;
         node.start();
     }
-    sleep(STORM.mul_f64(random.random_range(0.0..0.7))).await;
+    sleep(world.shape.storm.mul_f64(random.random_range(0.0..0.7))).await;
     while cluster.use_signing_key().await.is_err() {
         sleep(Duration::from_millis(300)).await;
     }

@@ -33,7 +33,12 @@ pub struct Record {
     pub disturbed: BTreeMap<String, Duration>,
     /// When each ledger node's disk was first seen to hold a contradiction.
     pub contradicted: BTreeMap<String, Duration>,
+    /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
+    /// made up for it. Every promise holds while these are a minority.
+    pub forgetful: BTreeMap<String, Duration>,
     pub losses: Vec<Loss>,
+    /// Nodes that a fault may have robbed of something that they had stored.
+    pub harmed: BTreeSet<String>,
     /// Nodes that somebody is about to show the newest header.
     pub to_show: Vec<String>,
     pub submits: Vec<Submit>,
@@ -139,6 +144,19 @@ impl Record {
     pub fn disturb(&mut self, name: &str, until: Duration) {
         let disturbed = self.disturbed.entry(name.to_owned()).or_default();
         *disturbed = until.max(*disturbed);
+    }
+
+    /// Counts a ledger node as forgetful until it is ready after `until`, unless that would make
+    /// more than `most` of them.
+    pub fn may_forget(&mut self, name: &str, until: Duration, most: usize) -> bool {
+        let has_recovered = |name: &str, since| matches!(self.states.get(name), Some(&(State::Ready, at)) if at > since);
+        self.forgetful.retain(|name, since| !has_recovered(name, *since));
+        let is_allowed = self.forgetful.keys().filter(|other| *other != name).count() < most;
+        if is_allowed {
+            let since = self.forgetful.entry(name.to_owned()).or_default();
+            *since = until.max(*since);
+        }
+        is_allowed
     }
 
     pub fn has_lost_most(&self) -> bool {

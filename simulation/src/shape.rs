@@ -1,5 +1,7 @@
 //! A seed's cluster: how many nodes it has, and their settings.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -11,13 +13,20 @@ use toml::Value;
 use crate::books::SECRET;
 
 const MAX_ROWS: u32 = 1000;
+/// An archive of this size drops nothing.
+pub const AMPLE_BYTES: u64 = 1 << 30;
 
 /// Sizes are tiny, so that a few seconds reach the pruning, folding, trimming and snapshots that
 /// take a real cluster minutes.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
+    /// Whether the operator has all of the runbook to do. The worst faults are then left out, since
+    /// the runbook's promises do not hold under them.
+    pub is_operated: bool,
+    /// Faults start, and batches are sent, for this long.
+    pub storm: Duration,
     pub ledgers: usize,
-    relays: usize,
+    pub relays: usize,
     provers: usize,
     auditors: usize,
     /// How many key ranges the proof servers are dealt to, and each auditor is split into.
@@ -27,16 +36,19 @@ pub struct Shape {
     pub window: u64,
     fold_cycle_batches: u64,
     log_kept_entries: u64,
-    archive_bytes: u64,
+    pub archive_bytes: u64,
     cache_bytes: u64,
 }
 
 impl Shape {
     pub fn random(random: &mut SmallRng) -> Self {
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there is a choice");
+        let is_operated = pick(&[0, 0, 1]) == 1;
         Self {
+            is_operated,
+            storm: Duration::from_secs(if is_operated { 16 } else { 8 }),
             ledgers: pick(&[3, 3, 5]) as usize,
-            relays: pick(&[0, 1, 2]) as usize,
+            relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,
             provers: pick(&[1, 1, 2]) as usize,
             auditors: pick(&[2, 2, 3]) as usize,
             prover_ranges: 1,
@@ -45,7 +57,11 @@ impl Shape {
             window: pick(&[2, 4, 10]),
             fold_cycle_batches: pick(&[2, 8, 600]),
             log_kept_entries: pick(&[0, 6, 1000]),
-            archive_bytes: pick(&[10_000, 40_000, 1 << 30]),
+            archive_bytes: pick(&[
+                if is_operated { AMPLE_BYTES } else { 10_000 },
+                40_000,
+                AMPLE_BYTES,
+            ]),
             cache_bytes: pick(&[0, 4000, 1 << 20]),
         }
     }

@@ -21,10 +21,10 @@ use crate::exchange::{FOR_EVER, Session};
 use crate::machine::now;
 use crate::process::{Process, Stage};
 use crate::record::Proved;
-use crate::world::{OPERATOR, STORM, USERS, World};
+use crate::world::{OPERATOR, USERS, World};
 
-/// By then the last fault has been undone.
-const CALM: Duration = STORM.saturating_add(Duration::from_secs(4));
+/// This long after the storm, the last fault has been undone.
+pub const CALM: Duration = Duration::from_secs(4);
 /// From then, a new batch must be saved within this. A partition here ruins connections without
 /// closing them, and each costs a time-out of two or three seconds.
 const HEALING: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ impl Users {
             async { futures::join!(join_all(users), self.monitor(), self.show_headers()) };
         tokio::select! {
             biased;
-            finished = timeout(STORM + RECOVERY, self.recover()) => match finished {
+            finished = timeout(self.world.shape.storm + RECOVERY, self.recover()) => match finished {
                 Ok(result) => result,
                 Err(_) => bail!("no batch is saved: {}", self.positions().await?),
             },
@@ -152,8 +152,10 @@ impl Users {
 
     /// Once the faults are over, everything must work again, and nothing be missing.
     async fn recover(&self) -> Result<()> {
-        sleep(CALM).await;
-        let (mut calm, is_done) = (CALM, |it: &Arc<Process>| it.life.lock().stage == Stage::Done);
+        let storm = self.world.shape.storm;
+        let mut calm = storm + CALM;
+        sleep(calm).await;
+        let is_done = |it: &Arc<Process>| it.life.lock().stage == Stage::Done;
         loop {
             if self.world.record.lock().has_lost_most() {
                 sleep(TEMPTATION).await;
@@ -177,7 +179,7 @@ impl Users {
         ensure!(now() <= calm + HEALING, "a batch took until {:?} after the faults", now() - calm);
         while let Err(lacking) = self.is_whole(head).await {
             tracing::warn!("not yet whole: {lacking:#}");
-            ensure!(now() < STORM + RECOVERY - Duration::from_secs(5), "no recovery: {lacking:#}");
+            ensure!(now() < storm + RECOVERY - Duration::from_secs(5), "no recovery: {lacking:#}");
             sleep(Duration::from_millis(500)).await;
         }
         Ok(())

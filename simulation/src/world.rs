@@ -28,15 +28,12 @@ pub const OPERATOR: &str = "operator";
 /// The host of the users and of the checks. No fault ends it.
 pub const USERS: &str = "users";
 
-/// Faults start, and batches are sent, for this long.
-pub const STORM: Duration = Duration::from_secs(8);
-
 pub struct World {
     pub shape: Shape,
     pub genesis: Books,
     pub record: SharedRecord,
     pub tampered: Tampered,
-    processes: Mutex<Vec<Arc<Process>>>,
+    pub processes: Mutex<Vec<Arc<Process>>>,
     volumes: Arc<Volumes>,
     random: Mutex<SmallRng>,
 }

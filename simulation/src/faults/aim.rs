@@ -10,7 +10,6 @@ use super::Fault::{self, *};
 use super::Faults;
 use crate::machine::now;
 use crate::process::{Process, Stage};
-use crate::world::STORM;
 
 const AIMED: [Fault; 6] = [Kill, PowerCut, PowerCutMidWrite, Pause, Partition, DiskError];
 /// Or a point that is passed for every batch would leave no time for anything else.
@@ -36,7 +35,7 @@ impl Faults {
     /// Called in the middle of a tick, by the task that passes `point`.
     pub fn reached(&mut self, point: &str) {
         let strikes = *self.strikes.entry(point.to_owned()).or_default();
-        let is_open = strikes < MOST_STRIKES_AT_A_POINT && now() < STORM;
+        let is_open = strikes < MOST_STRIKES_AT_A_POINT && now() < self.world.shape.storm;
         if let Some(fault) = self.aim.fault_at(point).filter(|_| is_open)
             && let Some(process) = self.current_process()
             && self.random.random_bool(0.3)

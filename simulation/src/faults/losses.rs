@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rootbook_host::DiskImage;
-use rootbook_wire::{Role, State};
+use rootbook_wire::Role;
 
 use super::{Faults, LONGEST};
 use crate::exchange::seen_path;
@@ -15,7 +15,7 @@ use crate::folders::{self, Tree};
 use crate::machine::now;
 use crate::process::Process;
 use crate::record::Loss;
-use crate::world::{EXCHANGE, STORM};
+use crate::world::EXCHANGE;
 
 /// Every folder at one instant, by its process's name.
 pub type Snapshot = BTreeMap<String, Copy>;
@@ -76,7 +76,7 @@ impl Faults {
             let fate = if is_odd { own } else { *fates.entry(process.role.kind()).or_insert(own) };
             tracing::warn!("{}: {fate:?}", process.name);
             // Long enough to last over the others' start.
-            let later = (until + self.some_time(4000)).min(STORM + LONGEST);
+            let later = (until + self.some_time(4000)).min(self.world.shape.storm + LONGEST);
             match fate {
                 Spared => {}
                 Killed => process.kill(until),
@@ -119,7 +119,7 @@ impl Faults {
         tracing::warn!("{} goes back to snapshot {snapshot}, whole: {is_whole}", process.name);
         self.world.record.lock().cosigners.remove(&process.name);
         let files = self.copy(process).files;
-        let mended_at = (until + self.some_time(6000)).min(STORM + LONGEST);
+        let mended_at = (until + self.some_time(6000)).min(self.world.shape.storm + LONGEST);
         for (name, contents) in folders::changes(&files, &old.files).filter(|_| is_whole) {
             let (path, world, process) =
                 (process.folder().join(name), self.world.clone(), process.clone());
@@ -149,27 +149,16 @@ impl Faults {
     /// Counts a ledger node as forgetful until it is ready after `until`. Most runs refuse to make
     /// these a majority.
     pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
-        if node.role != Role::Ledger {
-            return true;
-        }
-        let states = &self.world.record.lock().states;
-        let has_recovered =
-            |name: &str, since| matches!(states.get(name), Some(&(State::Ready, at)) if at > since);
-        self.forgetful.retain(|name, since| !has_recovered(name, *since));
-        let others = self.forgetful.keys().filter(|name| **name != node.name).count();
-        let is_allowed = self.may_lose_most || others < self.world.shape.ledgers / 2;
-        if is_allowed {
-            let since = self.forgetful.entry(node.name.clone()).or_default();
-            *since = until.max(*since);
-        }
-        is_allowed
+        let most = if self.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
+        node.role != Role::Ledger || self.world.record.lock().may_forget(&node.name, until, most)
     }
 
     /// Tells the record if most ledger nodes are now forgetful.
     pub(super) fn note_loss(&mut self, restarted_at: Duration) {
-        if self.forgetful.len() > self.world.shape.ledgers / 2 {
+        let record = &mut self.world.record.lock();
+        if record.forgetful.len() > self.world.shape.ledgers / 2 {
             let loss = Loss { at: now(), restarted_at, was_followed: self.was_followed };
-            self.world.record.lock().losses.push(loss);
+            record.losses.push(loss);
         }
     }
 

@@ -21,7 +21,7 @@ use self::aim::Aim;
 use self::losses::Snapshot;
 use crate::machine::{USUAL_SLOWNESS_MS, now};
 use crate::process::Process;
-use crate::world::{EXCHANGE, STORM, USERS, World};
+use crate::world::{EXCHANGE, USERS, World};
 
 /// No fault outlasts the storm by more.
 const LONGEST: Duration = Duration::from_secs(3);
@@ -97,9 +97,6 @@ pub struct Faults {
     actions: u64,
     snapshots: Vec<Snapshot>,
     next_snapshot_at: Duration,
-    /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
-    /// made up for it. Every promise holds while these are a minority.
-    forgetful: BTreeMap<String, Duration>,
     may_lose_most: bool,
     /// See [`crate::record::Loss`].
     was_followed: bool,
@@ -111,11 +108,19 @@ pub struct Faults {
 
 impl Faults {
     pub fn new(world: Arc<World>, mut random: SmallRng) -> Self {
-        let may_lose_most = random.random_bool(0.4);
+        let may_lose_most = random.random_bool(0.6) && !world.shape.is_operated;
         // Fewer kinds, or hardly a holder of a lost header would be left in reach.
         let kind_count = random.random_range(1..=if may_lose_most { 6 } else { FAULTS.len() });
         let mut kinds: Vec<_> = FAULTS.choose_multiple(&mut random, kind_count).copied().collect();
         kinds.extend(may_lose_most.then_some(Disaster));
+        if world.shape.is_operated {
+            let is_against_runbook =
+                |kind| matches!(kind, RollBack | DamageFile | ShowHeader | Disaster);
+            kinds
+                .iter_mut()
+                .filter(|kind| is_against_runbook(**kind))
+                .for_each(|kind| *kind = Kill);
+        }
         let quiet_ms = if may_lose_most { 6000 } else { 1500 };
         Self {
             world,
@@ -128,7 +133,6 @@ impl Faults {
             actions: 0,
             snapshots: Vec::new(),
             next_snapshot_at: Duration::ZERO,
-            forgetful: BTreeMap::new(),
             may_lose_most,
             was_followed: true,
             strikes: BTreeMap::new(),
@@ -139,11 +143,11 @@ impl Faults {
     /// Does what is due, between ticks. After the storm it only finishes what it began.
     pub fn step(&mut self, sim: &mut Sim<'_>) {
         let now = now();
-        if now < STORM && now >= self.next_snapshot_at {
+        if now < self.world.shape.storm && now >= self.next_snapshot_at {
             self.next_snapshot_at = now + self.some_time(1500);
             self.take_snapshot();
         }
-        if now < STORM && now >= self.next_at {
+        if now < self.world.shape.storm && now >= self.next_at {
             self.next_at = now + self.some_time(2 * self.mean_gap_ms);
             let (fault, node) =
                 (*self.kinds.choose(&mut self.random).expect("there is a kind"), self.victim());
@@ -189,6 +193,9 @@ impl Faults {
             }
             self.note_loss(until);
             self.world.record.lock().disturb(&node.name, Duration::MAX);
+        }
+        if matches!(fault, Wipe | RollBack | FlipBit | DiskError | FullDisk) {
+            self.world.record.lock().harmed.insert(node.name.clone());
         }
         self.count += 1;
         tracing::warn!("FAULT {fault:?} on {} until {until:?}", node.name);
