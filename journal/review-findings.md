@@ -123,6 +123,5 @@ The rest were settled by reading.
 - A second writer that saves an id in the middle of a spool's burst can let later batches past the stop.
 - Repeating `spool add` while `follow --delete` runs can leave a lone checksum, which stops the spool until it is removed.
 - An I/O error in the Raft log at a start stops the node, and is not repaired as damage.
-- A retired key's handover is matched by its id of 8 bytes. About 2^64 work would let its thief show a false absence.
 - A follower that has followed a thief stops once the key is retired. Starting it afresh has not been tried.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.

@@ -25,6 +25,13 @@ have. So that is the one exception.
 | Accept a handover only at exactly `last_batch` | The thief dates it there. |
 | Cosign handovers, and carry those cosignatures | Larger receipts for ever, and old handovers have none. |
 
+That exception first matched the successor by the header's `key_id`, which has 8 bytes, and by its signature. But
+cosignatures do not cover the signature. A thief who spent about 2^64 work on a key with the same id could sign a true
+header again, hand over to that key, and certify a false absence with it. Now the successor must also be the header's
+`next_key`, which is whole and cosigned. No bytes change, and every released vector holds. The one honest case that is lost
+is a receipt at a batch that itself hands over, under a trust file that was edited to leave out the key that signed it.
+A verifier of 0.3.0 stays open to this until it is replaced.
+
 ## Certificates: the operator must say that the key is stolen
 
 A released credential is a proof key and a signature by the old key. The thief can make the same bytes for another

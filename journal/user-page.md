@@ -46,6 +46,13 @@ the proof key, and users would learn to ignore the warning. So "Save receipt" cu
 balances, and the receipt with the key is a second button. Asking the server again for fewer tags would have failed
 once the batch left the window, 50 s later.
 
+## Damaged links
+
+A link ended in its assets, and almost any damage to an asset is another asset: `ET` or `BTC.`, with no balance. A
+checksum at the end would not do, since a link that lost it would pass for an old one. So the key goes last. It has a
+fixed length and is all hex, so any cut or added mark spoils it, on saved copies of the old page too. `check` covers the
+assets against damage in the middle. It leaves out `batch`, which people add by hand, and which the page shows.
+
 ## Whose word
 
 - A saved copy never fetches a trust file. Fetching one would look independent and not be.
