@@ -159,6 +159,11 @@ impl Consensus {
         self.node.orders.send_modify(|orders| orders.purge_index = index);
     }
 
+    /// Purges all but `entries` or `bytes` behind the checkpoint, whichever is less.
+    pub fn keep_behind_checkpoint(&self, entries: u64, bytes: u64) {
+        self.purge(self.node.log.look(|state| state.surplus(entries, bytes)));
+    }
+
     /// Lets this node campaign, or stops it and hands over any lead that it has. It is off at
     /// start, and every [`Event::Restore`] turns it off again.
     pub fn set_may_lead(&self, may_lead: bool) {

@@ -4,7 +4,6 @@
 //! So the order is: the archive syncs a batch, a checkpoint names it, and only then may the log
 //! forget it or a segment absorb it.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -15,15 +14,8 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 
-/// A saved checkpoint that the log has not been trimmed to.
-struct Mark {
-    index: u64,
-    request_bytes: u64,
-}
-
 pub async fn run(node: &Node, reader: Reader, fold_limit: watch::Sender<u64>) -> Infallible {
     let settings = &node.settings;
-    let mut marks = VecDeque::<Mark>::new();
     let mut saved = None;
     loop {
         sleep(Duration::from_millis(settings.checkpoint_ms)).await;
@@ -39,13 +31,6 @@ pub async fn run(node: &Node, reader: Reader, fold_limit: watch::Sender<u64>) ->
         if let Some(batch) = reader.oldest_segment() {
             node.history.archive.set_floor(batch);
         }
-        marks.push_back(Mark { index: view.sealed.index, request_bytes: view.request_bytes });
-        let is_old = |mark: &mut Mark| {
-            view.sealed.index - mark.index >= settings.log_kept_entries
-                || view.request_bytes - mark.request_bytes >= settings.log_kept_bytes
-        };
-        while let Some(mark) = marks.pop_front_if(is_old) {
-            node.log.purge(mark.index);
-        }
+        node.log.keep_behind_checkpoint(settings.log_kept_entries, settings.log_kept_bytes);
     }
 }

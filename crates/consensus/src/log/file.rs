@@ -5,11 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_host::{Disk, File};
+use rootbook_host::{Disk, File, reached};
 
 use super::record::{ALIGNMENT, HEADER_BYTES, Header, Meaning, Stamp, checksum};
 
 const CHUNK_BYTES: u64 = 1 << 20;
+const SECTOR_BYTES: u64 = 512;
+/// A read that fails this often in a row has met a bad sector, and no passing fault.
+const READ_TRIES: usize = 8;
 
 pub struct LogFile {
     pub stamp: Stamp,
@@ -30,6 +33,10 @@ pub struct Scan {
     pub damage: Vec<u64>,
     /// Sound records that are not known to have been synced.
     pub unsynced: Range<u64>,
+    /// Where the last of `records` ends.
+    pub end: u64,
+    /// A bad sector with no later mark of a sync. Nobody can say what it hides.
+    pub blind_spot: Option<u64>,
 }
 
 impl Stamp {
@@ -93,22 +100,26 @@ impl LogFile {
         let mut gaps = Vec::new();
         let mut next = Some(0);
         while let Some(offset) = next {
-            let Some((header, payload)) = self.read(offset)? else {
+            let read = unless_bad_sector(|| self.read(offset))?;
+            if read.is_none() {
+                scan.blind_spot.get_or_insert(offset);
+            }
+            let Some(Some((header, payload))) = read else {
                 gaps.push(offset);
-                next = self.find_salt(offset + ALIGNMENT as u64..size)?;
+                next = self.find_salt(offset + ALIGNMENT as u64..size, &mut scan.blind_spot)?;
                 continue;
             };
             if matches!(header.meaning, Meaning::Synced { .. }) {
                 scan.damage.append(&mut gaps);
-                scan.unsynced.start = offset;
+                (scan.unsynced.start, scan.blind_spot) = (offset, None);
             }
             let head = Bytes::copy_from_slice(&payload[..header.head_bytes as usize]);
             scan.records.push(Record { offset, header, head });
             next = Some(offset + header.span());
         }
         // No sync is known to have covered the first remaining gap, so the log ends there.
-        let end = gaps[0];
-        scan.records.retain(|record| record.offset < end);
+        scan.end = gaps[0];
+        scan.records.retain(|record| record.offset < gaps[0]);
         scan.unsynced.end = match scan.records.last() {
             Some(last) if !matches!(last.header.meaning, Meaning::Synced { .. }) => {
                 last.offset + (HEADER_BYTES + last.header.payload_bytes()) as u64
@@ -116,6 +127,12 @@ impl LogFile {
             _ => scan.unsynced.start,
         };
         Ok(scan)
+    }
+
+    /// Gives back the room after `end`, which was written ahead and will never be used.
+    pub fn trim(&self, end: u64) -> io::Result<()> {
+        let kept = end.next_multiple_of(4096) + 4096;
+        if self.handle.size()? > kept { self.handle.resize(kept) } else { Ok(()) }
     }
 
     /// Makes a readable range durable. Syncing alone would not do: after a failed sync, the kernel
@@ -127,12 +144,23 @@ impl LogFile {
         self.handle.sync()
     }
 
-    fn find_salt(&self, range: Range<u64>) -> io::Result<Option<u64>> {
+    /// Passes over bad sectors, and notes the first in `bad`.
+    fn find_salt(&self, range: Range<u64>, bad: &mut Option<u64>) -> io::Result<Option<u64>> {
         let salt = self.stamp.salt.to_be_bytes();
-        for chunk in chunks(range) {
-            let bytes = self.read_range(chunk.clone())?;
-            if let Some(word) = bytes.chunks_exact(ALIGNMENT).position(|word| word == salt) {
-                return Ok(Some(chunk.start + (word * ALIGNMENT) as u64));
+        let mut pieces = Vec::from_iter(chunks(range));
+        pieces.reverse();
+        while let Some(piece) = pieces.pop() {
+            let middle = piece.start.midpoint(piece.end) / SECTOR_BYTES * SECTOR_BYTES;
+            let middle = middle.max((piece.start + 1).next_multiple_of(SECTOR_BYTES));
+            let (read, is_divisible) = (|| self.read_range(piece.clone()), middle < piece.end);
+            match if is_divisible { read().ok() } else { unless_bad_sector(read)? } {
+                Some(bytes) => {
+                    if let Some(word) = bytes.chunks_exact(ALIGNMENT).position(|it| it == salt) {
+                        return Ok(Some(piece.start + (word * ALIGNMENT) as u64));
+                    }
+                }
+                None if is_divisible => pieces.extend([middle..piece.end, piece.start..middle]),
+                None => _ = bad.get_or_insert(piece.start),
             }
         }
         Ok(None)
@@ -151,6 +179,19 @@ impl LogFile {
             result => result.map(|()| true),
         }
     }
+}
+
+/// `None` if the disk keeps failing to `read` a file that is open.
+pub fn unless_bad_sector<T>(read: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
+    for _ in 0..READ_TRIES {
+        match read() {
+            // Another release's format is no damage.
+            Err(error) if error.kind() != io::ErrorKind::Unsupported => {}
+            read => return read.map(Some),
+        }
+    }
+    reached!("start: the log has a bad sector");
+    Ok(None)
 }
 
 fn chunks(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -7,6 +7,7 @@ use bytes::BufMut;
 use rootbook_host::Disk;
 use serde::{Deserialize, Serialize};
 
+use super::file::unless_bad_sector;
 use super::record::{FORMAT_VERSION, check_version, checksum};
 use crate::Checkpoint;
 
@@ -38,7 +39,16 @@ impl Manifest {
     }
 
     pub fn read(disk: &dyn Disk) -> io::Result<Stored> {
-        let Some(bytes) = disk.read(FILE_NAME)? else { return Ok(Stored::Missing) };
+        let file = match disk.open(FILE_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Stored::Missing),
+            opened => opened?,
+        };
+        let size = file.size()? as usize;
+        let read = || {
+            let mut bytes = vec![0; size];
+            file.read_at(0, &mut bytes).map(|()| bytes)
+        };
+        let Some(bytes) = unless_bad_sector(read)? else { return Ok(Stored::Damaged) };
         let checked = bytes
             .split_last_chunk()
             .filter(|(contents, stored)| checksum(&[contents]).to_be_bytes() == **stored)

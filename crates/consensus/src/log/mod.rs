@@ -130,6 +130,19 @@ impl State {
         self.writer.unsynced_bytes
     }
 
+    /// The index up to which a purge leaves `entries` or `bytes` behind the checkpoint, whichever
+    /// is less.
+    pub fn surplus(&self, entries: u64, bytes: u64) -> u64 {
+        let applied = self.applied().map_or(0, |id| id.index);
+        let (oldest, mut kept_bytes) = (applied.saturating_sub(entries), 0);
+        let is_too_much = |slot: &&Slot| {
+            kept_bytes += slot.size();
+            kept_bytes > bytes
+        };
+        let newest_first = &mut self.chain.slots(oldest + 1..applied + 1).rev();
+        newest_first.find(is_too_much).map_or(oldest, |slot| slot.id.index)
+    }
+
     /// The index up to which no file is needed any more.
     fn purged(&self) -> u64 {
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
@@ -170,6 +183,10 @@ impl Log {
         // What a killed process left in the page cache is about to be vouched for.
         for (file, range) in found.unsynced {
             file.rewrite(range)?;
+        }
+        // Each start begins a new file, and a quiet log would keep every one at its full size.
+        for (file, end) in found.used {
+            file.trim(end)?;
         }
         self.disk.sync()?;
         if found.manifest.is_none() && found.files.is_empty() {

@@ -14,6 +14,9 @@ use super::record::{Meaning, Stamp};
 use super::shelf::Closed;
 use crate::{Damage, LogId};
 
+/// Where a log counts as ending if its end cannot be read: past all that any voter holds.
+const UNKNOWN_END: LogId = LogId { term: u64::MAX, index: u64::MAX };
+
 #[derive(Default)]
 pub struct Recovered {
     pub manifest: Option<Arc<Manifest>>,
@@ -24,6 +27,8 @@ pub struct Recovered {
     pub lost_up_to: Option<LogId>,
     pub files: Vec<Closed>,
     pub unsynced: Vec<(Arc<LogFile>, Range<u64>)>,
+    /// The sound files that hold entries, and where their records end.
+    pub used: Vec<(Arc<LogFile>, u64)>,
     pub damage: Vec<Damage>,
 }
 
@@ -32,7 +37,11 @@ impl Recovered {
         let mut found = Self::default();
         match Manifest::read(disk)? {
             Stored::Sound(manifest) => found.manifest = Some(manifest),
-            Stored::Damaged => found.note(manifest::FILE_NAME, 0, "it fails its checksum".into()),
+            Stored::Damaged => found.note(
+                manifest::FILE_NAME,
+                0,
+                "it cannot be read, or fails its checksum".into(),
+            ),
             Stored::Missing => found.note(manifest::FILE_NAME, 0, "it is missing".into()),
         }
         for stamp in disk.list()?.iter().filter_map(|name| Stamp::from_file_name(name)) {
@@ -50,8 +59,12 @@ impl Recovered {
     fn replay_file(&mut self, file: Arc<LogFile>) -> io::Result<()> {
         let name = file.stamp.file_name();
         let scan = file.scan()?;
-        for offset in scan.damage {
-            self.note(&name, offset, "a synced record fails its checksum".into());
+        for &offset in &scan.damage {
+            self.note(
+                &name,
+                offset,
+                "a synced record cannot be read, or fails its checksum".into(),
+            );
         }
         let mut highest_index = None;
         for Record { offset, header, head } in scan.records {
@@ -73,6 +86,12 @@ impl Recovered {
                     }
                 }
             }
+        }
+        if let Some(offset) = scan.blind_spot {
+            self.note(&name, offset, "it cannot be read, and may hide synced records".into());
+            self.lost_up_to = Some(UNKNOWN_END);
+        } else if highest_index.is_some() && scan.damage.is_empty() {
+            self.used.push((file.clone(), scan.end));
         }
         if !scan.unsynced.is_empty() {
             self.unsynced.push((file.clone(), scan.unsynced));

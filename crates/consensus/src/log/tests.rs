@@ -284,3 +284,18 @@ fn bootstrap_gives_the_same_bytes_every_time_and_never_replaces_a_log() {
     let again = bootstrap(&shared(&disk), &["other".into()], b"");
     assert_eq!(again.unwrap_err().kind(), ErrorKind::AlreadyExists);
 }
+
+#[tokio::test]
+async fn what_is_kept_behind_the_checkpoint_is_counted_across_restarts() {
+    let disk = founded();
+    let sized = |index| Logged { body: vec![0; 940].into(), ..entry(1, index) };
+    for index in 1..=20 {
+        append(&open(&disk).await.unwrap(), vec![sized(index)]).await.unwrap();
+    }
+    let log = open(&disk).await.unwrap();
+    log.save_manifest(manifest(LogId { term: 1, index: 15 })).await.unwrap();
+    let surplus = |entries, bytes| log.look(|state| state.surplus(entries, bytes));
+    assert_eq!(sized(1).size(), 1000);
+    assert_eq!([surplus(4, 9000), surplus(9, 3999), surplus(9, 4000)], [11, 12, 11]);
+    assert_eq!([surplus(0, 9000), surplus(9, 0), surplus(99, u64::MAX)], [15, 15, 0]);
+}
