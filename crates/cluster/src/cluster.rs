@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_ledger::MAX_ROWS;
-use rootbook_protocol::{Account, Credential, Secret, SignedHeader, SigningKey, Slicing, Trust};
+use rootbook_protocol::{Account, Credential, Secret, SigningKey, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,6 @@ use crate::{Platform, RealPlatform};
 pub(crate) const EXCHANGE: &str = "exchange";
 pub(crate) const TERMS: &str = "exchange.toml";
 pub(crate) const AUTHORITY_KEY: &str = "ca-key.pem";
-const SEEN: &str = "seen";
 
 /// What was fixed at genesis that the exchange's tools need.
 #[derive(Serialize, Deserialize)]
@@ -123,34 +122,20 @@ impl Cluster {
     }
 
     pub fn submitter(&self) -> Result<Submitter> {
-        let settings = SubmitterSettings::default();
-        Ok(Submitter::with_clock(self.transport()?, settings, self.platform.clock()))
+        self.submitter_on(self.transport()?, SubmitterSettings::default())
     }
 
-    /// The newest header that a command was answered with, if there is one that can be read. One
-    /// that another ledger left, such as a trial, does not count.
-    pub fn seen(&self) -> Option<SignedHeader> {
-        let is_foreign = |seen: &SignedHeader| {
-            self.trust().is_ok_and(|trust| trust.ledger != seen.header.ledger)
-        };
-        self.read_seen().ok()?.filter(|seen| !is_foreign(seen))
-    }
-
-    /// Like [`Self::seen`], but a file that is there must be whole.
-    pub(crate) fn read_seen(&self) -> Result<Option<SignedHeader>> {
-        let path = self.folder(EXCHANGE).file(SEEN);
-        path.exists().then(|| files::parse(&path, |text| text.trim().parse())).transpose()
-    }
-
-    /// Keeps `signed` for [`Self::seen`], unless that is as new.
-    pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
-        if let Ok(Some(SignedHeader { header: kept, .. })) = self.read_seen()
-            && kept.ledger == signed.header.ledger
-            && kept.batch >= signed.header.batch
-        {
-            return Ok(());
+    /// It shows the ledger the header in [`Self::seen`].
+    pub fn submitter_on(
+        &self,
+        transport: Transport,
+        settings: SubmitterSettings,
+    ) -> Result<Submitter> {
+        let submitter = Submitter::with_clock(transport, settings, self.platform.clock());
+        if let Some(seen) = self.seen()? {
+            submitter.remember(seen);
         }
-        self.folder(EXCHANGE).write(SEEN, format!("{signed}\n"), Readers::Owner)
+        Ok(submitter)
     }
 
     /// Each proof server's name, and where users reach it.

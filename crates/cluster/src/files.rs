@@ -1,7 +1,7 @@
 //! Reading and durably writing the small files of a cluster folder.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
@@ -9,11 +9,38 @@ use anyhow::{Context, Result, ensure};
 use rootbook_host::inherit_owner;
 use tempfile::{Builder, TempDir};
 
+/// What an empty volume has at its top.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
 /// Who may read a file.
 #[derive(Clone, Copy)]
 pub enum Readers {
     Owner,
     Anyone,
+}
+
+/// Fails for a link that leads nowhere, as to a volume that is not mounted.
+pub fn is_there(path: &Path) -> Result<bool> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        found => found.and_then(|_| fs::metadata(path)).map(|_| true),
+    }
+    .with_context(|| format!("cannot reach {}", path.display()))
+}
+
+/// Whether `path` is missing, an empty folder or an empty volume.
+pub fn is_free(path: &Path) -> Result<bool> {
+    if !is_there(path)? {
+        return Ok(true);
+    }
+    let names = fs::read_dir(path).and_then(|all| all.map(|one| Ok(one?.file_name())).collect());
+    match names {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
+        names => {
+            let names: Vec<_> = names.with_context(|| format!("cannot list {}", path.display()))?;
+            Ok(names.iter().all(|name| name == LOST_AND_FOUND))
+        }
+    }
 }
 
 /// Without the byte-order mark that some editors add.
@@ -89,14 +116,15 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// `target` must be missing or empty.
     pub fn of(target: &'a Path) -> Result<Self> {
-        let is_free = match fs::read_dir(target) {
-            Ok(mut entries) => entries.next().is_none(),
-            Err(_) => !target.exists(),
-        };
-        ensure!(is_free, "{} already exists and is not empty", target.display());
+        ensure!(is_free(target)?, "{} already exists and is not empty", target.display());
+        Self::joining(target)
+    }
+
+    /// Its contents join whatever `target` holds, and must have other names.
+    pub fn joining(target: &'a Path) -> Result<Self> {
         // An existing folder may be a mount point or somebody's working directory, which a rename
         // cannot replace. Then the draft is made inside it.
-        let place = if target.exists() { target } else { parent(target) };
+        let place = if is_there(target)? { target } else { parent(target) };
         let folder = fs::create_dir_all(place)
             .and_then(|()| Builder::new().prefix(".draft-").tempdir_in(place));
         let folder = folder.and_then(|folder| {
@@ -122,7 +150,7 @@ impl<'a> Draft<'a> {
     pub fn finish(self) -> Result<()> {
         let finish = || {
             File::open(self.path())?.sync_all()?;
-            if !self.target.exists() {
+            if !self.target.try_exists()? {
                 fs::rename(self.path(), self.target)?;
                 return File::open(parent(self.target))?.sync_all();
             }

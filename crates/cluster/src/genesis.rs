@@ -48,8 +48,8 @@ pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()
     folder.write(PENDING, serde_json::to_string_pretty(&pending)? + "\n", Readers::Anyone)
 }
 
-pub(crate) fn is_pending(folder: &Folder) -> bool {
-    folder.file(PENDING).exists() && !folder.file(folder::DATA).exists()
+pub(crate) fn is_pending(folder: &Folder) -> Result<bool> {
+    Ok(files::is_there(&folder.file(PENDING))? && files::is_free(&folder.file(folder::DATA))?)
 }
 
 /// A folder that is still waiting for genesis may be a copy that replaces a lost machine. If the
@@ -57,7 +57,7 @@ pub(crate) fn is_pending(folder: &Folder) -> bool {
 ///
 /// That is as safe as any empty disk, and safer than genesis, which would be a very old one.
 pub(crate) async fn forgo_if_founded(folder: &Folder, transport: &Transport) -> Result<()> {
-    if !is_pending(folder) {
+    if !is_pending(folder)? {
         return Ok(());
     }
     tracing::warn!("this node has no data, and `rootbook genesis` has not run: asking its peers");
@@ -90,7 +90,11 @@ async fn is_founded(transport: &Transport) -> bool {
 pub fn make_genesis(node: &Path, dump: Dump, loading: Loading) -> Result<Commitment> {
     let folder = Folder(node.to_owned());
     let (order, data) = (folder.file(PENDING), folder.file(folder::DATA));
-    ensure!(order.exists(), "{} is not a ledger node that is waiting for genesis", node.display());
+    ensure!(
+        files::is_there(&order)?,
+        "{} is not a ledger node that is waiting for genesis",
+        node.display()
+    );
     let pending: Pending = files::parse(&order, |text| serde_json::from_str(text))?;
     let draft = Draft::of(&data)?;
     let loading = Loading { scratch: node.to_owned(), ..loading };

@@ -19,6 +19,7 @@ mod files;
 mod folder;
 mod identity;
 mod platform;
+mod seen;
 
 // Founding a cluster.
 mod follower_genesis;
@@ -43,6 +44,7 @@ mod service;
 mod vitals;
 
 // Running them all.
+mod dismiss;
 mod readiness;
 mod spare;
 mod supervisor;

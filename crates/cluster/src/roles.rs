@@ -39,7 +39,7 @@ impl Part {
         Ok(match (config.role, &config.public, form_of(config.role)) {
             (Role::Ledger, ..) => {
                 ensure!(
-                    !genesis::is_pending(folder),
+                    !genesis::is_pending(folder)?,
                     "this node has no data yet. In a new cluster, make it with `rootbook genesis`. \
                      To replace a machine, start it while the other ledger nodes are running"
                 );

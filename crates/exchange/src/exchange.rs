@@ -45,11 +45,7 @@ impl Exchange {
     /// For a folder that is open already, with a say in every setting.
     pub fn of(cluster: Cluster, settings: SubmitterSettings) -> Result<Self> {
         let transport = cluster.transport()?;
-        let submitter =
-            Submitter::with_clock(transport.clone(), settings, cluster.platform().clock());
-        if let Some(seen) = cluster.seen() {
-            submitter.remember(seen);
-        }
+        let submitter = cluster.submitter_on(transport.clone(), settings)?;
         let (writing_seen, watcher) = Default::default();
         Ok(Self { cluster, transport, submitter, writing_seen, watcher })
     }

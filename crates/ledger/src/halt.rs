@@ -21,6 +21,10 @@ pub enum Halt {
         "a caller showed it a signed header for batch {batch} that is not in its history, so the ledger's disks may have been rolled back"
     )]
     Contradicted { batch: u64 },
+    #[error(
+        "a header that is not in its history once halted it, and data/contradiction is damaged"
+    )]
+    UnreadableContradiction,
     #[error("it cannot restore its tree: {0}")]
     Restore(#[from] RestoreError),
     #[error(

@@ -51,7 +51,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rootbook_consensus::Consensus;
 use rootbook_feed::{Board, FeedServer, LiveTrust, WriteError};
-use rootbook_host::{Host, Lane};
+use rootbook_host::{Host, Lane, reached};
 use rootbook_protocol::{Secret, SigningKey};
 use rootbook_replica::{Pieces, Replica};
 use rootbook_wire::Transport;
@@ -65,7 +65,7 @@ pub use revival::{Reenactor, start_log};
 pub use settings::Settings;
 pub use status::Status;
 pub use timings::{BatchTimings, Stage};
-pub use witness::CONTRADICTION_FILE;
+pub use witness::{Answers, Awaited, DISMISS_PATH, Memory, Reach, Rule, Survey, Why};
 
 use crate::halt::Halt;
 use crate::history::History;
@@ -123,22 +123,25 @@ pub async fn run_on(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
-    let port = transport.listen().await?;
+    reached!("ledger start: opens its archive");
     let history = History::open(&host, &transport, trust.clone(), &settings).await?;
     let board =
         Board::open_beside(&history.archive, &host, trust.clone(), settings.feed.board).await?;
     let disk = host.disk.clone();
-    let remembered = host.workers.run(Lane::Disk, move || witness::remembered(&*disk)).await?;
+    let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
+    reached!("ledger start: opens its log");
     let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
+    // Only now, so that nothing that it has yet to read can pass for something that it lacks.
+    let port = transport.listen().await?;
+    reached!("ledger start: listens");
 
     let pieces = Arc::new(Pieces::new(&host, replica.reader(), keys.secret));
     let archive = history.archive.clone();
     let feed = FeedServer::new(&host, archive.clone(), board.clone(), pieces, settings.feed.server);
-    let node = Node::new(host, transport, keys, trust.clone(), settings, log, history);
-    if let Some(halt) = remembered {
+    let node = Node::new(host, transport, keys, trust.clone(), settings, log, (history, memory));
+    if let Some(halt) = node.witnesses.remembered_halt() {
         node.halt(&halt);
     }
-    witness::recall_mark(&node).await;
     let watched = node.clone();
     let _answering =
         node.transport.vitals().answer_from(move || ready(status::status(&watched).node));
@@ -176,7 +179,8 @@ pub async fn run_on(
     archived.map_err(Error::Archive).and(logged)
 }
 
-/// Copies the history that other hubs have, until the node halts and its feed ends.
+/// Copies the history that other hubs have, until the node halts and its feed ends. Then it tells
+/// its peers, if they must halt too.
 async fn act_as_hub(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
     let settings = node.settings.feed.client;
     tokio::select! {
@@ -184,6 +188,7 @@ async fn act_as_hub(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
         () = node.until_halted() => feed.end_streams(),
         never = feed.backfill(&node.host, &node.transport, trust, settings) => match never {},
     }
+    witness::spread(&node).await;
 }
 
 /// All that a node stops doing when it halts.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
 use rootbook_host::Host;
-use rootbook_protocol::{Keyring, SignedHeader};
+use rootbook_protocol::{Keyring, SignedHeader, Trust};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -19,7 +19,7 @@ use crate::state::State;
 use crate::tally::Reports;
 use crate::throne::Throne;
 use crate::timings::Timings;
-use crate::witness::Witnesses;
+use crate::witness::{Memory, Witnesses};
 use crate::{Keys, Settings};
 
 /// How far the log has taken effect on this node.
@@ -66,12 +66,13 @@ impl Node {
         trust: LiveTrust,
         settings: Settings,
         log: Consensus,
-        history: History,
+        (history, memory): (History, Memory),
     ) -> Arc<Self> {
         let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
         let (reports, throne, view, halted) = Default::default();
         let timings = Timings::new(&host.metrics);
-        let witnesses = Witnesses::new(history.archive.head().map(|head| head.batch()));
+        let archived = history.archive.head().map(|head| head.batch());
+        let witnesses = Witnesses::new(memory, archived, &settings.consensus.absent_voters);
         Arc::new(Self {
             host,
             transport,
@@ -129,6 +130,10 @@ impl Node {
     pub fn is_near_log_head(&self, view: &View) -> bool {
         let slack = 2 * self.settings.max_unsealed as u64;
         self.newest_seal().is_some_and(|newest| newest <= view.state.batch + slack)
+    }
+
+    pub fn trust(&self) -> Arc<Trust> {
+        self.trust.borrow().clone()
     }
 
     /// The trust file's keys, and those that the operator has given this node.

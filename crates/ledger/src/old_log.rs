@@ -24,6 +24,7 @@ pub struct OldLog {
 
 pub struct Sealed {
     pub batch: u64,
+    pub id: u64,
     pub header: HeaderHash,
     pub(crate) motion: Motion,
     pub(crate) next_key: PublicKey,
@@ -48,8 +49,8 @@ impl OldLog {
         while let Some((_, verdict)) = docket.decided() {
             let (_, motion) = docket.live().next().expect("a decided motion is live");
             match verdict {
-                Verdict::Publish { batch, header, .. } => {
-                    log.sealed.push(Sealed { batch, header, motion: motion.clone(), next_key });
+                Verdict::Publish { id, batch, header } => {
+                    log.sealed.push(Sealed { batch, id, header, motion: motion.clone(), next_key });
                 }
                 Verdict::ChangeKey { key } => next_key = key,
                 _ => {}

@@ -16,7 +16,6 @@ use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
 use crate::status::{STATUS_PATH, status};
 use crate::tally::{VERDICTS_PATH, own_reports};
-use crate::witness::TESTIMONY_PATH;
 use crate::{intake, witness};
 
 const SEAL_PATH: &str = "/v1/seal";
@@ -48,6 +47,8 @@ impl Routes {
             return node.log.handle(caller, request).await;
         } else if (&method, uri.path()) == (&Method::GET, STATUS_PATH) {
             return Ok(reply::json(&status(node)));
+        } else if uri.path().starts_with(witness::ROUTE_PREFIX) {
+            return witness::handle(node, caller, request).await;
         } else if let Some(reason) = node.halted() {
             return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
         }
@@ -63,7 +64,7 @@ impl Routes {
             caller.require(&[Role::Exchange])?;
             intake::leading(node)?;
             if let Some(seen) = seen {
-                witness::hear(node, seen).await?;
+                witness::hear_exchange(node, seen).await?;
             }
             witness::require_vouched(node).await
         };
@@ -93,11 +94,6 @@ impl Routes {
                 let index = read_json(request, MAX_JSON_BYTES).await?;
                 Ok(reply::json(&fence_ages::tell(node, index).await))
             }
-            (Method::POST, TESTIMONY_PATH) => {
-                caller.require(&[Role::Ledger])?;
-                let within = read_json(request, MAX_JSON_BYTES).await?;
-                Ok(reply::json(&node.witnesses.shown_within(within)))
-            }
             (Method::GET, CLOCK_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&node.host.clock.unix_ms()))
@@ -124,7 +120,7 @@ impl Routes {
             let node = self.node.clone();
             tokio::spawn(async move {
                 let _until_heard = place;
-                let _shown_again_if_this_fails = witness::hear(&node, seen).await;
+                witness::hear_follower(&node, seen).await;
             });
         }
     }

@@ -1,5 +1,7 @@
 //! The answer to `GET /v1/status`.
 
+use std::collections::BTreeMap;
+
 use rootbook_consensus::Phase;
 use rootbook_protocol::PublicKey;
 use rootbook_wire::{NodeStatus, Role, State};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::timings::BatchTimings;
+use crate::witness::{Reach, Why};
 
 pub const STATUS_PATH: &str = "/v1/status";
 
@@ -21,21 +24,16 @@ pub struct Status {
     /// The public halves of the keys that the node can sign with.
     pub signing_keys: Vec<PublicKey>,
     /// Whether somebody has vouched, since it started, that its history is not an old one.
-    #[serde(default = "is_taken_as_witnessed")]
     pub witnessed: bool,
-    /// Whether it knows that a relay or a proof server has followed this ledger.
+    /// Until then, whom it waits for and why.
     #[serde(default)]
+    pub awaited: BTreeMap<String, Why>,
+    /// Whether it knows that this ledger has had a follower.
     pub relayed: bool,
     /// To other members, since the node started.
-    #[serde(default)]
     pub sent_bytes: u64,
     /// The newest batches first.
     pub timings: Vec<BatchTimings>,
-}
-
-/// During an upgrade, a peer may not say.
-fn is_taken_as_witnessed() -> bool {
-    true
 }
 
 pub fn status(node: &Node) -> Status {
@@ -78,7 +76,8 @@ pub fn status(node: &Node) -> Status {
         archived: node.history.durable(),
         signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
         witnessed,
-        relayed: node.witnesses.is_relayed(),
+        awaited: node.witnesses.awaited().0,
+        relayed: node.witnesses.reach() > Reach::Unfollowed,
         sent_bytes: node.transport.vitals().sent_bytes(),
         timings: node.timings.batches(),
     }

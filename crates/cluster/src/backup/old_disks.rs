@@ -1,16 +1,16 @@
 //! What the lost ledger's surviving disks add to a restore. None of them is written to.
 
 use std::cmp::Reverse;
-use std::fs;
 
 use anyhow::{Context, Result, bail};
-use rootbook_host::ReadOnlyDisk;
-use rootbook_ledger::{OldLog, Sealed};
-use rootbook_protocol::{Encoded, Form, Header, SignedHeader, Trust};
+use rootbook_host::Knowledge::{Has, HasNone, Unknown};
+use rootbook_ledger::{Memory, OldLog, Sealed};
+use rootbook_protocol::{Form, Header, SignedHeader, Trust};
 
 use super::mirror::Mirror;
 use super::witnesses::Testimony;
-use crate::folder::{self, Folder};
+use crate::Cluster;
+use crate::folder::Folder;
 
 /// Each disk's log, with the disk's name. The first is the one that Raft would elect.
 #[derive(Default)]
@@ -21,13 +21,22 @@ impl OldLogs {
     pub async fn salvage(
         &mut self,
         (name, folder): (String, Folder),
-        trust: Trust,
+        cluster: &Cluster,
         mirror: &Mirror,
         testimony: &mut Testimony,
     ) -> Result<()> {
         let read = async {
-            let headers = salvage_archive(&folder, trust, mirror).await?;
-            anyhow::Ok((headers, OldLog::read(&folder.claim_data(ReadOnlyDisk::lock)?)?))
+            let mut headers =
+                Vec::from_iter(salvage_archive(&folder, cluster.trust()?, mirror).await?);
+            let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
+            match Memory::read(&*data)?.contradiction {
+                Has(shown) => headers.push(shown),
+                HasNone => {}
+                Unknown => bail!(
+                    "`contradiction` is damaged, and held a header that may be the newest. Copy it from another node, or remove it"
+                ),
+            }
+            Ok((headers, OldLog::read(&*data)?))
         };
         let (headers, log) =
             read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
@@ -65,12 +74,12 @@ impl OldLogs {
     }
 }
 
-/// Gives the disk's newest headers.
+/// Gives the newest header in the disk's archive.
 async fn salvage_archive(
     folder: &Folder,
     trust: Trust,
     mirror: &Mirror,
-) -> Result<Vec<SignedHeader>> {
+) -> Result<Option<SignedHeader>> {
     let old = Mirror::open_to_read(folder, trust).await?;
     while let Some(own) = mirror.newest()
         && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
@@ -78,8 +87,6 @@ async fn salvage_archive(
     {
         mirror.archive.append(next).await?;
     }
-    let contradiction = folder.file(folder::DATA).join(rootbook_ledger::CONTRADICTION_FILE);
-    let shown = fs::read(contradiction).ok().and_then(|kept| SignedHeader::decode(&kept).ok());
-    let headers = old.newest().map(|newest| newest.signed).into_iter().chain(shown).collect();
-    old.close().await.map(|()| headers)
+    let newest = old.newest().map(|newest| newest.signed);
+    old.close().await.map(|()| newest)
 }

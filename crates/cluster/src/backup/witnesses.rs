@@ -1,20 +1,22 @@
 //! Asking everybody who may hold a header how far the lost ledger had got.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use futures::future::join;
 use rootbook_client::status::status;
-use rootbook_feed::hub::{Reported, newest_seen};
-use rootbook_feed::witness::followers;
+use rootbook_host::Knowledge;
+use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
+use rootbook_wire::{NodeStatus, State};
 
 use super::mirror::Mirror;
+use crate::Cluster;
 
+/// For a follower's answer, and the most that an auditor's report may have aged.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
 pub struct Testimony {
     /// Each with who showed it. Their signatures are not checked yet.
     pub headers: Vec<(String, SignedHeader)>,
@@ -22,51 +24,45 @@ pub struct Testimony {
     pub numbers: Vec<(String, u64)>,
     /// Of the nodes that answered.
     pub positions: Vec<NodeStatus>,
-    /// Relays, proof servers and auditors that did not.
-    pub silent: Vec<String>,
-    /// Relays whose roster lacks the exchange's key.
-    pub estranged: Vec<String>,
+    /// Those who may know of more, by the rule of a cold start.
+    pub awaited: Awaited,
 }
 
 impl Testimony {
-    /// `absent` members are neither awaited nor believed.
-    pub async fn gather(transport: &Transport, absent: &[String]) -> Self {
-        let mut testimony = Self::default();
-        let nodes = status(transport).await.nodes;
-        for node in nodes.into_iter().filter(|node| !absent.contains(&node.name)) {
-            match (node.state, node.role) {
-                (State::Down, Role::Ledger) => {}
-                (State::Down, _) => testimony.silent.push(node.name),
-                _ if node.role.is_auditor() && !node.knows_its_position() => {
-                    testimony.silent.push(node.name);
-                }
-                _ => testimony.positions.push(node),
-            }
-        }
-        // A position is not enough. A proof server that has restarted with no source has none, and
-        // a voided seal has the root of the batch that was sent again in its place.
-        let mut followers = followers(transport);
-        followers.retain(|peer| !absent.iter().any(|name| name == peer.name()));
-        let roster = transport.roster();
-        let is_relay = |name: &str| roster.named(name).is_some_and(|one| one.role == Role::Relay);
-        let asked = followers.iter().map(|peer| headers_from(peer, is_relay(peer.name())));
-        for (peer, answer) in followers.iter().zip(join_all(asked).await) {
-            let name = peer.name().to_owned();
-            match answer.map_err(|error| error.status()) {
-                Ok(headers) => {
-                    let believed = headers.into_iter().filter(|(who, _)| !absent.contains(who));
-                    testimony.headers.extend(believed);
-                }
-                Err(Some(StatusCode::FORBIDDEN)) if is_relay(&name) => {
-                    testimony.estranged.push(name)
-                }
-                // A proof server of 0.2.0 has only its position to give.
-                Err(Some(StatusCode::NOT_FOUND)) if !is_relay(&name) => {}
-                Err(_) if testimony.silent.contains(&name) => {}
-                Err(_) => testimony.silent.push(name),
-            }
-        }
-        testimony
+    /// `absent` members are neither awaited nor believed. The backup holds batch `newest`.
+    pub async fn gather(cluster: &Cluster, absent: &BTreeSet<String>, newest: u64) -> Result<Self> {
+        let (transport, seen) = (cluster.transport()?, cluster.seen()?);
+        let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
+        let (Survey { followers, mut headers, mut numbers, refusing }, status) =
+            join(survey, status(&transport)).await;
+        let batch = |signed: SignedHeader| signed.header.batch;
+        let believed = followers.into_iter().filter(|(name, _)| !absent.contains(name));
+        let answers = Answers {
+            followers: believed.map(|(name, held)| (name, held.map(batch))).collect(),
+            shown: seen.map(batch).map_or(Knowledge::HasNone, Knowledge::Has),
+            silent_ledgers: BTreeSet::new(),
+            objections: refusing.into_iter().map(|name| (name, Why::RefusesOurKey)).collect(),
+        };
+        let rule = Rule {
+            roster: &transport.roster(),
+            trust: &cluster.trust()?,
+            // The disks that knew better are lost, and a backup is behind by its nature.
+            reach: Reach::Audited,
+            level: None,
+            newest,
+            dismissed: absent,
+        };
+        headers.retain(|(name, _)| !absent.contains(name));
+        headers.extend(seen.map(|seen| ("the exchange".to_owned(), seen)));
+        numbers.retain(|(name, _)| !absent.contains(name));
+        let mut positions = status.nodes;
+        positions.retain(|node| node.state != State::Down && !absent.contains(&node.name));
+        Ok(Self { headers, numbers, positions, awaited: rule.awaited(&answers) })
+    }
+
+    /// The newest batch that anybody shows a header of.
+    pub fn furthest_header(&self) -> Option<u64> {
+        self.headers.iter().map(|(_, signed)| signed.header.batch).max()
     }
 
     /// The newest batch that anybody speaks of, and who.
@@ -95,19 +91,4 @@ impl Testimony {
         }
         Ok(())
     }
-}
-
-/// A follower's newest header, with or without its delta, and those that auditors have reported to it.
-async fn headers_from(
-    peer: &Peer,
-    is_relay: bool,
-) -> Result<Vec<(String, SignedHeader)>, CallError> {
-    let own = newest_seen(peer, ANSWER_PATIENCE).await?;
-    let mut headers = Vec::from_iter(own.map(|signed| (peer.name().to_owned(), signed)));
-    if is_relay {
-        let reports: Vec<Reported> =
-            peer.get("/v1/reports").timeout(ANSWER_PATIENCE).json().await?;
-        headers.extend(reports.into_iter().filter_map(|it| Some((it.name, it.report.header?))));
-    }
-    Ok(headers)
 }

@@ -1,39 +1,32 @@
-//! Finding out, after a start, whether anybody holds a header that this node lacks.
+//! Gathering, after a start, the answers that the [rule](super::rule) decides by.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
-use rootbook_client::status::status;
-use rootbook_feed::hub::newest_seen;
-use rootbook_feed::witness::followers;
-use rootbook_host::Lane;
+use rootbook_host::Knowledge::{Has, HasNone, Unknown};
+use rootbook_host::{Lane, reached};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Peer, Role, State, StatusCode};
-use tokio::time::{Instant, sleep};
+use rootbook_wire::{Peer, Refusal, Role, State};
+use tokio::time::Instant;
 
-use super::{TESTIMONY_PATH, hear, take_down};
+use super::contradiction::{Finding, Signature, examine, signature};
+use super::memory::mark;
+use super::routes::{TESTIMONY_PATH, Testimony};
+use super::rule::{Answers, Awaited, Quorum, Reach, Rule, Why};
+use super::survey::Survey;
+use super::{patience, pause, take_down};
 use crate::node::Node;
 use crate::status::{STATUS_PATH, Status};
 
-/// Empty. It is there once a relay or a proof server has been seen to hold some of this history.
-const RELAYED_FILE: &str = "relayed";
-/// A node that nobody has vouched for asks again this often in each `canvass_ms`.
-const ROUNDS_PER_CANVASS: u32 = 4;
-
-/// To be done before the node answers anybody, since its peers go by what it says.
-pub async fn recall_mark(node: &Node) {
-    let disk = node.host.disk.clone();
-    let mark = node.host.workers.run(Lane::Disk, move || disk.read(RELAYED_FILE)).await;
-    node.witnesses.is_relayed.store(!matches!(mark, Ok(None)), SeqCst);
-}
+/// Every ledger node must be heard, so a short `canvass_ms` must not cut them off.
+const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn canvass(node: &Node) -> Infallible {
-    let mut hearing = Hearing::new(node);
+    let mut hearing = Hearing { node, answered: BTreeSet::new(), quiet_since: Instant::now() };
     let mut log = node.log.status();
     tokio::select! {
         biased;
@@ -41,80 +34,72 @@ pub async fn canvass(node: &Node) -> Infallible {
         _ = log.wait_for(|log| log.leader.is_some()) => {}
         never = hearing.keep_listening() => match never {},
     }
+    reached!("rollback check: begins");
     tokio::select! {
         biased;
-        () = until_most_peers_vouch(node) => {}
-        () = hearing.until_satisfied() => {}
+        () = until_most_peers_vouch(node) => reached!("rollback check: its peers vouch for it"),
+        () = hearing.until_nobody_is_awaited() => reached!("rollback check: witnesses vouch for it"),
     }
     node.witnesses.vouched.cancel();
-
-    while !node.witnesses.is_relayed() {
-        if hearing.ask_followers().await.is_followed {
-            let disk = node.host.disk.clone();
-            let mark = node.host.workers.run(Lane::Disk, move || disk.replace(RELAYED_FILE, &[]));
-            node.witnesses.is_relayed.store(mark.await.is_ok(), SeqCst);
-        }
-        pause(node).await;
-    }
-    std::future::pending().await
+    keep_marks(node).await
 }
 
 /// Every published batch is on one node of any majority, and the roll call has heard that node.
 /// Fewer would not do: they may be the ones that were left behind.
 async fn until_most_peers_vouch(node: &Node) {
-    let vouches = |peer: &Status| ready(peer.witnessed && peer.node.state != State::Halted);
+    let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>();
+    let vouches = |peer: &Status| peer.witnessed && peer.node.state != State::Halted;
     let majority = node.log.peers().len().div_ceil(2) + 1;
-    while statuses(node).filter(vouches).take(majority).count().await < majority {
+    loop {
+        let peers = FuturesUnordered::from_iter(node.transport.peers(Role::Ledger).iter().map(ask));
+        let vouching = peers.filter(|answer| ready(answer.as_ref().is_ok_and(vouches)));
+        if vouching.take(majority).count().await == majority {
+            return;
+        }
         pause(node).await;
     }
 }
 
-/// An old or empty disk may have forgotten what its peers remember, so only a majority can say no.
-async fn was_followed(node: &Node) -> Option<bool> {
-    if node.witnesses.is_relayed() {
-        return Some(true);
-    }
-    let (mut peers, mut noes) = (statuses(node), 0);
-    while let Some(peer) = peers.next().await {
-        if peer.relayed {
-            return Some(true);
+/// Notes on the disk how far the history has spread, for the next start.
+async fn keep_marks(node: &Node) -> Infallible {
+    loop {
+        let (trust, roster) = (node.trust(), node.transport.roster());
+        let quorum = Quorum::after(node.newest_seal().unwrap_or(0), &trust, &roster);
+        let furthest = if quorum.is_some() { Reach::Audited } else { Reach::Followed };
+        if node.witnesses.reach() >= furthest {
+            pause(node).await;
+            continue;
         }
-        noes += 1;
+        let (survey, peers) = join(survey(node), ask_peers(node)).await;
+        let holds = |name: &str| match survey.followers.get(name) {
+            Some(Has(seen)) => signature(node, seen) == Signature::Ours,
+            _ => false,
+        };
+        let seen = match survey.followers.keys().any(|name| holds(name)) {
+            false => Reach::Unfollowed,
+            true if quorum.is_some_and(|quorum| quorum.is_met_by(holds)) => Reach::Audited,
+            true => Reach::Followed,
+        };
+        let (reach, disk) = (seen.max(peers.reach), node.host.disk.clone());
+        if reach > node.witnesses.reach()
+            && node.host.workers.run(Lane::Disk, move || mark(&*disk, reach)).await.is_ok()
+        {
+            *node.witnesses.reach.lock() = reach;
+        }
+        pause(node).await;
     }
-    (noes >= node.log.peers().len().div_ceil(2)).then_some(false)
-}
-
-/// Of the other ledger nodes that answer in time, as they come.
-fn statuses(node: &Node) -> impl Stream<Item = Status> + Unpin {
-    let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>();
-    let answers: FuturesUnordered<_> = node.transport.peers(Role::Ledger).iter().map(ask).collect();
-    answers.filter_map(|answer| ready(answer.ok()))
 }
 
 struct Hearing<'a> {
     node: &'a Node,
-    /// The followers that have answered at all.
+    /// The relays and proof servers that have answered at all.
     answered: BTreeSet<String>,
     /// When the last of them first did. Auditors and the exchange cannot be called, so they need
     /// some time from then to speak up.
     quiet_since: Instant,
 }
 
-/// What one question to every relay and proof server has shown.
-#[derive(Default)]
-struct Round {
-    silent: Vec<String>,
-    /// One of them has a header of this ledger.
-    is_followed: bool,
-    /// The relays that answer do not know this node's key, as after a restore elsewhere.
-    is_shut_out: bool,
-}
-
-impl<'a> Hearing<'a> {
-    fn new(node: &'a Node) -> Self {
-        Self { node, answered: BTreeSet::new(), quiet_since: Instant::now() }
-    }
-
+impl Hearing<'_> {
     async fn keep_listening(&mut self) -> Infallible {
         loop {
             self.ask_followers().await;
@@ -122,113 +107,145 @@ impl<'a> Hearing<'a> {
         }
     }
 
-    async fn until_satisfied(&mut self) {
+    async fn until_nobody_is_awaited(&mut self) {
         let node = self.node;
-        let mut answer = None;
         loop {
-            if answer.is_none() {
-                answer = was_followed(node).await;
+            let began = Instant::now();
+            if let Ok((awaited, reach)) = self.round().await {
+                let has_listened = began >= self.quiet_since + patience(node);
+                if awaited.is_nobody() && (has_listened || reach == Reach::Unfollowed) {
+                    return;
+                }
+                if !awaited.is_nobody() {
+                    reached!("rollback check: waits for witnesses");
+                }
+                *node.witnesses.awaited.lock() = awaited;
             }
-            let Err(doubt) = self.weigh(answer.unwrap_or(true)).await else { return };
-            *node.witnesses.doubt.lock() = doubt;
             pause(node).await;
         }
     }
 
-    /// Hears everybody who can be reached. Fails with what is missing, unless that is only time.
-    async fn weigh(&mut self, was_followed: bool) -> Result<(), Option<String>> {
-        let (node, began) = (self.node, Instant::now());
-        let (round, passed_on) = join(self.ask_followers(), ask_peers(node)).await;
-        let mut furthest = None;
-        for seen in node.witnesses.shown_within(Duration::MAX).into_iter().chain(passed_on) {
-            if hear(node, seen).await.map_err(|_| None)? {
-                furthest = furthest.max(Some(seen.header.batch));
-            }
-        }
-        if round.is_shut_out {
-            let doubt =
-                "the relays do not know its key, so the ledger may have been restored elsewhere";
-            return Err(Some(doubt.into()));
-        }
-        let newest = node.newest_seal().ok_or(None)?;
-        if !was_followed || newest == 0 || followers(&node.transport).is_empty() {
-            return Ok(());
-        }
-        // A witness that is behind or empty says nothing of what came after. All that is left then is
-        // to make sure that nobody else has anything to say.
-        let level = self.level(newest);
-        let awaited = match furthest {
-            Some(batch) if batch >= level => Vec::new(),
-            None if round.silent.is_empty() => unheard_auditors(node, newest).await,
-            _ => round.silent,
+    /// Hears everybody who can be reached. Fails if the node cannot yet judge what they say.
+    async fn round(&mut self) -> Result<(Awaited, Reach), Refusal> {
+        let node = self.node;
+        let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
+        let own_reach = node.witnesses.reach();
+        let peers_reach = peers.reach;
+        let answers = weigh(node, survey, peers).await?;
+        let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
+        // At a first start, the node that goes on first is followed at once, and would hold up the rest.
+        let reach = if newest == 0 { own_reach } else { own_reach.max(peers_reach) };
+        // Batches that were still on their way to this node's own archive at the stop may not have
+        // reached anybody else either.
+        let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
+        let level = node.witnesses.archived.filter(|batch| in_flight.contains(batch));
+        let rule = Rule {
+            roster: &node.transport.roster(),
+            trust: &node.trust(),
+            reach,
+            newest,
+            level: level.or(Some(newest)),
+            dismissed: &node.witnesses.dismissed.lock().clone(),
         };
-        if !awaited.is_empty() {
-            let awaited = awaited.join(" and ");
-            return Err(Some(format!(
-                "most ledger nodes have restarted, so it takes no batch until a follower or the exchange shows header {level}, or it hears from {awaited}"
-            )));
-        }
-        (began >= self.quiet_since + patience(node)).then_some(()).ok_or(None)
+        Ok((rule.awaited(&answers), reach))
     }
 
-    /// The batch that a witness holds if it kept up until the stop. Batches that were still on their
-    /// way to this node's own archive may not have reached anybody else either.
-    fn level(&self, newest: u64) -> u64 {
-        let in_flight = newest.saturating_sub(self.node.settings.max_unsealed as u64)..=newest;
-        self.node.witnesses.archived.filter(|batch| in_flight.contains(batch)).unwrap_or(newest)
-    }
-
-    async fn ask_followers(&mut self) -> Round {
-        let (node, mut round) = (self.node, Round::default());
-        let (followers, roster) = (followers(&node.transport), node.transport.roster());
-        let answers = join_all(followers.iter().map(|it| newest_seen(it, patience(node)))).await;
-        let (mut is_refused, mut is_admitted) = (false, false);
-        for (name, answer) in followers.iter().map(Peer::name).zip(answers) {
-            let is_relay = roster.named(name).is_some_and(|member| member.role == Role::Relay);
-            match answer.map_err(|error| error.status()) {
-                Ok(Some(seen)) => {
-                    take_down(node, name, seen);
-                    round.is_followed |= node.keyring().check(&seen).is_ok();
-                }
-                // During an upgrade, a proof server speaks only in its own calls.
-                Ok(None) | Err(Some(StatusCode::NOT_FOUND)) => {}
-                Err(status) => {
-                    is_refused |= is_relay && status == Some(StatusCode::FORBIDDEN);
-                    round.silent.push(name.to_owned());
-                    continue;
-                }
+    /// Takes down what they hold, so that falling silent later does not unsay it.
+    async fn ask_followers(&mut self) -> Survey {
+        let (node, survey) = (self.node, survey(self.node).await);
+        let roster = node.transport.roster();
+        for (name, answer) in survey.followers.iter().filter(|(_, answer)| **answer != Unknown) {
+            if let Has(seen) = answer {
+                take_down(node, name, *seen);
             }
-            is_admitted |= is_relay;
-            if self.answered.insert(name.to_owned()) {
+            let is_server = roster.named(name).is_some_and(|member| !member.role.is_auditor());
+            if is_server && self.answered.insert(name.clone()) {
                 self.quiet_since = Instant::now();
             }
         }
-        Round { is_shut_out: is_refused && !is_admitted, ..round }
+        survey
     }
 }
 
-/// What witnesses have shown the other ledger nodes since this one started.
-async fn ask_peers(node: &Node) -> Vec<SignedHeader> {
-    let uptime = node.witnesses.started.elapsed();
-    let ask = |peer: &Peer| {
-        peer.post_json(TESTIMONY_PATH, &uptime).timeout(patience(node)).json::<Vec<SignedHeader>>()
+/// Holds every header against this node's history.
+async fn weigh(node: &Node, survey: Survey, peers: Peers) -> Result<Answers, Refusal> {
+    let mut answers = Answers {
+        followers: BTreeMap::new(),
+        shown: Unknown,
+        silent_ledgers: peers.silent,
+        objections: BTreeMap::new(),
     };
-    let answers = join_all(node.transport.peers(Role::Ledger).iter().map(ask)).await;
-    answers.into_iter().flatten().flatten().collect()
+    let mut shown = node.witnesses.shown_within(Duration::MAX);
+    shown.extend(peers.shown);
+    // A report from before the start can contradict the history, but cannot vouch for it.
+    let headers = shown.iter().map(|one| (one, true));
+    let mut ours = BTreeSet::new();
+    for ((name, seen), is_recent) in headers.chain(survey.headers.iter().map(|one| (one, false))) {
+        let (batch, hash) = (seen.header.batch, seen.header.hash());
+        match if ours.contains(&hash) { Finding::Ours } else { examine(node, *seen).await? } {
+            Finding::Ours => {
+                ours.insert(hash);
+                if is_recent && !matches!(answers.shown, Has(furthest) if furthest > batch) {
+                    answers.shown = Has(batch);
+                }
+            }
+            Finding::Uncheckable | Finding::Contradiction => {
+                reached!("rollback check: a later header cannot be checked");
+                take_down(node, name, *seen);
+                answers.objections.insert(name.clone(), Why::Uncheckable);
+            }
+            Finding::Void => {}
+        }
+    }
+    let newest = node.newest_seal();
+    for (name, _) in survey.numbers.into_iter().filter(|(_, batch)| Some(*batch) > newest) {
+        answers.objections.insert(name, Why::Uncheckable);
+    }
+    for (name, answer) in survey.followers {
+        let held = match answer {
+            Has(seen) if ours.contains(&seen.header.hash()) => Has(seen.header.batch),
+            HasNone => HasNone,
+            Has(_) | Unknown => Unknown,
+        };
+        _ = answers.followers.insert(name, held);
+    }
+    // During a change of certificates, some relays may have yet to hear of this node's key.
+    let roster = node.transport.roster();
+    if roster
+        .with_role(Role::Relay)
+        .all(|relay| answers.followers.get(&relay.name).is_none_or(|held| *held == Unknown))
+    {
+        answers.objections.extend(survey.refusing.into_iter().map(|it| (it, Why::RefusesOurKey)));
+    }
+    Ok(answers)
 }
 
-/// Those that have not told a hub of late that they hold nothing after `newest`.
-async fn unheard_auditors(node: &Node, newest: u64) -> Vec<String> {
-    let members = status(&node.transport).await.nodes.into_iter();
-    let auditors = members.filter(|member| member.role.is_auditor());
-    let unheard = auditors.filter(|it| !it.knows_its_position() || it.batch > Some(newest));
-    unheard.map(|auditor| auditor.name).collect()
+async fn survey(node: &Node) -> Survey {
+    Survey::take(&node.transport, patience(node), node.witnesses.started.elapsed()).await
 }
 
-fn patience(node: &Node) -> Duration {
-    Duration::from_millis(node.settings.canvass_ms)
+/// What the other ledger nodes say, all together.
+struct Peers {
+    silent: BTreeSet<String>,
+    reach: Reach,
+    shown: Vec<(String, SignedHeader)>,
 }
 
-async fn pause(node: &Node) {
-    sleep((patience(node) / ROUNDS_PER_CANVASS).max(Duration::from_millis(1))).await;
+async fn ask_peers(node: &Node) -> Peers {
+    let (uptime, others) = (node.witnesses.started.elapsed(), node.transport.peers(Role::Ledger));
+    let ask = |peer: &Peer| {
+        let call = peer.post_json(TESTIMONY_PATH, &uptime);
+        call.timeout(patience(node).max(PEER_PATIENCE)).json::<Testimony>()
+    };
+    let mut peers = Peers { silent: BTreeSet::new(), reach: Reach::Unfollowed, shown: Vec::new() };
+    for (peer, answer) in others.iter().zip(join_all(others.iter().map(ask)).await) {
+        match answer {
+            Ok(Testimony { reach, shown }) => {
+                peers.reach = peers.reach.max(reach);
+                peers.shown.extend(shown);
+            }
+            Err(_) => _ = peers.silent.insert(peer.name().to_owned()),
+        }
+    }
+    peers
 }

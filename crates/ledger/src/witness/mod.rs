@@ -1,53 +1,85 @@
-//! Callers as witnesses to the ledger's history.
+//! Followers and the exchange as witnesses to the ledger's history.
 //!
-//! The roll call covers a minority of old disks. If most are old, no node can tell, so clients and
-//! followers present the newest signed header that they have seen. After each start a node has no
-//! say in any seal, and shows followers nothing, until the [`canvass`] has vouched for its history.
+//! The roll call covers a minority of old disks. If most are old, no node can tell, so others show
+//! the newest signed header that they hold. After each start a node has no say in any seal, and
+//! shows followers nothing, until the [`canvass`] has gathered their answers and the [`rule`] awaits
+//! nobody. A header that it lacks is a [`contradiction`], and halts every ledger node.
 
 mod canvass;
+mod contradiction;
+mod memory;
+mod routes;
+mod rule;
+mod survey;
 
-use std::collections::BTreeMap;
-use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Lane};
-use rootbook_protocol::{Encoded, SignedHeader};
+use rootbook_host::Knowledge::{self, Has, HasNone, Unknown};
+use rootbook_protocol::SignedHeader;
 use rootbook_wire::{Method, Refusal, Role};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::canvass::{canvass, recall_mark};
+pub use self::canvass::canvass;
+use self::contradiction::{Signature, signature};
+pub use self::contradiction::{hear_exchange, spread};
+pub use self::memory::Memory;
+pub use self::routes::{DISMISS_PATH, ROUTE_PREFIX, handle};
+pub use self::rule::{Answers, Awaited, Reach, Rule, Why};
+pub use self::survey::Survey;
 use crate::halt::Halt;
 use crate::node::Node;
 
-/// Holds the header that halted the node. It stays halted for as long as the file is there.
-pub const CONTRADICTION_FILE: &str = "contradiction";
-/// Gives another ledger node [`Witnesses::shown_within`], since a witness may call only one of them.
-pub const TESTIMONY_PATH: &str = "/v1/testimony";
+/// A node that nobody has vouched for asks again this often in each `canvass_ms`.
+const ROUNDS_PER_CANVASS: u32 = 4;
 
 /// What others have said of this node's history since it started.
 pub struct Witnesses {
     started: Instant,
     /// The newest batch in the archive at the start.
     archived: Option<u64>,
-    /// The newest signed header that each witness has shown, and when it last did.
+    /// The newest header that each witness has shown, and when it last did. None is a known forgery.
     shown: Mutex<BTreeMap<String, (SignedHeader, Instant)>>,
+    /// As the disk has it.
+    reach: Mutex<Reach>,
+    contradiction: Mutex<Knowledge<SignedHeader>>,
+    /// As of the last round of the canvass.
+    awaited: Mutex<Awaited>,
+    dismissed: Mutex<BTreeSet<String>>,
     vouched: CancellationToken,
-    doubt: Mutex<Option<String>>,
-    /// Whether a relay or a proof server is known to have followed this ledger.
-    is_relayed: AtomicBool,
 }
 
 impl Witnesses {
-    pub fn new(archived: Option<u64>) -> Self {
-        let (shown, vouched, doubt, is_relayed) = Default::default();
-        Self { started: Instant::now(), archived, shown, vouched, doubt, is_relayed }
+    pub fn new(memory: Memory, archived: Option<u64>, absent_voters: &[String]) -> Self {
+        Self {
+            started: Instant::now(),
+            archived,
+            shown: Mutex::default(),
+            reach: Mutex::new(memory.reach),
+            contradiction: Mutex::new(memory.contradiction),
+            awaited: Mutex::default(),
+            dismissed: Mutex::new(absent_voters.iter().cloned().collect()),
+            vouched: CancellationToken::new(),
+        }
     }
 
-    pub fn is_relayed(&self) -> bool {
-        self.is_relayed.load(SeqCst)
+    /// The halt that an earlier run left behind.
+    pub fn remembered_halt(&self) -> Option<Halt> {
+        match self.contradiction() {
+            Has(seen) => Some(Halt::Contradicted { batch: seen.header.batch }),
+            Unknown => Some(Halt::UnreadableContradiction),
+            HasNone => None,
+        }
+    }
+
+    fn contradiction(&self) -> Knowledge<SignedHeader> {
+        *self.contradiction.lock()
+    }
+
+    pub fn reach(&self) -> Reach {
+        *self.reach.lock()
     }
 
     pub fn have_vouched(&self) -> bool {
@@ -58,20 +90,39 @@ impl Witnesses {
         self.vouched.cancelled().await;
     }
 
-    /// What the canvass is waiting for, if it is more than a moment.
-    pub fn doubt(&self) -> Option<String> {
-        self.doubt.lock().clone().filter(|_| !self.have_vouched())
+    pub fn awaited(&self) -> Awaited {
+        if self.have_vouched() { Awaited::default() } else { self.awaited.lock().clone() }
     }
 
-    pub fn shown_within(&self, period: Duration) -> Vec<SignedHeader> {
-        let shown = self.shown.lock();
-        shown.values().filter(|(_, time)| time.elapsed() <= period).map(|(seen, _)| *seen).collect()
+    /// What the canvass is waiting for, if it is more than a moment.
+    pub fn doubt(&self) -> Option<String> {
+        let awaited = self.awaited();
+        (!awaited.is_nobody()).then(|| format!(
+            "most ledger nodes have restarted, so it waits for witnesses, or for `rootbook dismiss`: {awaited}"
+        ))
     }
 
     /// Why a node that is not vouched for serves nobody.
     pub fn hindrance(&self) -> String {
         self.doubt()
             .unwrap_or_else(|| "the node is comparing its history with its followers'".into())
+    }
+
+    /// Only those who are awaited now, so that the operator's word is about what they were told.
+    fn dismiss(&self, names: &BTreeSet<String>) -> Vec<String> {
+        let awaited = self.awaited().0.into_keys().filter(|name| names.contains(name));
+        let awaited = Vec::from_iter(awaited);
+        if !awaited.is_empty() {
+            tracing::warn!(names = awaited.join(","), "the operator has dismissed these witnesses");
+            self.dismissed.lock().extend(awaited.iter().cloned());
+        }
+        awaited
+    }
+
+    fn shown_within(&self, period: Duration) -> Vec<(String, SignedHeader)> {
+        let shown = self.shown.lock();
+        let recent = shown.iter().filter(|(_, (_, time))| time.elapsed() <= period);
+        recent.map(|(name, (seen, _))| (name.clone(), *seen)).collect()
     }
 
     fn refusal(&self) -> Refusal {
@@ -83,16 +134,15 @@ impl Witnesses {
 /// or a command that reads the feed, may only be showing what it has just read from an old disk.
 pub fn is_witness(role: Role, method: &Method) -> bool {
     match role {
-        Role::Ledger => false,
         Role::Exchange => method == Method::POST,
-        _ => true,
+        _ => matches!(role, Role::Relay | Role::Prover) || role.is_auditor(),
     }
 }
 
 /// Keeps a witness's header for the canvass, this node's or a peer's.
 pub fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
     let is_own = node.view().is_some_and(|view| view.newest == seen);
-    if is_own || node.keyring().check(&seen).is_ok() {
+    if is_own || signature(node, &seen) != Signature::Forged {
         let mut shown = node.witnesses.shown.lock();
         if shown.get(witness).is_none_or(|(kept, _)| kept.header.batch <= seen.header.batch) {
             shown.insert(witness.to_owned(), (seen, Instant::now()));
@@ -100,10 +150,17 @@ pub fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
     }
 }
 
+/// Halts the node if the ledger signed `seen` and has no such header.
+pub async fn hear_follower(node: &Node, seen: SignedHeader) {
+    if signature(node, &seen) == Signature::Ours {
+        let _shown_again_if_this_fails = contradiction::examine(node, seen).await;
+    }
+}
+
 /// Waits a little for the canvass, which a node that takes over as leader has long finished.
 pub async fn require_vouched(node: &Node) -> Result<(), Refusal> {
-    let patience = Duration::from_millis(node.settings.canvass_ms);
-    timeout(patience, node.witnesses.until_vouched()).await.map_err(|_| node.witnesses.refusal())
+    let vouched = timeout(patience(node), node.witnesses.until_vouched());
+    vouched.await.map_err(|_| node.witnesses.refusal())
 }
 
 /// A follower that is empty or behind would learn an old disk's newest header, and then show it
@@ -113,40 +170,10 @@ pub fn require_nothing_to_teach(node: &Node) -> Result<(), Refusal> {
     node.witnesses.have_vouched().then_some(()).ok_or_else(|| node.witnesses.refusal())
 }
 
-/// Halts the node if the ledger signed `seen` and has no such header. It fails if it cannot tell,
-/// and otherwise says whether `seen` is in its history.
-pub async fn hear(node: &Node, seen: SignedHeader) -> Result<bool, Refusal> {
-    let batch = seen.header.batch;
-    let is_signed = || node.keyring().check(&seen).is_ok();
-    let beyond_history = |newest: u64| batch > newest;
-    let mut view = node.view().ok_or_else(|| Refusal::unavailable("the node is restoring"))?;
-    if beyond_history(view.newest.header.batch) && is_signed() {
-        // A header is signed only after its seal is committed, so an honest one is behind this.
-        view = node.catch_up().await?;
-    }
-    let is_known = !beyond_history(view.newest.header.batch)
-        && node.history.archive.header(batch).await.map_err(Refusal::unavailable)?.header
-            == seen.header;
-    // The history has gone past a retired key, so a header under it that differs is a thief's.
-    let is_superseded = || {
-        !beyond_history(view.newest.header.batch) && node.keyring().is_retired(seen.header.key_id)
-    };
-    if is_known || !is_signed() || is_superseded() {
-        return Ok(is_known);
-    }
-    let halt = Halt::Contradicted { batch };
-    let disk = node.host.disk.clone();
-    let kept =
-        node.host.workers.run(Lane::Disk, move || disk.replace(CONTRADICTION_FILE, &seen.encode()));
-    node.halt(&halt);
-    if let Err(error) = kept.await {
-        tracing::error!(%error, %seen, "cannot keep the header that halted this node");
-    }
-    Err(Refusal::unavailable(format!("the node has halted: {halt}")))
+fn patience(node: &Node) -> Duration {
+    Duration::from_millis(node.settings.canvass_ms)
 }
 
-/// The halt that an earlier run left behind.
-pub fn remembered(disk: &dyn Disk) -> io::Result<Option<Halt>> {
-    let batch = |kept: Vec<u8>| SignedHeader::decode(&kept).map_or(0, |seen| seen.header.batch);
-    Ok(disk.read(CONTRADICTION_FILE)?.map(|kept| Halt::Contradicted { batch: batch(kept) }))
+async fn pause(node: &Node) {
+    sleep((patience(node) / ROUNDS_PER_CANVASS).max(Duration::from_millis(1))).await;
 }

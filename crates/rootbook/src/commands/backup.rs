@@ -98,6 +98,10 @@ pub struct Restore {
     /// there, the history forks
     #[arg(long)]
     accept_damaged_log: bool,
+    /// The last id that the exchange was told is saved. Of the batches that only a surviving disk's
+    /// log holds, those up to it are applied, and no others
+    #[arg(long, value_name = "N")]
+    last_saved_id: Option<u64>,
     #[command(flatten)]
     notation: NotationFlag,
     #[command(flatten)]
@@ -109,10 +113,11 @@ impl Restore {
         let cluster = self.cluster.open()?;
         let mut restoring = Restoring {
             backup: self.backup,
-            absent: self.absent,
+            absent: self.absent.into_iter().collect(),
             headers: Vec::new(),
             lost_batches: Vec::new(),
             accepts_damaged_log: self.accept_damaged_log,
+            last_saved_id: self.last_saved_id,
             patience: self.patience.get(),
         };
         for path in &self.headers {
@@ -136,8 +141,8 @@ impl Restore {
         if !restored.ids_only_in_log.is_empty() {
             let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(u64::to_string));
             text += &format!(
-                "\nOnly an old disk's log held these ids, which are saved now. Check them against \
-                 the exchange's own record: {}",
+                "\nOnly an old disk's log held these ids, which are applied on your word. Send them \
+                 again, which is `saved` only if the rows are the same: {}",
                 ids.join(", ")
             );
         }

@@ -6,6 +6,7 @@ mod books;
 mod can_stop;
 mod certificates;
 mod check;
+mod dismiss;
 mod explain;
 mod heads;
 mod issue;

@@ -93,7 +93,7 @@ impl Submit {
         let Ask { cluster, id, .. } = &self.ask;
         let exchange = self.ask.exchange(self.ask.patience().min(PATIENCE_FOR_FAULTY_FILE))?;
         let earlier = exchange.outcome(*id).await;
-        let may_be_saved = cluster.open()?.seen().is_some_and(|seen| *id <= seen.header.id);
+        let may_be_saved = cluster.open()?.seen()?.is_some_and(|seen| *id <= seen.header.id);
         Ok(Verdict::of_faulty_file(fault, earlier, may_be_saved))
     }
 }

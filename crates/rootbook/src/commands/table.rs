@@ -8,7 +8,9 @@ use anyhow::Result;
 use clap::Subcommand;
 use tokio::runtime::Builder;
 
-use super::{auditor, backup, books, can_stop, certificates, check, explain, issue, monitor, past};
+use super::{
+    auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, monitor, past,
+};
 use super::{prove, prover, reconcile, run, signing_key, spool, status, submit, verify};
 use crate::help::Group;
 use crate::output::Output;
@@ -174,6 +176,8 @@ pub enum Operate {
     Monitor(monitor::Monitor),
     /// Say whether the cluster can do without a node just now. Exits 0 if so
     CanStop(can_stop::CanStop),
+    /// Let a ledger that has restarted go on without witnesses that are gone
+    Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
     Check(check::Check),
     /// Copy a running ledger to a folder, or update or check the copy
@@ -200,6 +204,7 @@ impl Operate {
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
             Self::CanStop(question) => on_this_thread(question.run(output)),
+            Self::Dismiss(names) => on_this_thread(names.run(output)),
             Self::Check(check) => check.run(output),
             Self::Backup(backup) => on_every_core(backup.run(output)),
             Self::Restore(restore) => on_every_core(restore.run(output)),

@@ -1,7 +1,8 @@
 //! Backups, and every way in which a restore could sign a second header for a batch.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -240,12 +241,74 @@ fn an_old_log_gives_the_published_batches_that_nobody_else_knows_of() {
     let site = with_batches_only_in_a_log();
     site.rename("c/exchange/seen", "seen");
     site.rename("c/ledger-2", "disk");
-    let restored = site.shell.run("restore -c c disk --json").json(0);
+    site.shell.run("restore -c c disk --last-saved-id 6").fails_with("ends at id 5");
+    let restored = site.shell.run("restore -c c disk --last-saved-id 5 --json").json(0);
     assert_eq!(restored["ids_only_in_log"], serde_json::json!([4, 5]));
     // The ledger halts if the header that the exchange was given is not its own.
     site.rename("seen", "c/exchange/seen");
     LEDGERS.iter().for_each(|name| site.start(name));
     site.assert_sound();
+}
+
+/// A leader that dies with a seal that only it has leaves such a log, and `outcome` then says
+/// rejected. A restore once applied that batch.
+#[test]
+fn a_batch_that_only_a_log_holds_is_applied_on_the_operators_word_alone() {
+    let site = with_batches_only_in_a_log();
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    let roster = site.shell.read("c/exchange/roster.toml");
+    restore(&site, "").fails_with("only ledger-2's log holds the ids 4, 5");
+    assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
+    let restored = restore(&site, "--last-saved-id 4").json(0);
+    assert_eq!((&restored["id"], &restored["ids_only_in_log"]), (&4.into(), &vec![4].into()));
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.run("outcome -c c --id 5 --json").json(1)["outcome"], "rejected");
+}
+
+/// Users may hold receipts that it cosigned before it lost its disk.
+#[test]
+fn a_restore_does_not_take_an_emptied_auditor_for_one_that_is_behind() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    site.stop("auditor-1", Signal::KILL);
+    site.rename("c/auditor-1/data", "forgotten");
+    site.start("auditor-1");
+    site.shell.wait_for_node("auditor-1", "joining", None);
+    restore(&site, "--timeout 1").fails_with("an empty disk on auditor-1");
+    resume(&site, "--absent auditor-1");
+}
+
+/// `data/` was once renamed, which fails for a mount point, and leaves a link's volume behind.
+#[test]
+fn a_restore_keeps_each_nodes_data_on_its_volume() {
+    let site = with_stale_backup();
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    // Another file system, the same one, and one that is new.
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let volumes = [elsewhere.path().join("one"), site.shell.path("two"), site.shell.path("three")];
+    for (name, volume) in LEDGERS.iter().zip(&volumes) {
+        let data = site.shell.path(&format!("c/{name}/data"));
+        fs::create_dir_all(volume.join("lost+found")).unwrap();
+        if *name != "ledger-3" {
+            tool(&site, "cp", &["-R", &format!("c/{name}/data/."), volume.to_str().unwrap()]);
+        }
+        fs::remove_dir_all(&data).unwrap();
+        symlink(volume, data).unwrap();
+    }
+    site.rename("three", "unmounted");
+    let roster = site.shell.read("c/exchange/roster.toml");
+    restore(&site, "").fails_with("cannot reach c/ledger-3/data");
+    assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
+    site.rename("unmounted", "three");
+
+    resume(&site, "");
+    for (name, volume) in LEDGERS.iter().zip(&volumes) {
+        assert_eq!(fs::read_link(site.shell.path(&format!("c/{name}/data"))).unwrap(), *volume);
+        assert!(volume.join("raft").is_dir() && volume.join("lost+found").is_dir());
+    }
+    let is_kept = |place: &Path| place.join("data.old-1/raft").is_dir();
+    assert!(is_kept(&volumes[0]) || is_kept(&site.shell.path("c/ledger-1")));
+    assert!(is_kept(&site.shell.path("c/ledger-2")));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod dates;
 mod newest;
 mod released;
 mod replacing;
+mod rollback;
 mod rotation;
 mod site;
 mod slow_reader;

@@ -107,6 +107,13 @@ impl Site {
         });
     }
 
+    /// And until each ledger node has noted on its disk that auditors follow it.
+    pub fn wait_until_audited(&self) {
+        self.wait_until_level();
+        let is_aware = |name| self.shell.path(&format!("c/{name}/data/audited")).exists();
+        eventually("the auditors are known of", || LEDGERS.into_iter().all(is_aware));
+    }
+
     /// Does `task` while batches are saved and proved without a pause, none of which may fail.
     /// Returns their receipts.
     pub fn under_load(&self, task: impl FnOnce()) -> Vec<String> {

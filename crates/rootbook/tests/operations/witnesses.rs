@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rootbook_cluster::Cluster;
+use rootbook_protocol::{Encoded, Published};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -10,16 +12,14 @@ use crate::site::{LEDGERS, SMALL, Site};
 
 const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
 
-/// At batch 1, with each ledger node aware that a relay follows it.
+/// At batch 1, with each ledger node aware that it is followed.
 fn followed() -> Site {
     follow(Site::running(SMALL))
 }
 
 fn follow(site: Site) -> Site {
     site.pay(1);
-    site.wait_until_level();
-    let is_aware = |name: &&str| site.shell.path(&format!("c/{name}/data/relayed")).exists();
-    eventually("the relay has answered", || LEDGERS.iter().all(is_aware));
+    site.wait_until_audited();
     site
 }
 
@@ -55,7 +55,7 @@ fn roll_back(site: Site, followers: &[&str]) -> Site {
 }
 
 fn awaits_witnesses(text: &Value) -> bool {
-    text.as_str().is_some_and(|it| it.contains("or it hears from"))
+    text.as_str().is_some_and(|it| it.contains("waits for witnesses"))
 }
 
 /// Returns once they have a leader and their trees, and lack only a witness.
@@ -75,6 +75,20 @@ fn assert_signs_nothing(site: &Site) {
     site.shell.pipe("account,asset,change\neve,BTC,9\n", line).json(2);
 }
 
+/// As any command that follows the feed would, with the exchange's key.
+fn read_the_feed_and_show_it_back(site: &Site) {
+    site.shell.run("backup -c c backup --timeout 1").fails_with("the newest batch is not known");
+    let transport = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let head = transport.peer("ledger-1").get("/v1/head").bytes(1 << 20).await.unwrap();
+        let seen = Published::decode(&head).unwrap().signed.to_string();
+        for hub in LEDGERS.iter().chain(&["relay-1"]) {
+            let call = transport.peer(hub).get("/v1/head").header("rootbook-seen", seen.clone());
+            assert!(call.send().await.is_ok() || *hub == "relay-1");
+        }
+    });
+}
+
 fn wait_for_a_halt(site: &Site) {
     let has_halted = |node: &Value| node["role"] == "ledger" && node["state"] == "halted";
     eventually("the ledger halts", || site.status().iter().any(has_halted));
@@ -87,7 +101,7 @@ fn an_emptied_relay_is_no_witness() {
     site.rename("c/relay-1/data", "forgotten");
     site.start("relay-1");
     start_at_batch_1(&site, &LEDGERS);
-    site.shell.run("backup -c c backup").succeeds();
+    read_the_feed_and_show_it_back(&site);
     assert_signs_nothing(&site);
 }
 
@@ -130,7 +144,7 @@ fn followers_that_are_behind_count_only_once_all_have_answered() {
     site.pay(6);
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     forget_seen(&site);
-    LEDGERS.iter().chain(&["relay-1"]).for_each(|name| site.start(name));
+    LEDGERS.iter().chain(&["relay-1", "auditor-1"]).for_each(|name| site.start(name));
     let awaits_it =
         |node: &Value| node["detail"].as_str().is_some_and(|it| it.ends_with("from prover-1"));
     eventually("the ledger says whom it awaits", || site.status().iter().any(awaits_it));
@@ -155,7 +169,7 @@ fn a_submit_that_gives_up_says_whom_the_ledger_awaits() {
 }
 
 /// Such nodes were once `ready`, so no health check noticed. The spool, which is the only witness
-/// here, calls nobody until some node says that it leads.
+/// left here, calls nobody until some node says that it leads.
 #[test]
 fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
     let site = followed();
@@ -166,6 +180,7 @@ fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
     }
     assert!(site.shell.run("status -c c").succeeds().contains("leads but takes no batch yet"));
     site.shell.run("can-stop -c c ledger-1 --json").json(1);
+    site.shell.run("dismiss -c c auditor-1").succeeds();
 
     site.shell
         .pipe("account,asset,change\nkim,BTC,1\n", "spool add s - --id 2 --after 1")
@@ -174,9 +189,9 @@ fn nodes_that_wait_for_a_witness_are_not_ready_until_one_comes() {
     LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(2)));
 }
 
-/// With nobody left who could show a header, the ledger once waited for ever.
+/// Users may hold receipts that they cosigned, so only the operator can end this wait.
 #[test]
-fn emptied_followers_are_awaited_to_the_last_auditor_and_no_further() {
+fn emptied_followers_are_awaited_until_they_are_dismissed() {
     let site = followed();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     FOLLOWERS.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
@@ -186,6 +201,8 @@ fn emptied_followers_are_awaited_to_the_last_auditor_and_no_further() {
     assert_signs_nothing(&site);
 
     site.start("auditor-1");
+    assert_signs_nothing(&site);
+    site.shell.run("dismiss -c c relay-1,prover-1,auditor-1").succeeds();
     site.assert_sound();
 }
 
@@ -194,16 +211,18 @@ fn emptied_followers_are_awaited_to_the_last_auditor_and_no_further() {
 fn a_command_that_reads_the_feed_is_no_witness() {
     let site = rolled_back();
     start_at_batch_1(&site, &LEDGERS);
-    site.shell.run("backup -c c backup").succeeds();
+    read_the_feed_and_show_it_back(&site);
     assert_signs_nothing(&site);
 }
 
 /// It knew of no relay that had followed, and once vouched for the others on that ground.
 #[test]
 fn a_node_with_an_empty_disk_or_one_from_before_any_relay_is_no_witness() {
-    for forgotten in ["data", "data/relayed"] {
+    for forgotten in [&["data"][..], &["data/relayed", "data/audited"]] {
         let site = rolled_back();
-        site.rename(&format!("c/ledger-3/{forgotten}"), "forgotten");
+        for (number, name) in forgotten.iter().enumerate() {
+            site.rename(&format!("c/ledger-3/{name}"), &format!("forgotten-{number}"));
+        }
         start_at_batch_1(&site, &LEDGERS);
         assert_signs_nothing(&site);
     }
@@ -227,7 +246,8 @@ fn rolled_back_disks_sign_nothing_while_no_witness_answers() {
 }
 
 #[test]
-fn with_no_follower_running_a_peer_or_the_exchange_is_witness_enough() {
+fn with_no_follower_running_peers_are_witness_enough_and_the_exchange_speaks_for_all_but_auditors()
+{
     let site = followed();
     FOLLOWERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     for name in LEDGERS {
@@ -239,5 +259,13 @@ fn with_no_follower_running_a_peer_or_the_exchange_is_witness_enough() {
     }
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     LEDGERS.iter().for_each(|name| site.start(name));
+    assert_signs_nothing(&site);
+    let awaits_it = |node: &&Value| {
+        node["detail"].as_str().is_some_and(|it| it.ends_with(": no answer from auditor-1"))
+    };
+    eventually("they await the auditor alone", || {
+        site.status().iter().filter(awaits_it).count() == 3
+    });
+    site.shell.run("dismiss -c c auditor-1").succeeds();
     site.pay(1);
 }

@@ -106,6 +106,9 @@ impl Clients {
         let servers = self.proof_servers.iter().map(|(name, _)| name.clone()).collect();
         self.recorder.event(Event::Began { servers })?;
 
+        let operator = self.clone();
+        let mut until_the_end = JoinSet::new();
+        until_the_end.spawn(async move { operator.dismiss_the_wiped().await });
         let mut tasks = JoinSet::new();
         self.start_users(&mut tasks, &mut random);
         self.start_operator(&mut tasks);

@@ -1,10 +1,12 @@
 //! Watches every node's status, every hub's headers and every proof server's cosignatures.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use rootbook_checker::SIGNED_HEADER_BYTES;
 use rootbook_checker::record::{Event, Hex, NodeStatus};
 use rootbook_client::status::status;
@@ -17,6 +19,7 @@ use super::{Clients, Survey};
 
 const PAUSE: Duration = Duration::from_millis(200);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const DISMISS_EVERY: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const HEADERS_AT_ONCE: usize = 4096;
 /// A batch this far behind the head has most of its cosignatures.
@@ -39,6 +42,30 @@ impl Clients {
             .into_iter()
             .flat_map(|role| self.transport.peers(role))
             .collect()
+    }
+
+    /// After most ledger nodes restart, only an operator can tell that members whose disks were wiped
+    /// held nothing later. No fault here puts most ledger disks back. Nobody else is dismissed.
+    pub(super) async fn dismiss_the_wiped(&self) {
+        #[derive(Deserialize)]
+        struct Waiting {
+            awaited: BTreeMap<String, String>,
+        }
+        let tend = async |ledger: Peer| {
+            let Waiting { mut awaited } = ledger.get("/v1/status").timeout(TIMEOUT).json().await?;
+            awaited.retain(|_, why| why == "empty");
+            if !awaited.is_empty() {
+                let names = Vec::from_iter(awaited.into_keys());
+                eprintln!("dismissing {} for {}", names.join(","), ledger.name());
+                ledger.post_json("/v1/witnesses/dismiss", &names).timeout(TIMEOUT).send().await?;
+            }
+            anyhow::Ok(())
+        };
+        loop {
+            sleep(DISMISS_EVERY).await;
+            let _asked_again =
+                join_all(self.transport.peers(Role::Ledger).into_iter().map(tend)).await;
+        }
     }
 
     async fn watch_status(self: Arc<Self>) -> Result<()> {

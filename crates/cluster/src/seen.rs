@@ -1,0 +1,39 @@
+//! `exchange/seen`: the newest header that the exchange was answered with.
+//!
+//! Showing it is what stops a ledger on old disks from signing that batch again. So a file that is
+//! there but not whole is an error, and never "no header".
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::SignedHeader;
+
+use crate::Cluster;
+use crate::cluster::EXCHANGE;
+use crate::files::{self, Readers};
+
+const SEEN: &str = "seen";
+
+impl Cluster {
+    /// `None` if there is no such file, or another ledger left it, such as a trial.
+    pub fn seen(&self) -> Result<Option<SignedHeader>> {
+        let (path, trust) = (self.folder(EXCHANGE).file(SEEN), self.trust()?);
+        let check = |text: &str| {
+            let (seen, keyring): (SignedHeader, _) = (text.trim().parse()?, trust.keyring());
+            // The trust file may be older than a change of key, and then only the ledger can tell.
+            let is_known = keyring.knows(seen.header.key_id);
+            ensure!(!is_known || keyring.check(&seen).is_ok(), "the ledger did not sign it");
+            Ok((seen.header.ledger == trust.ledger).then_some(seen))
+        };
+        let read = || if path.try_exists()? { files::parse(&path, check) } else { Ok(None) };
+        read().context(
+            "the exchange may know of a batch that the ledger has lost, so copy exchange/seen again, or remove it if there is no copy",
+        )
+    }
+
+    /// Keeps `signed` for [`Self::seen`], unless that is as new.
+    pub fn keep_seen(&self, signed: SignedHeader) -> Result<()> {
+        if self.seen()?.is_some_and(|kept| kept.header.batch >= signed.header.batch) {
+            return Ok(());
+        }
+        self.folder(EXCHANGE).write(SEEN, format!("{signed}\n"), Readers::Owner)
+    }
+}

@@ -1,0 +1,40 @@
+//! What a node's disk remembers for the check at its next start.
+
+use std::io;
+
+use rootbook_host::{Disk, Knowledge};
+use rootbook_protocol::{Encoded, SignedHeader};
+
+use super::rule::Reach;
+
+/// Holds the header that halted the node. It stays halted for as long as the file is there.
+pub const CONTRADICTION_FILE: &str = "contradiction";
+/// Empty files, of which only the presence counts.
+const MARKS: [(Reach, &str); 2] = [(Reach::Followed, "relayed"), (Reach::Audited, "audited")];
+
+pub struct Memory {
+    pub reach: Reach,
+    /// Unknown if the file is there, and damaged.
+    pub contradiction: Knowledge<SignedHeader>,
+}
+
+impl Memory {
+    /// Blocks.
+    pub fn read(data: &dyn Disk) -> io::Result<Self> {
+        let mut reach = Reach::Unfollowed;
+        for (marked, name) in MARKS {
+            if data.read(name)?.is_some() {
+                reach = marked;
+            }
+        }
+        let kept = data.read(CONTRADICTION_FILE)?;
+        let contradiction = Knowledge::of(kept.map(|kept| SignedHeader::decode(&kept)).transpose());
+        Ok(Self { reach, contradiction })
+    }
+}
+
+/// Blocks.
+pub fn mark(data: &dyn Disk, reach: Reach) -> io::Result<()> {
+    let marks = MARKS.into_iter().filter(|(marked, _)| *marked <= reach);
+    marks.into_iter().try_for_each(|(_, name)| data.replace(name, &[]))
+}

@@ -1,0 +1,61 @@
+//! What ledger nodes and the operator say to one another about witnesses. A halted node answers too.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rootbook_host::Knowledge::HasNone;
+use rootbook_protocol::SignedHeader;
+use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
+use serde::{Deserialize, Serialize};
+
+use super::contradiction::hear_peer;
+use super::rule::Reach;
+use crate::node::Node;
+
+pub const ROUTE_PREFIX: &str = "/v1/witnesses/";
+/// Takes the caller's uptime, and gives a [`Testimony`].
+pub const TESTIMONY_PATH: &str = "/v1/witnesses/testimony";
+/// Takes the header that halted the caller.
+pub const CONTRADICTION_PATH: &str = "/v1/witnesses/contradiction";
+/// Takes the names that this start need not wait for, and gives those of them that it was awaiting.
+pub const DISMISS_PATH: &str = "/v1/witnesses/dismiss";
+
+/// Above the names of a thousand members.
+const MAX_JSON_BYTES: usize = 128 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Testimony {
+    pub reach: Reach,
+    /// What witnesses have shown since the caller started. The exchange may call only one node.
+    pub shown: Vec<(String, SignedHeader)>,
+}
+
+pub async fn handle(node: &Node, caller: Caller, request: Request) -> Result<Response, Refusal> {
+    let (method, uri, witnesses) =
+        (request.method().clone(), request.uri().clone(), &node.witnesses);
+    match (method, uri.path()) {
+        (Method::POST, TESTIMONY_PATH) => {
+            caller.require(&[Role::Ledger])?;
+            let uptime: Duration = read_json(request, MAX_JSON_BYTES).await?;
+            if witnesses.contradiction() != HasNone {
+                return Err(Refusal::unavailable("a header that it lacks has halted the node"));
+            }
+            let (reach, shown) = (witnesses.reach(), witnesses.shown_within(uptime));
+            Ok(reply::json(&Testimony { reach, shown }))
+        }
+        (Method::POST, CONTRADICTION_PATH) => {
+            caller.require(&[Role::Ledger])?;
+            let seen = read_json(request, MAX_JSON_BYTES).await?;
+            if witnesses.contradiction() == HasNone {
+                hear_peer(node, seen).await?;
+            }
+            Ok(reply::empty())
+        }
+        (Method::POST, DISMISS_PATH) => {
+            caller.require(&[Role::Exchange])?;
+            let names: BTreeSet<String> = read_json(request, MAX_JSON_BYTES).await?;
+            Ok(reply::json(&witnesses.dismiss(&names)))
+        }
+        _ => Err(Refusal::no_route()),
+    }
+}

@@ -1,0 +1,162 @@
+//! Whole folders are put back, keys and trust files with them. Each test once got a second header.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::eventually;
+use crate::site::{LEDGERS, SMALL, Site};
+
+const SERVERS: [&str; 2] = ["relay-1", "prover-1"];
+
+/// Stops everything, does `later` on the running cluster, and leaves it stopped with `old` put back.
+fn put_back(site: &Site, old: &[&str], later: impl FnOnce()) {
+    let nodes = site.nodes();
+    let stop_all = || nodes.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.pay(1);
+    site.wait_until_audited();
+    stop_all();
+    old.iter().for_each(|name| site.copy(&format!("c/{name}"), &format!("old-{name}")));
+    nodes.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    later();
+    stop_all();
+    for name in old {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}"))).unwrap();
+        site.rename(&format!("old-{name}"), &format!("c/{name}"));
+    }
+}
+
+fn start(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| site.start(name));
+}
+
+/// The reason why another batch 2 is not saved.
+#[track_caller]
+fn refusal(site: &Site) -> String {
+    let line = "submit -c c - --id 9 --timeout 3 --json";
+    let unknown = site.shell.pipe("account,asset,change\neve,BTC,9\n", line).json(2);
+    unknown["reason"].as_str().unwrap().to_owned()
+}
+
+fn until_every_ledger_node(site: &Site, what: &str, holds: impl Fn(&Value) -> bool) {
+    eventually(&format!("every ledger node {what}"), || {
+        site.status().iter().filter(|node| node["role"] == "ledger").all(&holds)
+    });
+}
+
+fn until_they_await(site: &Site, whom: &str) {
+    let awaits = |node: &Value| node["detail"].as_str().is_some_and(|it| it.ends_with(whom));
+    until_every_ledger_node(site, &format!("says {whom:?}"), awaits);
+}
+
+fn until_all_halt(site: &Site) {
+    until_every_ledger_node(site, "halts", |node| node["state"] == "halted" && node["batch"] == 1);
+}
+
+#[test]
+fn a_later_header_under_a_key_that_the_old_folders_lack_is_not_passed_over() {
+    let site = Site::running(SMALL);
+    put_back(&site, &[&LEDGERS[..], &["relay-1"]].concat(), || {
+        site.shell.run("signing-key add -c c").succeeds();
+        for name in LEDGERS {
+            site.stop(name, Signal::TERM);
+            site.start(name);
+            site.wait_until_level();
+        }
+        site.shell.run("signing-key use -c c").succeeds();
+        site.pay(3);
+        site.wait_until_level();
+    });
+    site.rename("c/exchange/seen", "seen");
+    start(&site, &[&LEDGERS[..], &SERVERS, &["auditor-1"]].concat());
+    refusal(&site);
+    // A follower may also show the handover, which is under a key that they do know.
+    until_every_ledger_node(&site, "halts or waits", |node| {
+        let detail = node["detail"].as_str().unwrap_or_default();
+        node["state"] == "halted" || detail.contains("a later header that cannot be checked from")
+    });
+    site.rename("seen", "c/exchange/seen");
+    refusal(&site);
+    until_all_halt(&site);
+}
+
+#[test]
+fn a_header_that_halts_the_leader_halts_the_others() {
+    let site = Site::running(SMALL);
+    let everybody = [&LEDGERS[..], &SERVERS, &["auditor-1"]].concat();
+    put_back(&site, &everybody, || site.pay(1));
+    site.rename("c/exchange/seen", "seen");
+    start(&site, &everybody);
+    // Nobody who is running knows of batch 2, so this is like any restart.
+    until_every_ledger_node(&site, "is ready", |node| node["state"] == "ready");
+    site.rename("seen", "c/exchange/seen");
+    // The command would go on to show it to the next leader.
+    let mut submit = Some(site.shell.start("outcome -c c --id 2"));
+    eventually("the leader halts", || {
+        let has_halted = |name| site.shell.path(&format!("c/{name}/data/contradiction")).exists();
+        submit.take_if(|_| LEDGERS.into_iter().any(has_halted)).is_some()
+    });
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    refusal(&site);
+    until_all_halt(&site);
+}
+
+#[test]
+fn a_damaged_seen_is_refused_by_name_and_left_as_it_is() {
+    let site = Site::running(SMALL);
+    let everybody = [&LEDGERS[..], &SERVERS, &["auditor-1"]].concat();
+    put_back(&site, &everybody, || site.pay(1));
+    start(&site, &everybody);
+    let whole = site.shell.read("c/exchange/seen");
+    let with_digit_changed = |at: usize| {
+        let digit = if &whole[at..=at] == "0" { "1" } else { "0" };
+        format!("{}{digit}{}", &whole[..at], &whole[at + 1..])
+    };
+    // In the ledger's id, the batch's number and the signature.
+    let changed = [10, 87, 700].map(with_digit_changed);
+    for damaged in changed.iter().map(|it| &**it).chain([&whole[..whole.len() - 3], ""]) {
+        site.shell.write("c/exchange/seen", damaged);
+        assert!(refusal(&site).contains("exchange/seen"));
+        assert_eq!(site.shell.read("c/exchange/seen"), damaged);
+    }
+    site.shell.write("c/exchange/seen", whole);
+    refusal(&site);
+    until_all_halt(&site);
+}
+
+/// All of the exchange's own machines are back at batch 1, and a user holds a receipt of batch 2.
+fn with_only_auditors_ahead() -> Site {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 3"));
+    let own = [&LEDGERS[..], &SERVERS].concat();
+    put_back(&site, &[&own[..], &["exchange"]].concat(), || site.assert_sound());
+    start(&site, &own);
+    site
+}
+
+#[test]
+fn auditors_are_awaited_while_enough_are_unheard_to_have_made_a_receipt() {
+    let site = with_only_auditors_ahead();
+    until_they_await(&site, "no answer from auditor-1,auditor-2,auditor-3");
+    assert!(refusal(&site).contains("no answer from auditor-1"));
+    site.start("auditor-3");
+    until_all_halt(&site);
+}
+
+#[test]
+fn an_auditor_that_has_lost_its_disk_is_unheard_until_the_operator_dismisses_it() {
+    let site = with_only_auditors_ahead();
+    for name in ["auditor-1", "auditor-2"] {
+        site.rename(&format!("c/{name}/data"), name);
+        site.start(name);
+    }
+    until_they_await(&site, "no answer from auditor-3; an empty disk on auditor-1,auditor-2");
+    site.shell.run("dismiss -c c relay-1").fails_with("no ledger node says that it waits");
+    let dismissed = site.shell.run("dismiss -c c auditor-3 --json").json(0);
+    assert_eq!(dismissed, json!({ "dismissed": ["auditor-3"] }));
+    until_they_await(&site, ": an empty disk on auditor-1,auditor-2");
+    refusal(&site);
+    site.shell.run("dismiss -c c auditor-1,auditor-2").succeeds();
+    until_every_ledger_node(&site, "is ready", |node| node["state"] == "ready");
+}
