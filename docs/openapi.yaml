@@ -530,7 +530,11 @@ components:
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
-        relayed: {type: boolean, description: Whether it knows that a relay or a proof server has followed this ledger.}
+        awaited:
+          type: object
+          description: Until then, the members that it waits for, and why.
+          additionalProperties: {type: string, enum: [silent, empty, uncheckable, refuses_our_key]}
+        relayed: {type: boolean, description: Whether it knows that this ledger has had a follower.}
         sent_bytes: {$ref: "#/components/schemas/Count", description: "To other members, since it started."}
         timings:
           type: array

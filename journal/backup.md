@@ -56,7 +56,7 @@ A ledger node's archive is written behind its log, so a surviving disk can hold 
 no other witness, a restore stopped short of it, and the next submit forked. It now replays each sealed request through the
 ledger's own judge, and signs only if that gives the sealed hash. Ed25519 is deterministic, so the signature is the old one.
 
-One disk cannot tell whether its last seals were committed. Dropping them may lose a batch that was saved, and taking them
+(This choice was wrong, and [the operator now decides](cold-start.md#a-seal-that-only-a-log-holds).) One disk cannot tell whether its last seals were committed. Dropping them may lose a batch that was saved, and taking them
 may apply one that a later leader voided. We take them, as Raft would if it elected that node, and list their ids.
 
 | Risk | Rule |
@@ -89,7 +89,6 @@ a header, which it records on its disk, or [a peer says the same](assumptions.md
 - A rollback to batch 0, or to before any relay or proof server had followed, looks like a first start.
 - A header that only lost disks held gets a twin. Nobody outside saw the first.
 - An old ledger that reaches no relay, fed by an old copy of the exchange's key, can sign. No follower accepts it.
-- A seal that only lost disks voided is applied, though the exchange may have been told "rejected".
 - A restore forgets the fences behind "rejected". Attempts under way die with the old exchange key instead.
 - Each backup run follows the headers from genesis, which is 23 GB for each year at two batches a second.
 

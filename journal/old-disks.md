@@ -77,6 +77,8 @@ and calls the roll. There is no separate repair code. The cost: with three voter
 
 ## A majority of old disks
 
+This is the rule of 0.3.0. [Four more ways round it](cold-start.md) led to today's.
+
 The roll call cannot see these, so the ledger [waits for a witness](backup.md#rolled-back-disks). Any one would do, and that left
 four ways to a second header. The tests of the first three fail on 0.2.0, and that of the last with its fix taken out.
 
