@@ -12,7 +12,7 @@ def test_the_documented_request() -> None:
     rows = Changes()
     rows.debit("1001", "btc", "0.25")
     rows.credit("1002", "BTC", Decimal("25E-2"))
-    assert Request.of(rows, 42, 41).encode(977, 3) == bytes.fromhex("""
+    assert Request.of(rows, 42, 41, 0).encode(977, 3) == bytes.fromhex("""
         52425251 01 000000000000002a 00000000000003d1 0000000000000003
         01 0000000000000029 00000000000003d1
         729ed970206e008a88314f75b88072bd83d653a86c63bf42e9d71a36137f0017 39e45811

@@ -13,6 +13,7 @@ mod signed;
 
 // The record, and one module for each thing that is asked of it.
 mod chain;
+mod dates;
 mod history;
 mod proofs;
 pub mod record;
@@ -45,6 +46,7 @@ pub fn check(folder: &Path, inputs: &impl Inputs) -> Result<Report> {
     let chain = Chain::assemble(&history, &mut findings);
     let cosignatures = chain.check_witnesses(&history, &mut findings);
     let changes = submits::check(&history, &chain, inputs, &mut findings)?;
+    dates::check(&history, &chain, &mut findings);
     let proofs = proofs::check(folder, &history, &chain, inputs, &mut findings)?;
     let recovery_ms = recovery::check(&history, &chain, &proofs, &mut findings);
     Ok(Report {

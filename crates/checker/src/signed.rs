@@ -32,7 +32,7 @@ pub struct Header {
     pub id: u64,
     pub post_root: Hash,
     pub next_key: Hash,
-    time_ms: u64,
+    pub time_ms: u64,
     previous: Hash,
     pre_root: Hash,
     slice_bits: u8,

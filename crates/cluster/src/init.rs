@@ -146,7 +146,7 @@ impl<'a> Founding<'a> {
         let voters = self.roster.with_role(Role::Ledger).map(|member| member.name.clone());
         let charter = Charter {
             id: self.plan.genesis_id,
-            time_ms: self.platform.clock().unix_ms(),
+            time_ms: self.plan.genesis_time_ms.unwrap_or_else(|| self.platform.clock().unix_ms()),
             slicing: Slicing::new(self.plan.slice_bits)?,
             max_rows: self.plan.max_rows,
             voters: voters.collect(),

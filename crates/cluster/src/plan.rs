@@ -69,6 +69,9 @@ pub struct Plan {
     /// A new one is made if there is none.
     #[arg(skip)]
     pub secret: Option<Secret>,
+    /// When the exchange dumped the books, in milliseconds since 1970. By default, now.
+    #[arg(skip)]
+    pub genesis_time_ms: Option<u64>,
 }
 
 impl Default for Plan {
@@ -90,6 +93,7 @@ impl Default for Plan {
             compute_threads: None,
             no_data: false,
             secret: None,
+            genesis_time_ms: None,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The answer to a hub's `GET /v1/recent`. Latencies count from the time in a batch's header.
+//! The answer to a hub's `GET /v1/recent`. Latencies count from when the batch reached the hub.
 
 use rootbook_protocol::{PublicKey, Root};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ pub struct RecentRoot {
     pub id: u64,
     pub root: Root,
     pub time_ms: u64,
+    /// How long the hub has had it, unless that is longer than its process has run.
+    pub age_ms: Option<u64>,
     pub cosigners: usize,
     /// Whether they meet the trust file's demands.
     pub is_cosigned: bool,

@@ -93,7 +93,7 @@ function troubles(survey, age) {
       .map((node) => [tone, `${node.name} is ${node.state}`]);
   const cosigned = survey.roots.findIndex((root) => root.is_cosigned);
   const waiting = survey.roots.slice(0, cosigned < 0 ? undefined : cosigned).at(-1);
-  const isOverdue = waiting && survey.time_ms - waiting.time_ms > UNCOSIGNED_MS;
+  const isOverdue = waiting && waiting.age_ms > UNCOSIGNED_MS;
   const leader = survey.nodes.find((node) => node.leader);
   return [
     ...among("bad", "halted"),

@@ -13,22 +13,26 @@ pub fn encode(survey: &Survey) -> String {
     let set = |name, help, value: Option<f64>| value.map(|it| metrics.gauge(name, help).set(it));
     let (status, roots) = (&survey.status, &survey.roots);
     set("cluster_batch", "The newest published batch", status.batch.map(|batch| batch as f64));
-    set("cluster_root_age_seconds", "The age of that batch", survey.root_age_ms.map(seconds));
+    set(
+        "cluster_root_age_seconds",
+        "How long ago it was published",
+        survey.root_age_ms.map(seconds),
+    );
     let leaders = status.nodes.iter().filter(|it| it.leader && it.state == State::Ready).count();
     set("cluster_leaders", "Ledger nodes that are ready and lead", Some(leaders as f64));
     let uncosigned = roots.iter().take_while(|root| !root.is_cosigned);
-    let oldest_ms = uncosigned.last().map_or(survey.time_ms, |root| root.time_ms);
+    let waited_ms = uncosigned.filter_map(|root| root.age_ms).max().unwrap_or(0);
     set(
         "cluster_uncosigned_age_seconds",
         "The age of the oldest recent root since the last one that has enough cosignatures",
-        roots.first().map(|_| seconds(survey.time_ms.saturating_sub(oldest_ms))),
+        roots.first().map(|_| seconds(waited_ms)),
     );
 
     let help = "1 for the state that a member is in";
     let states = metrics.gauges("member_state", help, ["node", "role", "state"]);
     let help = "How far a member is behind the newest published batch";
     let behind = metrics.gauges("member_batches_behind", help, ["node", "role"]);
-    let help = "From the time in a header until an auditor's newest cosignature";
+    let help = "From a batch's arrival at a hub until an auditor's newest cosignature";
     let latency = metrics.gauges("member_latency_seconds", help, ["node", "role"]);
     for node in &status.nodes {
         let (name, role) = (node.name.as_str(), node.role.kind());

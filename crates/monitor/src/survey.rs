@@ -19,11 +19,11 @@ pub struct Survey {
     pub status: ClusterStatus,
     /// When the survey began, so that waiting for a silent node makes no root look older.
     pub time_ms: u64,
-    /// How old the newest batch was then.
+    /// How long ago the newest batch was published, or closed if no hub saw that.
     pub root_age_ms: Option<u64>,
-    /// Newest first.
+    /// Newest first, each with an age.
     pub roots: Vec<RecentRoot>,
-    /// For each auditor's node, from the time in a header to its newest cosignature.
+    /// For each auditor's node, from a batch's arrival at a hub to its newest cosignature.
     pub latencies_ms: BTreeMap<String, u64>,
 }
 
@@ -37,8 +37,10 @@ impl Survey {
         let (status, hubs) = join(status(transport), hubs).await;
         let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
         let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);
-        let root_age_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
-        let (roots, latencies_ms) = (roots(&hubs), latencies(&hubs, &roster));
+        let closed_ago_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
+        let (roots, latencies_ms) = (roots(&hubs, time_ms), latencies(&hubs, &roster));
+        let root_age_ms =
+            roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
         Self { status, time_ms, root_age_ms, roots, latencies_ms }
     }
 
@@ -48,16 +50,21 @@ impl Survey {
 }
 
 /// Proof servers listen to every hub, so for each batch the hub that did best is what users get.
-fn roots(hubs: &[Recent]) -> Vec<RecentRoot> {
+fn roots(hubs: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
     let mut roots = BTreeMap::<u64, RecentRoot>::new();
     for seen in hubs.iter().flat_map(|hub| &hub.roots) {
         let best = roots.entry(seen.batch).or_insert(*seen);
         best.cosigners = best.cosigners.max(seen.cosigners);
+        best.age_ms = best.age_ms.max(seen.age_ms);
         best.is_cosigned |= seen.is_cosigned;
         best.cosigned_ms = best.cosigned_ms.into_iter().chain(seen.cosigned_ms).min();
     }
     let shown = hubs.iter().map(|hub| hub.roots.len()).max().unwrap_or(0);
-    roots.into_values().rev().take(shown).collect()
+    let with_age = |root: RecentRoot| RecentRoot {
+        age_ms: root.age_ms.or(Some(now_ms.saturating_sub(root.time_ms))),
+        ..root
+    };
+    roots.into_values().rev().take(shown).map(with_age).collect()
 }
 
 fn latencies(hubs: &[Recent], roster: &Roster) -> BTreeMap<String, u64> {

@@ -28,7 +28,14 @@ fn saved_as(events: &[Value], batch: u64) -> (usize, usize) {
 type Falsify = fn(&mut Vec<Value>, u64);
 
 /// Each is given the events and the last batch.
-const FALSIFICATIONS: [(&str, Falsify); 6] = [
+const FALSIFICATIONS: [(&str, Falsify); 7] = [
+    ("wrong time", |events, _| {
+        let is_handing_over =
+            |it: &&mut Value| it["event"] == "submit" || it["event"] == "under_way";
+        for event in events.iter_mut().filter(is_handing_over) {
+            event["at"] = json!(event["at"].as_u64().unwrap() - 1_000_000);
+        }
+    }),
     ("saved batch lost", |events, last| {
         let (_, answer) = saved_as(events, last);
         events[answer]["outcome"]["saved"]["batch"] = json!(last + 1);

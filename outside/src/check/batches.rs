@@ -15,6 +15,7 @@ use crate::{
 pub struct Replayed {
     /// The batch cannot have been published before this.
     pub first_sent: Time,
+    pub last_sent: Time,
     pub entries: u64,
     pub totals: [u128; ASSETS],
 }
@@ -91,6 +92,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
             }
         }
         replayed.push(Replayed {
+            last_sent: dealings.submits.iter().map(|submit| submit.span.began).max().unwrap_or(0),
             first_sent: dealings.submits.iter().map(|submit| submit.span.began).min().unwrap_or(0),
             entries: model.tree.count,
             totals: model.totals_by_asset(),

@@ -21,7 +21,7 @@ use crate::event::{Ask, Command, Event, Garbled, Purpose, Setup, Time};
 const EXAMPLES: usize = 5;
 /// The target for the next root after a leader is killed: a period and a second.
 const LONG_GAP_US: Time = 1_500_000;
-/// The ledger takes clocks that are this close to agree.
+/// A spooled batch is written a little before it is recorded, and clocks drift.
 const MOST_SKEW_MS: u64 = 5000;
 
 /// `README.md` gives the promise behind each.
@@ -113,17 +113,18 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     Ok(report)
 }
 
-/// Regulators name a batch by its time, so that must lie between its first sending and its publication.
+/// Regulators name a batch by its time, so that must be when a submit of it began, however late it was saved.
 fn check_times(facts: &Facts, report: &mut Report) {
     let Facts { setup, chain, replayed, .. } = facts;
     let by_our_clock = |time: Time| setup.began_ms + time / 1000;
     let mut worst = 0;
     for (batch, header) in chain.headers.iter().enumerate().skip(1) {
         let sent_ms = by_our_clock(replayed[batch].first_sent);
-        let (time_ms, seen_ms) = (header.time_ms, by_our_clock(chain.seen_at[batch]));
-        let skew = sent_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(seen_ms));
+        let last_ms = by_our_clock(replayed[batch].last_sent.min(chain.seen_at[batch]));
+        let time_ms = header.time_ms;
+        let skew = sent_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(last_ms));
         if skew > MOST_SKEW_MS {
-            let example = format!("batch {batch}: {time_ms}, sent at {sent_ms}, seen at {seen_ms}");
+            let example = format!("batch {batch}: {time_ms}, submitted from {sent_ms} to {last_ms}");
             report.breach(Rule::WrongTime, example);
         }
         worst = worst.max(skew);

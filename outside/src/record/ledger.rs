@@ -33,6 +33,8 @@ pub struct Ledger {
     newest_term: Arc<AtomicU64>,
     /// The newest saved batch that we were told of, and its header.
     seen: Arc<Mutex<(u64, String)>>,
+    /// Set for the length of one submit, so that each of its attempts gives the same time.
+    closed_ms: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -62,13 +64,14 @@ pub struct Effort {
 
 impl Ledger {
     pub fn new(run: Arc<Run>) -> Self {
-        Self { run, newest_term: Arc::default(), seen: Arc::default() }
+        Self { run, newest_term: Arc::default(), seen: Arc::default(), closed_ms: None }
     }
 
     pub async fn submit(&self, batch: &Batch, patience_ms: u64) -> (Answer, Effort) {
         let began = self.run.now();
         let mut effort = Effort::default();
-        let attempts = self.attempt(batch, &mut effort);
+        let dated = Self { closed_ms: Some(wall_clock_ms()), ..self.clone() };
+        let attempts = dated.attempt(batch, &mut effort);
         let answer =
             timeout(Duration::from_millis(patience_ms), attempts).await.unwrap_or(Answer::Unknown);
         let span = self.run.since(began);
@@ -227,9 +230,10 @@ impl Ledger {
         body: Bytes,
         limit_ms: u64,
     ) -> Result<Reply> {
-        let mut request = Request::post(path)
-            .header("content-type", content_type)
-            .header("rootbook-time", wall_clock_ms());
+        let mut request = Request::post(path).header("content-type", content_type);
+        if let Some(closed_ms) = self.closed_ms {
+            request = request.header("rootbook-time", closed_ms);
+        }
         if let (1.., header) = &*self.seen.lock().expect("no holder panics") {
             request = request.header("rootbook-seen", header);
         }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::Cursor;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,9 +9,10 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_books::{BatchFile, Input, read_batch};
 use rootbook_client::status::status;
-use rootbook_client::submit::{Batch, Outcome, Reason};
+use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
+use rootbook_cluster::Cluster;
+use rootbook_feed::newest::newest;
 use rootbook_protocol::Root;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
@@ -24,6 +24,11 @@ use crate::Exchange;
 const PIPELINE_DEPTH: usize = 8;
 /// Looking is one system call on a folder that is nearly empty. Unlike notifications, it works on NFS.
 const POLL: Duration = Duration::from_millis(5);
+/// A folder that once held many files may stay slow to list. While it shows no change, listing it takes
+/// one part in this many of the time.
+const IDLE_SHARE: u32 = 200;
+/// How many later batches limit the close time of one that states none.
+const LOOK_AHEAD: usize = 64;
 const STOPPED_POLL: Duration = Duration::from_millis(200);
 /// How long a file may stay unfinished and unchanged before that is reported.
 const WRITER_GRACE: Duration = Duration::from_secs(3);
@@ -56,8 +61,7 @@ pub enum Event<'a> {
 }
 
 pub struct Drain {
-    /// The cluster folder.
-    pub cluster: PathBuf,
+    pub cluster: Cluster,
     pub spool: Spool,
     pub until: Until,
     /// Delete each saved batch, where it would otherwise stay in `saved/`.
@@ -84,13 +88,18 @@ impl Drain {
 
     async fn trim(&self) {
         let saved = self.spool.saved();
-        if let Ok(Err(error)) = spawn_blocking(move || trim(&saved)).await {
+        if let Ok(Err(error)) = self.cluster.platform().blocking(move || trim(&saved)).await {
             tracing::warn!(%error, "cannot trim the spool's saved batches");
         }
     }
 
+    fn exchange(&self) -> Result<Exchange> {
+        let settings = SubmitterSettings { patience: PATIENCE, ..SubmitterSettings::default() };
+        Exchange::of(self.cluster.clone(), settings)
+    }
+
     async fn submit_all(&self, mut tell: impl FnMut(Event) + Send) -> Result<Option<Stop>> {
-        let exchange = Exchange::with_patience(&self.cluster, PATIENCE)?;
+        let exchange = self.exchange()?;
         let mut run = Run {
             max_rows: exchange.cluster.max_rows()?,
             drain: self,
@@ -165,13 +174,14 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Each batch names the one before it, so if one fails, the ledger rejects all that are behind.
-    /// That does not hold behind an id that is saved already with other rows. So batches go alone
-    /// until one with a new id has been saved, and again after each pause.
+    /// Each batch names the rows of the one before it, so if one fails, the ledger rejects all that
+    /// are behind. But one that is saved already says so whatever it follows, and would let the next
+    /// through. So batches go alone until one with a new id has been saved, and again after each pause.
     async fn pipeline(&mut self) -> Result<Break> {
         let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
         let mut depth = 1;
         loop {
+            let (folder, listed) = (self.drain.spool.stamp_of_folder(), Instant::now());
             if waiting.is_empty() {
                 waiting = self.list()?;
                 waiting.retain(|name| sent.back().is_none_or(|last| name.id > last.name.id));
@@ -182,14 +192,16 @@ impl Run<'_> {
             {
                 let stamp = self.drain.spool.stamp(&name);
                 if self.is_in_genesis(&name).await {
-                    self.put_away(&name)?;
+                    if !self.put_away(&name, stamp)? {
+                        return Ok(Break::StartAgain);
+                    }
                     // Once a later batch is saved, a power cut must not bring these back.
                     if waiting.iter().nth(1).is_none_or(|next| !self.genesis.includes(next)) {
                         self.drain.spool.sync()?;
                     }
                     (self.tell)(Event::InGenesis { file: &name });
                 } else {
-                    match self.send(&name, stamp, waiting.iter().nth(1)).await? {
+                    match self.send(&name, stamp, &waiting).await? {
                         Ok(batch) => sent.push_back(batch),
                         Err(stop) if sent.is_empty() => return Ok(Break::Stopped(stop, stamp)),
                         Err(_comes_up_again_in_its_turn) => break,
@@ -204,7 +216,7 @@ impl Run<'_> {
                     return Ok(Break::Empty);
                 }
                 depth = 1;
-                sleep(POLL).await;
+                self.idle(folder, listed.elapsed()).await;
                 continue;
             };
             let outcome = match waiting.is_empty() {
@@ -221,27 +233,45 @@ impl Run<'_> {
         }
     }
 
+    /// Waits until the folder may differ from how it was before a listing that `took` so long.
+    async fn idle(&mut self, folder: Stamp, took: Duration) {
+        let deadline = Instant::now() + (took * IDLE_SHARE).min(PATIENCE);
+        loop {
+            sleep(POLL).await;
+            if Instant::now() >= deadline || self.drain.spool.stamp_of_folder() != folder {
+                return;
+            }
+        }
+    }
+
+    /// `name` is the first of those `waiting`.
     async fn send(
         &mut self,
         name: &Name,
         stamp: Stamp,
-        next: Option<&Name>,
+        waiting: &BTreeSet<Name>,
     ) -> Result<Result<Sent, Stop>> {
-        if let Some(other) = next.filter(|next| next.id == name.id) {
+        let later = Vec::from_iter(waiting.iter().skip(1).take(LOOK_AHEAD).cloned());
+        if let Some(other) = later.first().filter(|next| next.id == name.id) {
             return Ok(Err(Stop::SameId { file: name.clone(), other: other.clone() }));
         }
         let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
         let (file, max_rows) = (name.clone(), self.max_rows);
-        let read = spawn_blocking(move || {
-            let input = Input::from_stream(Cursor::new(spool.read(&file)?));
+        let read = self.drain.cluster.platform().blocking(move || {
+            let (contents, times) = spool.read(&file)?;
+            // One that cannot be read only sets no limit here. It stops the spool in its turn.
+            let closed_ms = times.close_ms(later.iter().filter_map(|name| spool.times(name).ok()));
+            let input = Input::from_stream(Cursor::new(contents));
             let batch = read_batch(input.with_decimal_mark(mark), max_rows);
-            batch.map_err(|error| Stop::Rejected { file, reason: error.to_string() })
+            let batch =
+                batch.map_err(|error| Stop::Rejected { file, reason: error.to_string() })?;
+            Ok((batch, closed_ms))
         });
-        Ok(read.await?.map(|file| {
+        Ok(read.await?.map(|(file, closed_ms)| {
             let batch = Batch { id: name.id, after: Some(name.after), rows: file.rows.clone() };
             let has_new_id = name.id > self.highest_id;
             self.highest_id = self.highest_id.max(name.id);
-            let outcome = self.exchange.submit(batch).boxed();
+            let outcome = self.exchange.submit(Dated { batch, closed_ms: Some(closed_ms) }).boxed();
             Sent { name: name.clone(), stamp, file, has_new_id, outcome }
         }))
     }
@@ -253,14 +283,13 @@ impl Run<'_> {
             self.genesis = Genesis::Passed;
         }
         let stop = match outcome {
-            // It stays, so that the ledger compares what it holds now with what was saved.
-            Outcome::Saved { .. } if self.drain.spool.stamp(&file) != sent.stamp => None,
-            Outcome::Saved { batch, root } => {
-                self.put_away(&file)?;
+            Outcome::Saved { batch, root } if self.put_away(&file, sent.stamp)? => {
                 self.lower_flag();
                 (self.tell)(Event::Saved { file: &file, batch, root });
                 return Ok(None);
             }
+            // It has changed, and stays, so that the ledger compares it with what was saved.
+            Outcome::Saved { .. } => None,
             Outcome::Unknown { cause } => {
                 self.note_outage(&cause);
                 None
@@ -281,7 +310,7 @@ impl Run<'_> {
     fn note_outage(&mut self, cause: &str) {
         (self.tell)(Event::Outage { cause });
         // A restore may have replaced the exchange's key, which no open transport takes up.
-        if let Ok(reopened) = Exchange::with_patience(&self.drain.cluster, PATIENCE) {
+        if let Ok(reopened) = self.drain.exchange() {
             self.exchange = reopened;
         }
     }
@@ -293,10 +322,16 @@ impl Run<'_> {
             let nodes = status(&self.exchange.transport).await.nodes;
             let leaders = nodes.iter().filter(|node| node.leader);
             match leaders.filter_map(|leader| leader.batch.zip(leader.id)).max() {
-                Some((0, id)) => self.genesis = Genesis::IsNewest { id },
-                Some((_, id)) => (self.genesis, self.highest_id) = (Genesis::Passed, id),
-                None if since.elapsed() < PATIENCE => sleep(STOPPED_POLL).await,
-                None => {
+                // A deposed leader may not know of later batches, and this decides what goes unsent.
+                Some((0, id))
+                    if name.id > id
+                        || matches!(newest(&self.exchange.transport, PATIENCE).await, Ok(0)) =>
+                {
+                    self.genesis = Genesis::IsNewest { id };
+                }
+                Some((1.., id)) => (self.genesis, self.highest_id) = (Genesis::Passed, id),
+                _ if since.elapsed() < PATIENCE => sleep(STOPPED_POLL).await,
+                _ => {
                     self.note_outage("no ledger node leads");
                     since = Instant::now();
                 }
@@ -349,9 +384,12 @@ impl Run<'_> {
         Ok(listing.batches)
     }
 
-    fn put_away(&self, name: &Name) -> Result<()> {
-        self.drain.spool.put_away(name)?;
-        if self.drain.delete { self.drain.spool.delete(name) } else { Ok(()) }
+    fn put_away(&self, name: &Name, stamp: Stamp) -> Result<bool> {
+        let is_away = self.drain.spool.put_away(name, stamp)?;
+        if is_away && self.drain.delete {
+            self.drain.spool.delete(name)?;
+        }
+        Ok(is_away)
     }
 
     fn lower_flag(&mut self) {

@@ -5,12 +5,15 @@ use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_host::inherit_owner;
+use rootbook_host::{Clock, SystemClock, inherit_owner};
 use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
 
 use super::name::CHECKSUM_SUFFIX;
+use super::times::Times;
 use super::{Name, Stop};
 
 const SAVED: &str = "saved";
@@ -21,7 +24,7 @@ const FILE_MODE: u32 = 0o660;
 const FOLDER_MODE: u32 = 0o770;
 /// A million of the longest rows take a fifth of this.
 pub const MOST_BATCH_MIB: u64 = 1024;
-/// Room for a digest and a path.
+/// Room for a digest, a path and two times.
 const MOST_CHECKSUM_BYTES: u64 = 8192;
 
 type Checksum = [u8; 32];
@@ -35,6 +38,20 @@ pub(super) struct Listing {
     pub batches: BTreeSet<Name>,
     /// Files that are named neither as batches nor as drafts.
     pub strays: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Adding {
+    /// Take the place of any batch that has the same id.
+    pub replace: bool,
+    /// When the exchange closed the batch, in milliseconds since 1970.
+    pub closed_ms: Option<u64>,
+}
+
+/// A file's bytes, and when it was last written.
+struct Contents {
+    bytes: Vec<u8>,
+    written_ms: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -54,42 +71,64 @@ impl Spool {
         Ok(Self(path.to_owned()))
     }
 
-    /// Adds a batch file durably. It is safe to repeat, but refuses to change a batch that is whole.
+    /// Adds a batch file durably, as closed now. It is safe to repeat, but refuses to change a batch
+    /// that is whole.
     pub fn add(&self, name: &Name, contents: &[u8]) -> Result<()> {
-        if let Ok(spooled) = self.read(name) {
-            ensure!(spooled == contents, "{name} has been spooled already, with other contents");
-        }
-        self.write_batch(name, contents)
+        self.add_with(name, contents, Adding::default())
     }
 
     /// Adds a batch file durably, in place of any that has its id. This mends a rejected batch.
     pub fn replace(&self, name: &Name, contents: &[u8]) -> Result<()> {
-        self.write_batch(name, contents)?;
-        let batches = self.list()?.batches;
-        for other in batches.iter().filter(|other| other.id == name.id && *other != name) {
-            remove(&self.0, other)?;
-        }
-        Ok(())
+        self.add_with(name, contents, Adding { replace: true, closed_ms: None })
     }
 
-    fn write_batch(&self, name: &Name, contents: &[u8]) -> Result<()> {
-        let checksum = format!("{}  {name}\n", hex::encode(Sha256::digest(contents)));
-        let [file, checksum_file] = name.files();
-        let write = || {
-            self.write(&file, contents)?;
+    /// A batch that is repeated or replaced keeps its close time, unless `adding` gives another.
+    pub fn add_with(&self, name: &Name, contents: &[u8], adding: Adding) -> Result<()> {
+        let mut namesakes = BTreeSet::new();
+        let earlier = if adding.replace {
+            namesakes.extend(self.list()?.batches.into_iter().filter(|other| other.id == name.id));
+            namesakes.iter().find_map(|other| self.times(other).ok())
+        } else if let Ok((spooled, times)) = self.read(name) {
+            ensure!(spooled == contents, "{name} has been spooled already, with other contents");
+            Some(times)
+        } else {
+            None
+        };
+        let fresh = Times { spooled_ms: SystemClock.unix_ms(), closed_ms: adding.closed_ms };
+        let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
+        self.write_batch(name, contents, times)?;
+        namesakes.iter().filter(|other| *other != name).try_for_each(|other| remove(&self.0, other))
+    }
+
+    fn write_batch(&self, name: &Name, contents: &[u8], times: Times) -> Result<()> {
+        let digest = hex::encode(Sha256::digest(contents));
+        let checksum = format!("{digest}  {name}\n{}", times.encode());
+        let [file, checksum_file] = name.files().map(|file| self.0.join(file));
+        let write = || -> io::Result<()> {
+            let drafts = (self.draft(contents)?, self.draft(checksum.as_bytes())?);
+            let moving = self.lock_moves()?;
+            drafts.0.persist(&file)?;
             // A crash here leaves a batch that is not whole, and so is never sent.
-            self.write(&checksum_file, checksum.as_bytes())?;
+            drafts.1.persist(&checksum_file)?;
+            drop(moving);
             self.sync()
         };
-        write().with_context(|| format!("cannot write {}", self.0.join(&file).display()))
+        write().with_context(|| format!("cannot write {}", file.display()))
     }
 
-    fn write(&self, file: &str, contents: &[u8]) -> io::Result<()> {
+    fn draft(&self, contents: &[u8]) -> io::Result<NamedTempFile> {
         let mode = Permissions::from_mode(FILE_MODE);
         let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(&self.0)?;
         draft.write_all(contents)?;
         draft.as_file().sync_all()?;
-        Ok(draft.persist(self.0.join(file)).map(drop)?)
+        Ok(draft)
+    }
+
+    /// Held while a batch's two files are moved in or out. If a repeated `add` and the submitter
+    /// took turns at that, one file would be left alone, and would stop the spool.
+    fn lock_moves(&self) -> io::Result<File> {
+        let folder = File::open(&self.0)?;
+        folder.lock().map(|()| folder)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -138,18 +177,20 @@ impl Spool {
     }
 
     pub(super) fn stamp(&self, name: &Name) -> Stamp {
-        Stamp(name.files().map(|file| {
-            let about = fs::metadata(self.0.join(file)).ok()?;
-            Some((about.ino(), about.len(), about.ctime(), about.ctime_nsec()))
-        }))
+        Stamp(name.files().map(|file| stamp(&self.0.join(file))))
+    }
+
+    /// Differs after a file is added or removed, unless that is in the same tick of the disk's clock.
+    pub(super) fn stamp_of_folder(&self) -> Stamp {
+        Stamp([stamp(&self.0), None])
     }
 
     /// The bytes of a batch, only if they are the very ones that its checksum is of.
-    pub(super) fn read(&self, name: &Name) -> Result<Vec<u8>, Stop> {
+    pub(super) fn read(&self, name: &Name) -> Result<(Vec<u8>, Times), Stop> {
         let unfinished = |why| Stop::Unfinished { file: name.clone(), why };
-        let checksum = self.checksum(name)?;
+        let (checksum, times) = self.checksum(name)?;
         let contents = self.read_file(name, &name.to_string(), (MOST_BATCH_MIB << 20) + 1)?;
-        let contents = contents.ok_or_else(|| unfinished("only its .sha256 file is there"))?;
+        let contents = contents.ok_or_else(|| unfinished("only its .sha256 file is there"))?.bytes;
         if contents.len() as u64 > MOST_BATCH_MIB << 20 {
             let reason = format!("it is larger than {MOST_BATCH_MIB} MiB");
             return Err(Stop::Rejected { file: name.clone(), reason });
@@ -159,27 +200,47 @@ impl Spool {
                 "it does not match its .sha256 file; after a change, renew that",
             ));
         }
-        Ok(contents)
+        Ok((contents, times))
     }
 
-    fn checksum(&self, name: &Name) -> Result<Checksum, Stop> {
+    pub(super) fn times(&self, name: &Name) -> Result<Times, Stop> {
+        self.checksum(name).map(|(_, times)| times)
+    }
+
+    fn checksum(&self, name: &Name) -> Result<(Checksum, Times), Stop> {
         let unfinished = |why| Stop::Unfinished { file: name.clone(), why };
         let [_, file] = name.files();
         let text = self.read_file(name, &file, MOST_CHECKSUM_BYTES)?;
-        let text = text.ok_or_else(|| unfinished("it has no .sha256 file"))?;
+        let Contents { bytes, written_ms } =
+            text.ok_or_else(|| unfinished("it has no .sha256 file"))?;
         // Tools differ in what they put around the digest.
-        let mut words = text.split(|byte| !byte.is_ascii_hexdigit());
+        let mut words = bytes.split(|byte| !byte.is_ascii_hexdigit());
         let checksum = words.find_map(|word| hex::FromHex::from_hex(word).ok());
-        checksum.ok_or_else(|| unfinished("its .sha256 file does not hold 64 hex digits"))
+        let checksum =
+            checksum.ok_or_else(|| unfinished("its .sha256 file does not hold 64 hex digits"))?;
+        let times =
+            Times::decode(&String::from_utf8_lossy(&bytes), written_ms).ok_or_else(|| {
+                unfinished("its .sha256 file has a time that is not like 2027-01-01T00:00:00Z")
+            })?;
+        Ok((checksum, times))
     }
 
     /// Also looks in `saved/`, because a crash can come between the moves of a batch's two files.
-    fn read_file(&self, name: &Name, file: &str, most_bytes: u64) -> Result<Option<Vec<u8>>, Stop> {
+    fn read_file(
+        &self,
+        name: &Name,
+        file: &str,
+        most_bytes: u64,
+    ) -> Result<Option<Contents>, Stop> {
+        let read = |path| -> io::Result<Contents> {
+            let (file, mut bytes) = (File::open(path)?, Vec::new());
+            (&file).take(most_bytes).read_to_end(&mut bytes)?;
+            let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH);
+            Ok(Contents { bytes, written_ms: written.map_or(0, |since| since.as_millis() as u64) })
+        };
         for path in [self.0.join(file), self.saved().join(file)] {
-            let mut contents = Vec::new();
-            match File::open(path).and_then(|file| file.take(most_bytes).read_to_end(&mut contents))
-            {
-                Ok(_) => return Ok(Some(contents)),
+            match read(path) {
+                Ok(contents) => return Ok(Some(contents)),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => {
                     let reason = format!("cannot read {file}: {error}");
@@ -190,14 +251,20 @@ impl Spool {
         Ok(None)
     }
 
-    /// Moves a batch to `saved/`. Nothing is synced: if the move is lost, it is only sent again.
-    pub(super) fn put_away(&self, name: &Name) -> Result<()> {
+    /// Moves a batch to `saved/`, unless it has changed since `stamp`, and says whether it did.
+    /// Nothing is synced: if the move is lost, it is only sent again.
+    pub(super) fn put_away(&self, name: &Name, stamp: Stamp) -> Result<bool> {
         let saved = self.saved();
-        let moved = make_folder(&saved).and_then(|()| {
-            let put_away = |file| if_present(fs::rename(self.0.join(file), saved.join(file)));
-            name.files().iter().try_for_each(put_away)
-        });
-        moved.with_context(|| format!("cannot move {name} to {}", saved.display()))
+        let put_away = || -> io::Result<bool> {
+            make_folder(&saved)?;
+            let _moving = self.lock_moves()?;
+            if self.stamp(name) != stamp {
+                return Ok(false);
+            }
+            let rename = |file| if_present(fs::rename(self.0.join(file), saved.join(file)));
+            name.files().iter().try_for_each(rename).map(|()| true)
+        };
+        put_away().with_context(|| format!("cannot move {name} to {}", saved.display()))
     }
 
     /// Deletes a batch that has been put away.
@@ -208,13 +275,19 @@ impl Spool {
     /// Writes or removes `STOPPED`. A full disk must not end the submitter, which can empty it.
     pub(super) fn flag(&self, stop: Option<&Stop>) {
         let flagged = match stop {
-            Some(stop) => self.write(STOPPED, format!("{stop}\n").as_bytes()),
+            Some(stop) => (self.draft(format!("{stop}\n").as_bytes()))
+                .and_then(|draft| Ok(draft.persist(self.0.join(STOPPED)).map(drop)?)),
             None => if_present(fs::remove_file(self.0.join(STOPPED))),
         };
         if let Err(error) = flagged {
             tracing::warn!(%error, "cannot update the spool's {STOPPED} file");
         }
     }
+}
+
+fn stamp(path: &Path) -> Option<(u64, u64, i64, i64)> {
+    let about = fs::metadata(path).ok()?;
+    Some((about.ino(), about.len(), about.ctime(), about.ctime_nsec()))
 }
 
 /// Durably, with any parent that is missing: a synced file is lost with a folder that is not.

@@ -9,16 +9,18 @@
 //! ```
 //!
 //! The names make a chain, which the ledger itself enforces, so a missing file cannot be skipped.
-//! The checksum says that a file is whole. The submitter keeps no position: a file that is still in
+//! The checksum says that a file is whole, and may say when its batch closed.
+//! The submitter keeps no position: a file that is still in
 //! the folder is sent, and the ledger applies an id only once.
 
 mod drain;
 mod folder;
 mod name;
 mod stop;
+mod times;
 mod trim;
 
 pub use drain::{Drain, Event, Until};
-pub use folder::{MOST_BATCH_MIB, Spool};
+pub use folder::{Adding, MOST_BATCH_MIB, Spool};
 pub use name::{Format, Name};
 pub use stop::Stop;

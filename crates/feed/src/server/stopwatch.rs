@@ -1,4 +1,7 @@
 //! How long each batch takes to be cosigned, and by each auditor, as this hub sees it.
+//!
+//! Laps start when the batch gets here. A header's time is its close, which shows neither a root that
+//! was held up nor whether it is the auditors who are slow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_host::{Histogram, Host, Labelled};
 use rootbook_protocol::{Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::recent::{AuditorTime, Recent, RecentRoot};
@@ -33,6 +37,8 @@ struct Laps {
 struct Lap {
     header: Header,
     hash: HeaderHash,
+    /// `None` for genesis, and if the hub had the batch before it started.
+    arrived: Option<Instant>,
     /// Kept only until they are enough.
     cosignatures: Option<Vec<Cosignature>>,
     cosigned_ms: Option<u64>,
@@ -40,8 +46,8 @@ struct Lap {
 
 impl Stopwatch {
     pub(super) fn start(host: &Host, archive: Archive, board: Board) -> Self {
-        let help = "From the time in a batch's header until an auditor's cosignature was here";
-        let between = "From the time in one header to the time in the next";
+        let help = "From a batch's arrival here until that of an auditor's cosignature";
+        let between = "From one batch's arrival here to the next one's";
         let laps = Arc::new(Mutex::new(Laps {
             ages: Ages::new(host),
             by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
@@ -49,7 +55,8 @@ impl Stopwatch {
             batches: BTreeMap::new(),
             auditors: BTreeMap::new(),
         }));
-        let task = tokio::spawn(watch(archive, board.clone(), laps.clone()));
+        let held = archive.head().map_or(0, |head| head.batch());
+        let task = tokio::spawn(watch(archive, held, board.clone(), laps.clone()));
         Self { board, laps, _task: AbortOnDropHandle::new(task) }
     }
 
@@ -57,16 +64,17 @@ impl Stopwatch {
         let (newest, auditors): (Vec<_>, _) = {
             let laps = self.laps.lock();
             let newest = laps.batches.values().rev().take(ROOTS_SHOWN);
-            let newest =
-                newest.map(|lap| (lap.header, lap.cosignatures.is_none(), lap.cosigned_ms));
+            let newest = newest
+                .map(|lap| (lap.header, lap.age_ms(), lap.cosignatures.is_none(), lap.cosigned_ms));
             (newest.collect(), laps.auditors.values().copied().collect())
         };
         let trust = self.board.trust();
-        let root = |(header, is_cosigned, cosigned_ms): (Header, _, _)| RecentRoot {
+        let root = |(header, age_ms, is_cosigned, cosigned_ms): (Header, _, _, _)| RecentRoot {
             batch: header.batch,
             id: header.id,
             root: header.post_root,
             time_ms: header.time_ms,
+            age_ms,
             cosigners: trust.cosigners(&header, &self.board.cosignatures(&header)),
             is_cosigned,
             cosigned_ms,
@@ -75,28 +83,29 @@ impl Stopwatch {
     }
 }
 
-async fn watch(archive: Archive, board: Board, laps: Arc<Mutex<Laps>>) {
+async fn watch(archive: Archive, held: u64, board: Board, laps: Arc<Mutex<Laps>>) {
     let mut heads = archive.watch_head();
     heads.mark_changed();
     let (mut next_batch, mut cursor, mut untimed) = (0_u64, 0, VecDeque::new());
     loop {
         tokio::select! {
-            biased;
-            Ok(()) = heads.changed() => {
-                let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
-                let end = head.map_or(0, |head| head + 1);
-                for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
-                    if let Ok(signed) = archive.header(batch).await {
-                        laps.lock().begin(signed.header, &board.trust());
-                    }
-                }
-                next_batch = end;
-            }
-            arrived = board.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
-                untimed.extend(arrived);
-                untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
-            }
-        }
+                   biased;
+                   Ok(()) = heads.changed() => {
+                       let head = heads.borrow_and_update().as_ref().map(|head| head.batch());
+                       let end = head.map_or(0, |head| head + 1);
+                       for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
+                           if let Ok(signed) = archive.header(batch).await {
+                               let arrived = (batch > held).then(Instant::now);
+        laps.lock().begin(signed.header, arrived, &board.trust());
+                           }
+                       }
+                       next_batch = end;
+                   }
+                   arrived = board.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
+                       untimed.extend(arrived);
+                       untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
+                   }
+               }
         let (mut laps, trust) = (laps.lock(), board.trust());
         untimed.retain(|one: &Cosignature| {
             let is_early = one.batch >= next_batch;
@@ -109,16 +118,14 @@ async fn watch(archive: Archive, board: Board, laps: Arc<Mutex<Laps>>) {
 }
 
 impl Laps {
-    fn begin(&mut self, header: Header, trust: &Trust) {
+    fn begin(&mut self, header: Header, arrived: Option<Instant>, trust: &Trust) {
         self.ages.reach("received", &header);
-        // A batch that a change of leader held up is quick when it is sent again. The gap shows it.
         let before = header.batch.checked_sub(1).and_then(|before| self.batches.get(&before));
-        if let Some(before) = before.filter(|before| self.ages.age_ms(&before.header).is_some()) {
-            let interval_ms = header.time_ms.saturating_sub(before.header.time_ms);
+        if let Some(interval_ms) = before.and_then(Lap::age_ms) {
             self.intervals.observe(interval_ms as f64 / 1e3);
         }
         let cosignatures = Some(Vec::new());
-        let mut lap = Lap { header, hash: header.hash(), cosignatures, cosigned_ms: None };
+        let mut lap = Lap { header, hash: header.hash(), arrived, cosignatures, cosigned_ms: None };
         lap.finish_if_enough(trust, &self.ages);
         self.batches.insert(header.batch, lap);
         if self.batches.len() > PROVABLE_ROOTS as usize {
@@ -130,7 +137,7 @@ impl Laps {
         let Cosignature { auditor: key, batch, header: hash, .. } = *cosignature;
         let lap = self.batches.get_mut(&batch).filter(|lap| lap.hash == hash);
         let (Some(lap), Some(auditor)) = (lap, trust.auditor_of(cosignature)) else { return };
-        if let Some(latency_ms) = self.ages.age_ms(&lap.header)
+        if let Some(latency_ms) = lap.age_ms()
             && self.auditors.get(&key).is_none_or(|last| last.batch < batch)
         {
             self.auditors.insert(key, AuditorTime { key, batch, latency_ms });
@@ -146,6 +153,10 @@ impl Laps {
 }
 
 impl Lap {
+    fn age_ms(&self) -> Option<u64> {
+        self.arrived.map(|arrived| arrived.elapsed().as_millis() as u64)
+    }
+
     fn finish_if_enough(&mut self, trust: &Trust, ages: &Ages) {
         let Some(so_far) = &self.cosignatures else { return };
         // Counting in earnest looks up every key, so it waits until it could succeed.
@@ -153,7 +164,8 @@ impl Lap {
             && trust.count_cosigners(&self.header, so_far).is_ok()
         {
             self.cosignatures = None;
-            self.cosigned_ms = ages.reach("cosigned", &self.header);
+            self.cosigned_ms = self.age_ms();
+            ages.reach("cosigned", &self.header);
         }
     }
 }

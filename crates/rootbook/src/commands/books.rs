@@ -12,6 +12,7 @@ use rootbook_cluster::{Cluster, Founded, Plan, read_secret, stop_signal};
 use serde_json::json;
 
 use super::NotationFlag;
+use super::past::ClosedAtFlag;
 use crate::input::in_file;
 use crate::output::{Output, counted};
 
@@ -29,6 +30,8 @@ pub struct Init {
     #[command(flatten)]
     plan: Plan,
     #[command(flatten)]
+    closed_at: ClosedAtFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -36,7 +39,8 @@ impl Init {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let (needs_genesis, has_hosts) = (self.plan.no_data, !self.plan.hosts.is_empty());
-        let (path, plan) = (self.path.clone(), Plan { secret, ..self.plan });
+        let genesis_time_ms = self.closed_at.of_genesis()?;
+        let (path, plan) = (self.path.clone(), Plan { secret, genesis_time_ms, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
         let init =
             move |loading| rootbook_cluster::init_with(&path, &plan, Dump::File(input), loading);

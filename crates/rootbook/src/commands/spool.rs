@@ -8,10 +8,11 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rootbook_books::{Input, is_pipe, read_batch};
 use rootbook_cluster::stop_signal;
-use rootbook_exchange::spool::{self, Drain, Event, Format, Name, Until};
+use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Until};
 use serde_json::json;
 use tracing::Level;
 
+use super::past::ClosedAtFlag;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_whole};
 use crate::output::{Output, counted, harmless, note_at, note_exchange_warnings};
@@ -52,6 +53,8 @@ pub struct Add {
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
+    closed_at: ClosedAtFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -67,7 +70,8 @@ impl Add {
         let name = Name::new(self.id, after, format).context("--id must be above --after")?;
         let name = name.with_decimal_mark(self.notation.mark());
         let spool = spool::Spool::create(&self.spool)?;
-        if self.replace { spool.replace(&name, &contents) } else { spool.add(&name, &contents) }?;
+        let adding = Adding { replace: self.replace, closed_ms: self.closed_at.of_batch() };
+        spool.add_with(&name, &contents, adding)?;
 
         let rows = batch.rows.count();
         let fields =
@@ -91,7 +95,7 @@ impl Submitter {
     async fn run(self, until: Until, output: Output) -> Result<ExitCode> {
         note_exchange_warnings();
         let drain = Drain {
-            cluster: self.cluster.path,
+            cluster: self.cluster.open()?,
             spool: spool::Spool::open(&self.spool)?,
             until,
             delete: self.delete,

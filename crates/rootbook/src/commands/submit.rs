@@ -8,12 +8,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_books::Error::Line;
 use rootbook_books::read_batch;
-use rootbook_client::submit::{Batch, Outcome, Reason, SubmitterSettings};
+use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_protocol::Root;
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::past::ClosedAtFlag;
 use super::table::on_this_thread;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
@@ -63,6 +64,8 @@ pub struct Submit {
     #[arg(long, value_name = "M")]
     after: Option<u64>,
     #[command(flatten)]
+    closed_at: ClosedAtFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -81,6 +84,7 @@ impl Submit {
             Err(error) => return Err(error).context(name),
         };
         let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
+        let batch = Dated { batch, closed_ms: self.closed_at.of_batch() };
         let outcome = self.ask.exchange(self.ask.patience())?.submit_since(began, batch).await;
         Ok(Verdict::of(outcome, |reason| match reason.row() {
             Some(_) => format!("{name}: {}", file.explain(reason)),

@@ -1,5 +1,6 @@
 //! The commands as a user types them, against real processes.
 
+mod close_times;
 mod cluster;
 mod configuration;
 mod conform;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use rootbook_exchange::spool::{Format, Name, Spool};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -279,4 +280,43 @@ fn no_command_takes_half_a_row_from_a_pipe_but_a_file_needs_no_last_line_break()
     shell.run("spool drain -c c s").succeeds();
     shell.redirect("saved.csv", "submit -c c - --id 2").succeeds();
     assert_eq!(shell.run("prove -c c kim ETH --batch 2").json(0)["balance"], "12");
+}
+
+/// The submitter once read its next file for so long that the rejection before it was forgotten.
+#[test]
+fn nothing_is_saved_behind_an_id_that_another_writer_takes_in_a_burst() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --slice-bits 2"));
+    let _up = shell.up();
+    for id in 1..=16 {
+        add(&shell, id, id - 1, &"kim,ETH,1\n".repeat(if id % 2 == 0 { 1 } else { 100_000 }));
+    }
+    let submitter = shell.start("spool follow -c c s");
+    assert!(submitter.next_line().starts_with("saved: id 1"));
+    submitter.signal(Signal::STOP);
+    // Whatever it has sent already may still get there first.
+    let is_taken = |id: &u64| shell.submit(*id, "kim,ETH,2").stdout.contains(r#""saved""#);
+    let taken = (2..=14).step_by(2).find(is_taken).unwrap();
+    submitter.signal(Signal::CONT);
+    wait_for_stop(&shell, ".csv");
+    shell.run(&format!("outcome -c c --id {} --json", taken + 1)).json(1);
+    assert_eq!(last_id(&shell), taken);
+}
+
+/// The submitter once deleted a batch's file between the two writes of a repeated `add`.
+#[test]
+fn adding_a_batch_again_while_it_is_being_deleted_leaves_no_half_of_it() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --slice-bits 2"));
+    let _up = shell.up();
+    let spool = Spool::create(shell.path("s")).unwrap();
+    let _submitter = shell.start("spool follow -c c s --delete");
+    for id in 1..=100 {
+        let name = Name::new(id, id - 1, Format::Csv).unwrap();
+        for _ in 0..2 + id % 8 {
+            spool.add(&name, changes("kim,ETH,1").as_bytes()).unwrap();
+        }
+        eventually("it is gone, or stops the spool", || {
+            assert!(!shell.path("s/STOPPED").exists(), "{}", shell.read("s/STOPPED"));
+            !shell.list("s").iter().any(|file| file.contains(".csv"))
+        });
+    }
 }

@@ -4,6 +4,7 @@ import asyncio
 import os
 import threading
 from collections.abc import Coroutine
+from datetime import datetime
 from typing import Self, TypeVar
 
 from .outcomes import Outcome
@@ -38,10 +39,13 @@ class Exchange:
         *,
         id: int,
         after: int | None,
+        closed_at: datetime | None = None,
         timeout: float = PATIENCE_SECONDS,
     ) -> Outcome:
         """See `AsyncExchange.submit`. After Ctrl-C, the outcome is unknown."""
-        return self._run(self._inner.submit(rows, id=id, after=after, timeout=timeout))
+        return self._run(
+            self._inner.submit(rows, id=id, after=after, closed_at=closed_at, timeout=timeout)
+        )
 
     def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """See `AsyncExchange.outcome`."""

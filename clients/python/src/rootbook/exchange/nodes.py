@@ -3,8 +3,7 @@
 import asyncio
 import io
 import json
-import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import repeat
@@ -23,6 +22,8 @@ _HEAD_START_SECONDS = 0.05
 _SUSPECT_SECONDS = 0.15
 _MAX_ERROR_BODY = 300
 _SMALL_BODY = 1 << 20  # aiohttp wants a larger one as a stream.
+
+JSON = {"Content-Type": "application/json"}
 
 T = TypeVar("T")
 
@@ -79,7 +80,7 @@ class Nodes:
             self._reload()
 
     async def call_leader(
-        self, ticket: Ticket, id: int, path: str, body: bytes, content_type: str
+        self, ticket: Ticket, id: int, path: str, body: bytes, headers: Mapping[str, str]
     ) -> dict[str, Any]:
         """One attempt. A paused leader closes no connection, so this also looks for the next."""
 
@@ -90,7 +91,7 @@ class Nodes:
 
         try:
             return await _first(
-                self._post(ticket.leader, path, body, content_type), watch_for_successor()
+                self._post(ticket.leader, path, body, headers), watch_for_successor()
             )
         except Undecided:
             if self._leader == ticket.leader:
@@ -106,7 +107,7 @@ class Nodes:
         while True:
             body = json.dumps({"id": id, "term": self._term}).encode()
             with suppress(Undecided, Refused):
-                answer = await self._post(node, "/v1/ticket", body, "application/json")
+                answer = await self._post(node, "/v1/ticket", body, JSON)
                 number, term, max_rows = (
                     u64(answer.get(n)) for n in ("ticket", "term", "max_rows")
                 )
@@ -115,14 +116,13 @@ class Nodes:
                     return Ticket(node, number, term, max_rows, fenced and u64(fenced))
             await asyncio.sleep(next(waits))
 
-    async def _post(self, node: Node, path: str, body: bytes, content_type: str) -> dict[str, Any]:
+    async def _post(self, node: Node, path: str, body: bytes, headers: Mapping[str, str]) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS)
             )
-        headers = {"Content-Type": content_type, "rootbook-time": str(time.time_ns() // 1_000_000)}
         if self._seen is not None:
-            headers["rootbook-seen"] = self._seen.encoded.hex()
+            headers = {**headers, "rootbook-seen": self._seen.encoded.hex()}
         status = None
         try:
             async with self._session.post(

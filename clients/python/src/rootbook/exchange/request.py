@@ -1,8 +1,10 @@
 """The bytes of one attempt (docs/ledger-api.md, "The request")."""
 
 import struct
+import time
 import zlib
 from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 
 from ..wire import digest
 from .rows import Rows
@@ -19,17 +21,33 @@ class Request:
     row_count: int
     table: bytes
     chunks: bytes
+    closed_ms: int
+    after_table: bytes | None = None
+    """The table of the batch that it must follow, if that batch's own submit had not ended."""
 
     @classmethod
-    def of(cls, rows: Rows, id: int, after: int | None) -> "Request":
-        return cls(
-            check_id(id), None if after is None else check_id(after), len(rows), *rows.encode()
-        )
+    def of(cls, rows: Rows, id: int, after: int | None, closed_ms: int) -> "Request":
+        after = None if after is None else check_id(after)
+        return cls(check_id(id), after, len(rows), *rows.encode(), closed_ms)
+
+    def headers(self) -> dict[str, str]:
+        headers = {"Content-Type": "application/octet-stream", "rootbook-time": str(self.closed_ms)}
+        if self.after_table is not None:
+            headers["rootbook-after-rows"] = digest(self.after_table).hex()
+        return headers
 
     def encode(self, ticket: int, term: int) -> bytes:
         after = (False, 0, 0) if self.after is None else (True, self.after, ticket)
         front = _FRONT.pack(b"RBRQ", 1, self.id, ticket, term, *after, digest(self.table))
         return b"".join((front, zlib.crc32(front).to_bytes(4), self.table, self.chunks))
+
+
+def unix_ms(closed_at: datetime | None) -> int:
+    if closed_at is None:
+        return time.time_ns() // 1_000_000
+    if not isinstance(closed_at, datetime) or closed_at.utcoffset() is None:
+        raise ValueError("closed_at is a datetime with a time zone")
+    return max(0, (closed_at - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1))
 
 
 def check_id(id: int) -> int:

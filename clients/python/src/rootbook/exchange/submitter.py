@@ -6,6 +6,8 @@ import os
 import time
 from collections.abc import Coroutine
 from contextlib import suppress
+from dataclasses import replace
+from datetime import datetime
 from typing import Self
 
 from ..errors import Refused
@@ -13,9 +15,9 @@ from ..headers import SignedHeader
 from ..strict_json import hex_bytes
 from ..wire import decode
 from .folder import Folder
-from .nodes import Nodes, Ticket, Undecided, pauses
+from .nodes import JSON, Nodes, Ticket, Undecided, pauses
 from .outcomes import Outcome, Rejected, Saved, Unknown
-from .request import Request, check_id
+from .request import Request, check_id, unix_ms
 from .rows import Balances, Changes
 
 PATIENCE_SECONDS = 30.0
@@ -32,6 +34,7 @@ class AsyncExchange:
     def __init__(self, cluster: str | os.PathLike[str]) -> None:
         self._nodes = Nodes(Folder(cluster))
         self._turn = asyncio.Lock()
+        self._under_way: list[Request] = []
 
     async def __aenter__(self) -> Self:
         return self
@@ -48,18 +51,27 @@ class AsyncExchange:
         *,
         id: int,
         after: int | None,
+        closed_at: datetime | None = None,
         timeout: float = PATIENCE_SECONDS,
     ) -> Coroutine[object, object, Outcome]:
         """Saves the batch at most once, and only if `after` is the last saved id, or None.
 
-        Submits that overlap go one at a time, in the order in which they began. The outcome of
-        one that is cancelled is unknown.
+        `closed_at` is when the exchange closed the batch, by default now. Submits that overlap go
+        one at a time, in the order in which they began, and one that is `after` another is saved
+        only behind that one's rows. The outcome of one that is cancelled is unknown.
         """
         # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
-        began = time.monotonic()
+        began, closed_ms = time.monotonic(), unix_ms(closed_at)
 
         async def submitting() -> Outcome:
-            return await self._settle(self._submit(Request.of(rows, id, after), began), timeout)
+            request = Request.of(rows, id, after, closed_ms)
+            before = (other.table for other in reversed(self._under_way) if other.id == after)
+            request = replace(request, after_table=next(before, None))
+            self._under_way.append(request)
+            try:
+                return await self._settle(self._submit(request, began), timeout)
+            finally:
+                self._under_way.remove(request)
 
         return submitting()
 
@@ -98,9 +110,9 @@ class AsyncExchange:
         try:
             if request.row_count > ticket.max_rows:
                 raise Undecided("too many rows", _TOO_LARGE)
-            body, kind = request.encode(number, ticket.term), "application/octet-stream"
+            body, headers = request.encode(number, ticket.term), request.headers()
             return _read(
-                await self._nodes.call_leader(ticket, request.id, "/v1/submit", body, kind)
+                await self._nodes.call_leader(ticket, request.id, "/v1/submit", body, headers)
             )
         except Undecided as undecided:
             if undecided.status == _TOO_LARGE:
@@ -115,11 +127,11 @@ class AsyncExchange:
 
     async def _outcome(self, id: int) -> _Answer:
         began, waits = time.monotonic(), pauses()
-        body, kind = json.dumps({"id": id}).encode(), "application/json"
+        body = json.dumps({"id": id}).encode()
         while True:
             ticket = await self._nodes.find_leader(id)
             with suppress(Undecided):
-                answer = _read(await self._nodes.call_leader(ticket, id, "/v1/outcome", body, kind))
+                answer = _read(await self._nodes.call_leader(ticket, id, "/v1/outcome", body, JSON))
                 break
             await asyncio.sleep(next(waits))
         if isinstance(answer, Rejected):

@@ -1,8 +1,42 @@
 //! Times and periods as people type them.
 
 use anyhow::{Context, Result, ensure};
+use clap::Args;
 use jiff::tz::TimeZone;
 use jiff::{Span, Timestamp};
+use rootbook_client::submit::api::is_in_future;
+
+use crate::output::note;
+
+#[derive(Args)]
+pub struct ClosedAtFlag {
+    /// When the exchange closed the batch or dumped the books, such as 2027-01-01T00:00:00Z [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    closed_at: Option<Timestamp>,
+}
+
+impl ClosedAtFlag {
+    /// Trading must not stop for a date, so one that cannot be right only earns a note. The ledger
+    /// or the spool then dates the batch.
+    pub fn of_batch(&self) -> Option<u64> {
+        if let Err(error) = self.of_genesis() {
+            note(format_args!("{error}, and no batch is dated in the future"));
+        }
+        self.closed_at.map(unix_ms)
+    }
+
+    /// No ledger is there yet to limit this one, and every later header would inherit it.
+    pub fn of_genesis(&self) -> Result<Option<u64>> {
+        let Some(time) = self.closed_at else { return Ok(None) };
+        let is_to_come = is_in_future(unix_ms(time), unix_ms(Timestamp::now()));
+        ensure!(!is_to_come, "--closed-at: {time} is still to come by this machine's clock");
+        Ok(Some(unix_ms(time)))
+    }
+}
+
+pub fn unix_ms(time: Timestamp) -> u64 {
+    time.as_millisecond().max(0) as u64
+}
 
 /// A date alone is refused: it could mean either end of that day.
 pub fn parse_time(text: &str) -> Result<Timestamp> {

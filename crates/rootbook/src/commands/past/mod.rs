@@ -19,10 +19,12 @@ use rootbook_protocol::{Header, SigningKey, Trust};
 use rootbook_wire::Transport;
 use tokio::sync::watch;
 
+pub use self::calendar::ClosedAtFlag;
+use self::calendar::unix_ms;
 pub use self::pins::{Pin, Pins, Unpin};
 pub use self::rebuild::Rebuild;
 pub use self::totals::{Totals, verify_statement};
-use crate::output::time;
+use crate::output::{note, time};
 
 #[derive(Args)]
 struct AskerFlags {
@@ -93,8 +95,13 @@ impl BatchFlags {
             (.., Some(at)) => {
                 let now = Timestamp::now();
                 ensure!(*at <= now, "--at: {at} is still to come");
-                let [at_ms, now_ms] = [*at, now].map(|time| time.as_millisecond().max(0) as u64);
-                past.before(at_ms, now_ms).await?
+                let found = past.before(unix_ms(*at), unix_ms(now)).await?;
+                if !past.newest().await.is_ok_and(|newest| newest.batch > found.batch) {
+                    note(
+                        "no later batch is published yet, so one that is still in a spool may have closed before that time too",
+                    );
+                }
+                found
             }
             _ => past.newest().await?,
         })

@@ -1,0 +1,56 @@
+"""What a submit says besides its rows: when the batch closed, and which batch it follows."""
+
+import asyncio
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from real_cluster import Cluster
+
+from rootbook.exchange import AsyncExchange, Changes, Exchange, Outcome, Rejected, Saved
+
+HEADER_TIME = slice(52, 60)
+
+
+def newest_time_ms(cluster: Cluster) -> int:
+    seen = bytes.fromhex((cluster.folder / "exchange" / "seen").read_text("ascii"))
+    return int.from_bytes(seen[HEADER_TIME])
+
+
+def test_a_batch_closed_when_it_was_given_unless_it_says_when(running: Cluster) -> None:
+    running.revive()
+    id = running.status()["id"] + 1
+
+    async def give_and_send_later() -> int:
+        async with AsyncExchange(running.folder) as exchange:
+            submit = exchange.submit(Changes(), id=id, after=None)
+            given_ms = time.time_ns() // 1_000_000
+            await asyncio.sleep(0.05)
+            assert isinstance(await submit, Saved)
+            return given_ms
+
+    given_ms = asyncio.run(give_and_send_later())
+    assert newest_time_ms(running) <= given_ms
+
+    closed_at = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=given_ms + 7)
+    with Exchange(running.folder) as exchange:
+        with pytest.raises(ValueError, match="time zone"):
+            exchange.submit(Changes(), id=id + 1, after=id, closed_at=datetime(2027, 1, 1))
+        assert isinstance(exchange.submit(Changes(), id=id + 1, after=id, closed_at=closed_at), Saved)
+    assert newest_time_ms(running) == given_ms + 7
+
+
+def test_a_queued_batch_does_not_follow_another_writers(running: Cluster) -> None:
+    running.revive()
+    id = running.status()["id"] + 1
+    with Exchange(running.folder) as other:
+        assert isinstance(other.submit(Changes([("other", "BTC", 1)]), id=id, after=None), Saved)
+
+    async def both() -> tuple[Outcome, Outcome]:
+        async with AsyncExchange(running.folder) as exchange:
+            first = exchange.submit(Changes(), id=id, after=id - 1)
+            return await asyncio.gather(first, exchange.submit(Changes(), id=id + 1, after=id))
+
+    first, second = asyncio.run(both())
+    assert isinstance(first, Rejected) and first.code == "saved_with_other_rows"
+    assert second == Rejected("after_rejected", {"after": id})
