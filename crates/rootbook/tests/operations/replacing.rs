@@ -34,6 +34,31 @@ fn replace(site: &Site, name: &str) {
     site.start(name);
 }
 
+/// A new disk once took only the headers, and the deltas that somebody happened to ask for.
+#[test]
+fn an_older_backup_is_restored_and_an_old_batch_pinned_after_every_hub_was_replaced() {
+    let site = forgetful_site();
+    site.pay(1);
+    site.shell.run("backup -c c b").succeeds();
+    site.pay(20);
+    site.assert_sound();
+    site.stop("auditor-1", Signal::TERM);
+    for name in LEDGERS.iter().chain(&RELAYS) {
+        replace(&site, name);
+    }
+    site.shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+    site.wait_until_level();
+    assert_eq!(site.shell.run("pin -c c --batch 5 --json").json(0)["cosigners"], 1);
+    assert_eq!(site.shell.run("prove -c c kim BTC --batch 5").json(0)["balance"], "5");
+
+    site.start("auditor-1");
+    site.wait_until_level();
+    site.lose_ledger("lost");
+    assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], site.saved());
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
 #[test]
 fn a_relay_that_has_not_finished_copying_or_cannot_tell_is_no_spare() {
     let site = forgetful_site();

@@ -235,7 +235,7 @@ impl<'a> Copier<'a> {
                 self.merged.1.insert(merged);
             }
         }
-        outcome
+        outcome.and(board.stored().await.map_err(unusable))
     }
 
     async fn copy_group(&self, peer: &Peer, first: u64, kept: Range<u64>) -> Result<(), Lack> {
@@ -249,6 +249,7 @@ impl<'a> Copier<'a> {
             reached!("backfill: copied cosignatures");
             theirs.sort_by_key(|one| std::cmp::Reverse(one.batch));
             let _only_sound_ones_are_kept = self.hub.board.add(theirs).await;
+            self.hub.board.stored().await.map_err(unusable)?;
         }
         Ok(())
     }

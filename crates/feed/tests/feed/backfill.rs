@@ -1,0 +1,180 @@
+//! Relays that copy from the other hubs what they lack.
+
+use std::ops::RangeInclusive;
+
+use rootbook_feed::hub::{Backfilled, backfilled, cosignatures_of};
+use rootbook_feed::hub::{post_cosignatures, post_evidence};
+use rootbook_feed::*;
+use rootbook_host::{Disk, MemoryDisk};
+use rootbook_protocol::{Cosignature, Encoded, Evidence, Form};
+
+use crate::support::*;
+
+fn cosign(chain: &Chain, batch: u64, auditor: u8) -> Cosignature {
+    let header = chain.signed(batch).header;
+    Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
+}
+
+async fn post(cluster: &Cluster, hub: &str, chain: &Chain, batches: RangeInclusive<u64>, by: u8) {
+    let signed = Vec::from_iter(batches.map(|batch| cosign(chain, batch, by)));
+    post_cosignatures(&cluster.peer(&format!("auditor-{by}"), hub), &signed).await.unwrap();
+}
+
+async fn outcome(cluster: &Cluster, relay: &str) -> Backfilled {
+    backfilled(&cluster.peer("exchange-1", relay)).await.unwrap().unwrap()
+}
+
+async fn stop(relay: Relay) {
+    relay.stop.cancel();
+    soon(relay.task).await.unwrap().unwrap();
+}
+
+fn deltas(disk: &MemoryDisk) -> Vec<u64> {
+    let names = disk.folder("archive").unwrap().list().unwrap();
+    names.iter().filter_map(|name| name.strip_suffix(".batch")?.parse().ok()).collect()
+}
+
+/// A ledger node that keeps only its newest delta, behind a relay that has seen them all.
+async fn with_full_relay(cluster: &mut Cluster, chain: &Chain, newest: u64) -> (Hub, Relay) {
+    let usual = cluster.settings;
+    cluster.settings.archive.keep_bytes = 0;
+    let ledger = cluster.hub("ledger-1", chain, 0..=newest).await;
+    cluster.settings = usual;
+    let relay = cluster.relay("relay-1", &MemoryDisk::new());
+    pass_seconds(3).await;
+    ledger.kept.archive.set_floor(u64::MAX);
+    pass_seconds(1).await;
+    assert_eq!(ledger.kept.archive.oldest(), Some(newest));
+    (ledger, relay)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_another_relay_has() {
+    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
+    cluster.settings.board.keep_batches = 4;
+    let (_ledger, first) = with_full_relay(&mut cluster, &chain, 150).await;
+    post(&cluster, "relay-1", &chain, 1..=150, 2).await;
+    let other = chain.branch(0, |header| header.id += 1);
+    let evidence = Evidence::Fork(Box::new([chain.signed(1), other.signed(1)]));
+    post_evidence(&cluster.peer("auditor-2", "relay-1"), &evidence).await.unwrap();
+
+    let second = cluster.relay("relay-2", &disk);
+    tokio::task::yield_now().await;
+    assert_eq!(outcome(&cluster, "relay-2").await, Backfilled::default());
+    // What that answer promised is on disk.
+    let disk = disk.power_cut(0);
+    second.task.abort();
+    stop(first).await;
+    let _second = cluster.relay("relay-2", &disk);
+    pass_seconds(3).await;
+
+    assert_eq!(check(&disk).unwrap(), []);
+    let (client, relay) =
+        (cluster.client("auditor-1", Sources::Hubs), cluster.peer("exchange-1", "relay-2"));
+    for batch in 1..=150 {
+        chain.assert_has(batch, &client.batch(batch, Form::Open, None).await.unwrap());
+        assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&cosign(&chain, batch, 2)));
+    }
+    let names: Vec<String> = relay.get("/v1/evidence").json().await.unwrap();
+    let kept = relay.get(&format!("/v1/evidence/{}", names[0])).bytes(4096).await.unwrap();
+    assert_eq!(kept, evidence.encode());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
+    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
+    cluster.settings.board.keep_batches = 4;
+    let (ledger, _first) = with_full_relay(&mut cluster, &chain, 10).await;
+    let second = cluster.relay("relay-2", &disk);
+    pass_seconds(3).await;
+    post(&cluster, "relay-2", &chain, 1..=10, 3).await;
+    stop(second).await;
+    for batch in 11..=150 {
+        ledger.kept.add(&chain, batch..=batch).await;
+        pass_seconds(1).await;
+    }
+    post(&cluster, "relay-1", &chain, 1..=150, 2).await;
+
+    let disk = disk.power_cut(0);
+    disk.flip_bit("archive/000000000004.batch", 8 * 1500);
+    let _second = cluster.relay("relay-2", &disk);
+    pass_seconds(40).await;
+    assert_eq!((deltas(&disk), check(&disk).unwrap()), (Vec::from_iter(0..=150), vec![]));
+    for relay in ["relay-1", "relay-2"].map(|name| cluster.peer("prover-1", name)) {
+        for batch in 1..=150 {
+            let kept = cosignatures_of(&relay, batch).await.unwrap();
+            assert!(kept.contains(&cosign(&chain, batch, 2)));
+            assert_eq!(kept.contains(&cosign(&chain, batch, 3)), batch <= 10);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
+    let (mut cluster, chain, disk) = (Cluster::new(2, 1), Chain::new(20), MemoryDisk::new());
+    cluster.settings.archive.keep_ms = 2000;
+    let forgetful = cluster.hub("ledger-1", &chain, 0..=20).await;
+    forgetful.kept.archive.set_floor(u64::MAX);
+    cluster.settings = Settings::default();
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    let waiting = outcome(&cluster, "relay-1").await;
+    assert_eq!(waiting.lack.unwrap(), "lacks batch 15, and has no answer from ledger-2");
+
+    // Once every peer has said what it has, the relay has all that there is.
+    let second = cluster.hub("ledger-2", &chain, 9..=20).await;
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    assert_eq!(deltas(&disk), Vec::from_iter(9..=20));
+    second.stop.cancel();
+    pass_seconds(1).await;
+
+    // With nothing missing, a silent peer is only named.
+    let second = cluster.hub("ledger-2", &chain, 0..=20).await;
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    second.stop.cancel();
+    pass_seconds(1).await;
+    let unheard = vec!["ledger-2".into()];
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled { lack: None, unheard });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
+    let chain = Chain::new(40);
+    let by_age = ArchiveSettings { keep_ms: 2000, ..Default::default() };
+    let by_size =
+        ArchiveSettings { keep_bytes: 10 * chain.batch(40).bytes(), ..Default::default() };
+    for (archive, counts) in [(by_age, 5..=5), (by_size, 7..=11)] {
+        let (mut cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
+        let ledger = cluster.hub("ledger-1", &chain, 0..=40).await;
+        cluster.settings.archive = archive;
+        let _relay = cluster.relay("relay-1", &disk);
+        pass_seconds(3).await;
+        let (kept, calls) = (deltas(&disk), ledger.calls_to("/v1/deltas"));
+        assert!(counts.contains(&kept.len()), "{kept:?}");
+        assert_eq!(kept, Vec::from_iter(kept[0]..=40));
+        pass_seconds(100).await;
+        assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+        assert_eq!((deltas(&disk), ledger.calls_to("/v1/deltas")), (kept, calls));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_from_another_branch_or_with_a_wrong_slice_is_not_copied() {
+    let (cluster, chain, disk) = (Cluster::new(3, 1), Chain::new(9), MemoryDisk::new());
+    let first = cluster.hub("ledger-1", &chain, 0..=9).await;
+    let slices = chain.batch(7).slices;
+    first.conduct.lock().swap = Some((slices[1].clone(), vec![0; slices[1].len()].into()));
+    let other = chain.branch(6, |header| header.id += 1);
+    let _second = cluster.hub("ledger-2", &other, 7..=7).await;
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(3).await;
+    assert!(outcome(&cluster, "relay-1").await.lack.unwrap().contains("could not copy batch 7"));
+    assert_eq!(deltas(&disk), [0, 1, 2, 3, 4, 5, 6, 8, 9]);
+
+    let _third = cluster.hub("ledger-3", &chain, 0..=9).await;
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+    chain.assert_has(
+        7,
+        &cluster.client("auditor-1", Sources::Hubs).batch(7, Form::Open, None).await.unwrap(),
+    );
+}
