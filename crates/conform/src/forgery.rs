@@ -182,7 +182,7 @@ pub const FORGERIES: &[Forgery] = &[
         s.add(*s.after.entries.values().find(is_kept)?)
     })),
     forgery("a delete of an absent entry", Signed("no-op", |s| {
-        let asset = s.after.assets.names().first()?.as_str();
+        let asset = s.after.assets.get(0)?.as_str();
         s.add(s.after.clone().entry(&Write::row("nobody", asset, 0)))
     })),
     forgery("a slice with a byte too many", Signed("malformed", |s| s.rewrite(|bytes| bytes.push(0)))),
@@ -208,14 +208,14 @@ pub const FORGERIES: &[Forgery] = &[
     forgery("a known tag with another asset", SignedOpen("other asset", |s| s.swap_asset(false))),
     forgery("a delete naming another asset", SignedOpen("other asset", |s| s.swap_asset(true))),
     forgery("an asset renamed", SignedOpen("bad assets", |s| {
-        let mut names = s.after.assets.names().to_vec();
+        let mut names = s.after.assets.names();
         *names.first_mut().filter(|_| s.before.assets.count() > 0)? = "RENAMED".parse().ok()?;
         s.list_assets(&names, "EXTRA")
     })),
     forgery("an asset listed twice", SignedOpen("bad assets", |s| {
-        s.list_assets(s.after.assets.names(), s.after.assets.names().first()?.as_str())
+        s.list_assets(&s.after.assets.names(), s.after.assets.get(0)?.as_str())
     })),
-    forgery("an asset in lower case", SignedOpen("bad assets", |s| s.list_assets(s.after.assets.names(), "extra"))),
+    forgery("an asset in lower case", SignedOpen("bad assets", |s| s.list_assets(&s.after.assets.names(), "extra"))),
     forgery("a miscounted asset list", SignedOpen("bad assets", |s| s.header(|new, _| new.asset_count += 1))),
     forgery("an unknown key", Unsigned(|s| {
         s.draft.signer = 0x99;
@@ -260,7 +260,7 @@ impl Forgery {
         Some(match self.kind {
             SignedOpen(_, forge) if form == Form::Blind => {
                 // Crafted entries have no open form to forge.
-                after.assets.names().first()?;
+                after.assets.get(0)?;
                 forge(&mut scene)?;
                 scene.unseen(draft)
             }

@@ -25,6 +25,11 @@ pub trait Disk: Send + Sync {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>>;
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// How many more files can be made: the free inodes, where those can run out.
+    fn free_files(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     /// Gives each of two files the other's name, in one step. Fails with `Unsupported`, and does
     /// nothing, where that cannot be done.
     fn swap(&self, _one: &str, _other: &str) -> io::Result<()> {

@@ -56,6 +56,7 @@ struct State {
     calls: u64,
     fault: Option<(u64, DiskFault)>,
     capacity_bytes: Option<u64>,
+    capacity_files: Option<usize>,
 }
 
 type Inode = Arc<Mutex<Contents>>;
@@ -122,6 +123,11 @@ impl MemoryDisk {
     /// Writes that would take the named files past this fail with `StorageFull`.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.state.lock().capacity_bytes = bytes;
+    }
+
+    /// Making a file past this many fails with `StorageFull`, as when inodes run out.
+    pub fn set_file_capacity(&self, files: Option<usize>) {
+        self.state.lock().capacity_files = files;
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -284,11 +290,20 @@ impl State {
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes.map_or(1 << 50, |capacity| capacity.saturating_sub(self.used_bytes()))
     }
+
+    fn free_files(&self) -> u64 {
+        self.capacity_files.map_or(u64::MAX, |most| most.saturating_sub(self.names.len()) as u64)
+    }
 }
 
 impl Disk for MemoryDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.change_names(|_| Ok(vec![(self.path(name), Some(Inode::default()))]))?;
+        self.change_names(|state| {
+            if state.free_files() == 0 && !state.names.contains_key(&self.path(name)) {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            Ok(vec![(self.path(name), Some(Inode::default()))])
+        })?;
         self.open(name)
     }
 
@@ -349,6 +364,10 @@ impl Disk for MemoryDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.powered()?.free_bytes())
+    }
+
+    fn free_files(&self) -> io::Result<u64> {
+        Ok(self.powered()?.free_files())
     }
 }
 

@@ -1,7 +1,7 @@
 //! A folder of the real file system.
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
-use std::io;
+use std::io::{self, ErrorKind::StorageFull};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -78,7 +78,13 @@ impl Disk for OsDisk {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }
-        let file = self.open_with(name, OpenOptions::new().create_new(true))?;
+        let file = match self.open_with(name, OpenOptions::new().create_new(true)) {
+            // The system says only that there is no space, while `df` shows plenty.
+            Err(error) if error.kind() == StorageFull && matches!(self.free_files(), Ok(0)) => {
+                return Err(io::Error::new(StorageFull, "the disk has no inodes left"));
+            }
+            opened => opened?,
+        };
         inherit_owner(&file.0.handle, &file.0.path)?;
         Ok(file)
     }
@@ -137,6 +143,12 @@ impl Disk for OsDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.folder.handle)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    fn free_files(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.folder.handle)?;
+        // A file system that makes inodes as it needs them counts none.
+        Ok(if stats.f_files == 0 { u64::MAX } else { stats.f_favail })
     }
 }
 

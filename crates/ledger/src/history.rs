@@ -5,9 +5,9 @@ use std::io;
 use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient, LiveTrust, ReadError, Sources};
-use rootbook_host::Host;
+use rootbook_host::{Host, Lane};
 use rootbook_protocol::{Header, SignedHeader};
-use rootbook_replica::Replica;
+use rootbook_replica::{Replica, oldest_segment};
 use rootbook_wire::Transport;
 use tokio::time::sleep;
 
@@ -30,8 +30,20 @@ impl History {
         settings: &Settings,
     ) -> io::Result<Self> {
         let client = settings.feed.client;
+        let archive = Archive::open(host, settings.feed.archive).await?;
+        // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
+        if let Some(head) = archive.head() {
+            let data = host.disk.clone();
+            let find = move || oldest_segment(&*data, head.header().slicing);
+            match host.workers.run(Lane::Disk, find).await {
+                Ok(batch) => archive.set_floor(batch),
+                Err(error) => {
+                    tracing::info!(%error, "no delta is pruned until the tree is restored")
+                }
+            }
+        }
         Ok(Self {
-            archive: Archive::open(host, settings.feed.archive).await?,
+            archive,
             peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
             retry: Duration::from_millis(client.retry_ms),
         })

@@ -16,6 +16,7 @@ mod reader;
 mod replay;
 mod replica;
 mod restore;
+mod segments;
 mod settings;
 mod slice;
 mod stage;
@@ -32,6 +33,7 @@ pub use pieces::Pieces;
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
+pub use segments::oldest_segment;
 pub use settings::{Hashing, Settings};
 pub use stage::{StageError, Staged, Update};
 

@@ -112,7 +112,7 @@ impl Sorted {
         kept: RangeInclusive<u8>,
     ) -> Result<Self, Error> {
         let (piles, met) = deal::deal(dump, secret, loading, kept)?;
-        let mut names = met.names().to_vec();
+        let mut names = met.names();
         names.sort_unstable();
         let mut assets = AssetList::default();
         for name in names {

@@ -1,10 +1,11 @@
 //! One file for each batch, named by its number and never changed.
 //!
 //! ```text
-//! "RBd" 0x01 ‖ length of front, u32 ‖ front ‖ CRC-32 of all so far ‖ the open slices, joined
-//! front = Published ‖ AssetList ‖ each slice's length, u32
+//! "RBd" version ‖ length of front, u32 ‖ front ‖ CRC-32 of all so far ‖ the open slices, joined
+//! front = Published ‖ AssetList, in version 1 only ‖ each slice's length, u32
 //! ```
 //!
+//! Version 2 is for a batch whose list is the start of the one that [`super::asset_file`] keeps.
 //! The slices need no checksum of their own: the signed table has their digests.
 
 use std::io;
@@ -19,7 +20,8 @@ use super::FOLDER;
 use crate::batch::slice_count;
 use crate::{Batch, Damage};
 
-const PREAMBLE: [u8; 4] = *b"RBd\x01";
+const WITH_LIST: [u8; 4] = *b"RBd\x01";
+const WITHOUT_LIST: [u8; 4] = *b"RBd\x02";
 const LEAD_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 4;
 /// Above the largest table and asset list together.
@@ -38,12 +40,21 @@ pub(super) fn number(name: &str) -> Option<u64> {
     name.strip_suffix(".batch")?.parse().ok().filter(|&batch| batch < 1 << 63)
 }
 
-/// Writes the draft, without syncing it, and gives its size.
-pub(super) fn write_draft(disk: &dyn Disk, batch: &Batch) -> io::Result<(Arc<dyn File>, u64)> {
+/// Writes the draft, without syncing it, and gives its size. The `filed` list is durable already.
+pub(super) fn write_draft(
+    disk: &dyn Disk,
+    batch: &Batch,
+    filed: &AssetList,
+) -> io::Result<(Arc<dyn File>, u64)> {
     let mut front = batch.published.encode();
-    batch.assets.write(&mut front);
+    let preamble = if filed.count() > 0 && filed.extends(&batch.assets) {
+        WITHOUT_LIST
+    } else {
+        batch.assets.write(&mut front);
+        WITH_LIST
+    };
     front.extend(batch.slices.iter().flat_map(|slice| (slice.len() as u32).to_be_bytes()));
-    let mut start = [&PREAMBLE[..], &(front.len() as u32).to_be_bytes(), &front].concat();
+    let mut start = [&preamble[..], &(front.len() as u32).to_be_bytes(), &front].concat();
     start.extend(crc32fast::hash(&start).to_be_bytes());
 
     let file = disk.create(&draft_name(batch.number()))?;
@@ -65,12 +76,17 @@ pub(crate) enum Wanted {
 }
 
 /// Reads and checks. A range that runs past the last slice is cut short.
-pub(super) fn read(disk: &dyn Disk, batch: u64, wanted: Wanted) -> Result<Batch, Damage> {
+pub(super) fn read(
+    disk: &dyn Disk,
+    batch: u64,
+    wanted: Wanted,
+    filed: &AssetList,
+) -> Result<Batch, Damage> {
     let name = name(batch);
     let damage =
         |offset, problem: &dyn ToString| Damage::new(FOLDER, &name, offset, problem.to_string());
     let file = disk.open(&name).map_err(|error| damage(0, &error))?;
-    let (mut read, places) = read_front(&*file).map_err(|error| damage(0, &error))?;
+    let (mut read, places) = read_front(&*file, filed).map_err(|error| damage(0, &error))?;
     if read.number() != batch {
         return Err(damage(0, &format!("it holds batch {}", read.number())));
     }
@@ -96,12 +112,12 @@ pub(super) fn read(disk: &dyn Disk, batch: u64, wanted: Wanted) -> Result<Batch,
 }
 
 /// The batch without its slices, and where they lie.
-fn read_front(file: &dyn File) -> io::Result<(Batch, Vec<Range<u64>>)> {
+fn read_front(file: &dyn File, filed: &AssetList) -> io::Result<(Batch, Vec<Range<u64>>)> {
     let mut lead = [0; LEAD_BYTES];
     file.read_at(0, &mut lead)?;
     let [preamble @ .., a, b, c, d] = lead;
     let length = u32::from_be_bytes([a, b, c, d]) as usize;
-    if preamble != PREAMBLE || length > MAX_FRONT_BYTES {
+    if ![WITH_LIST, WITHOUT_LIST].contains(&preamble) || length > MAX_FRONT_BYTES {
         return Err(io::Error::other(
             "it is not a batch file of a version that this release reads",
         ));
@@ -112,12 +128,24 @@ fn read_front(file: &dyn File) -> io::Result<(Batch, Vec<Range<u64>>)> {
     if crc32fast::hash(summed).to_be_bytes() != checksum {
         return Err(io::Error::other("its header and table fail their checksum"));
     }
-    decode_front(&summed[LEAD_BYTES..], start.len() as u64).map_err(io::Error::other)
+    let filed = (preamble == WITHOUT_LIST).then_some(filed);
+    decode_front(&summed[LEAD_BYTES..], start.len() as u64, filed).map_err(io::Error::other)
 }
 
-fn decode_front(front: &[u8], mut offset: u64) -> Result<(Batch, Vec<Range<u64>>), DecodeError> {
+fn decode_front(
+    front: &[u8],
+    mut offset: u64,
+    filed: Option<&AssetList>,
+) -> Result<(Batch, Vec<Range<u64>>), DecodeError> {
     let mut reader = Reader::new(front);
-    let (published, assets) = (Published::read(&mut reader)?, AssetList::read(&mut reader)?);
+    let published = Published::read(&mut reader)?;
+    let assets = match filed {
+        Some(filed) => filed
+            .prefix(published.header().asset_count)
+            .filter(|list| list.digest() == published.header().assets)
+            .ok_or(DecodeError::Invalid("its asset list is not in the archive's .assets files"))?,
+        None => AssetList::read(&mut reader)?,
+    };
     let mut places = Vec::new();
     for _ in 0..slice_count(published.header()) {
         let end = offset + u64::from(reader.u32()?);

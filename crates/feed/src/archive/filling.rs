@@ -3,10 +3,10 @@
 
 use std::ops::Range;
 
-use rootbook_host::{Disk, Lane};
+use rootbook_host::Lane;
 use rootbook_protocol::SignedHeader;
 
-use super::retention::Usage;
+use super::retention::{Space, excess};
 use super::state::State;
 use super::{Archive, WriteError, same_header};
 use crate::{ArchiveSettings, Batch};
@@ -62,7 +62,7 @@ impl Archive {
         signed: &SignedHeader,
         bytes: Option<u64>,
     ) -> std::io::Result<bool> {
-        let (stored_bytes, more_bytes) = {
+        let (stored, more) = {
             let state = self.0.state.lock();
             if signed.header.time_ms < state.oldest_kept_ms(&self.0.settings) {
                 return Ok(false);
@@ -70,12 +70,12 @@ impl Archive {
                 // Older ones make way for it.
                 return Ok(true);
             }
-            let usual = state.stored_bytes / state.stored.len().max(1) as u64;
-            (state.stored_bytes, state.backlog_bytes + bytes.unwrap_or(usual))
+            let stored = state.space();
+            let bytes = state.backlog_bytes + bytes.unwrap_or(stored.bytes / stored.files.max(1));
+            (stored, Space { bytes, files: state.unwritten.len() as u64 + 1 })
         };
-        let measure = move |disk: &dyn Disk| Usage::of(disk, stored_bytes);
-        let usage = self.on_disk(Lane::Background, measure).await?;
-        Ok(usage.after_storing(more_bytes).excess_bytes(&self.0.settings) == 0)
+        let free = self.on_disk(Lane::Background, Space::free_on).await?;
+        Ok(excess(stored.plus(more), free.less(more), &self.0.settings).is_zero())
     }
 
     /// As [`Self::append`], for a batch behind the head. It takes no place in the cache, which is

@@ -40,6 +40,13 @@ impl Held {
         Arc::new(held)
     }
 
+    /// Roughly the memory that holding `batch` takes, in the open form. For a small batch, its
+    /// bytes are the lesser part.
+    pub(super) fn memory_bytes(batch: &Batch) -> u64 {
+        let slices = slice_count(batch.header()) * size_of::<Forms>();
+        batch.bytes() + (size_of::<Self>() + slices + AssetList::UNSHARED_BYTES) as u64
+    }
+
     pub(super) fn fill(&self, batch: &Batch) {
         for (forms, bytes) in self.slices.iter().skip(batch.range.first()).zip(&batch.slices) {
             let _already_here = forms.open.set(bytes.clone());

@@ -9,7 +9,7 @@ use rootbook_protocol::{Form, SignedHeader};
 use tokio::time::sleep;
 
 use super::header_file::{self, Slot};
-use super::{Archive, ReadError, Wanted};
+use super::{Archive, ReadError, Wanted, asset_file};
 use crate::{FeedClient, FeedError, MAX_HEADERS};
 
 const RUN: u64 = MAX_HEADERS as u64;
@@ -96,6 +96,7 @@ impl Archive {
         let settings = self.0.settings;
         loop {
             let end = self.until(|state| state.newest()).await + 1;
+            self.scrub_assets().await;
             let mut before = end;
             while let Some((batch, size)) = self.next_to_scrub(before) {
                 let _the_mender_is_told =
@@ -105,6 +106,21 @@ impl Archive {
             }
             self.0.mending.scrubs.inc();
             sleep(Duration::from_millis(settings.scrub_pause_ms)).await;
+        }
+    }
+
+    /// The list is in memory, so this needs no peer.
+    async fn scrub_assets(&self) {
+        let expected = self.0.state.lock().filed_assets.count();
+        let filed = self.on_disk(Lane::Background, asset_file::read).await;
+        for damage in &filed.damage {
+            tracing::warn!(%damage, "found damage in the archive");
+            self.0.mending.damaged.inc();
+        }
+        // A longer list than ours is being written now, or could not be read at the start.
+        if filed.list.count() < expected || (filed.list.count() == expected && !filed.is_doubled) {
+            self.0.state.lock().must_refile_assets = true;
+            self.0.to_write.notify_one();
         }
     }
 

@@ -3,6 +3,7 @@
 //! An appended batch can be read at once, and is written behind. Batches may come in any order and
 //! leave gaps, so a restart after an outage, a backfill and a repair are all just appends.
 
+mod asset_file;
 mod batch_file;
 mod filling;
 mod header_file;
@@ -86,7 +87,7 @@ impl Archive {
         let genesis = Batch::whole(Arc::new(genesis), Arc::new(assets), Vec::new());
         assert!(genesis.is_whole(), "only batch 0 has no delta");
         let headers = vec![genesis.published.signed];
-        let group = writer::Group { batches: vec![genesis], headers };
+        let group = writer::Group::new(vec![genesis], headers, &State::default());
         group.write(&*data.folder(FOLDER)?).map(drop).map_err(io::Error::other)
     }
 
@@ -194,9 +195,14 @@ impl Archive {
         self.0.state.lock().backlog_bytes >= self.0.settings.backlog_bytes.max(1)
     }
 
-    /// Why the latest write failed, such as a full disk, until one succeeds.
+    /// Why the latest write failed, such as a full disk, until one succeeds. Or why the next will.
     pub fn trouble(&self) -> Option<String> {
-        self.0.state.lock().trouble.clone()
+        self.want_of_inodes().or_else(|| self.0.state.lock().trouble.clone())
+    }
+
+    /// Says so if the disk can take no more files, which to their writers looks like a full disk.
+    pub fn want_of_inodes(&self) -> Option<String> {
+        self.0.state.lock().is_out_of_inodes.then(|| "its disk has run out of inodes".into())
     }
 
     /// Waits until every batch appended so far is durable, those that fill gaps too.

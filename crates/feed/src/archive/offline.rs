@@ -4,9 +4,9 @@ use std::io;
 
 use rootbook_host::Disk;
 
-use super::FOLDER;
 use super::batch_file::{self, Wanted};
 use super::header_file::{self, Slot};
+use super::{FOLDER, asset_file};
 use crate::{Damage, MAX_HEADERS};
 
 /// Drafts, and headers past the newest batch, are what a crash leaves, and not damage.
@@ -14,8 +14,9 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let disk = &*data.folder(FOLDER)?;
     let mut batches: Vec<_> = disk.list()?.iter().filter_map(|n| batch_file::number(n)).collect();
     batches.sort_unstable();
-    let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole));
-    let mut found: Vec<_> = read.filter_map(Result::err).collect();
+    let asset_file::Filed { list, damage: mut found, .. } = asset_file::read(disk);
+    let read = batches.iter().map(|&batch| batch_file::read(disk, batch, Wanted::Whole, &list));
+    found.extend(read.filter_map(Result::err));
     if let Some(newest) = batches.last() {
         check_headers(slots(disk, newest + 1)?, &mut found);
     }

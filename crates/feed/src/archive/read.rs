@@ -69,7 +69,8 @@ impl Archive {
         if !is_stored() {
             return Err(ReadError::Gone(batch));
         }
-        match self.read_in(lane, move |disk| batch_file::read(disk, batch, wanted)).await {
+        let filed = self.0.state.lock().filed_assets.clone();
+        match self.read_in(lane, move |disk| batch_file::read(disk, batch, wanted, &filed)).await {
             Ok(read) => Ok(read),
             Err(_) if !is_stored() => Err(ReadError::Gone(batch)),
             Err(damage) => {

@@ -6,36 +6,42 @@ use rootbook_host::Disk;
 
 use crate::ArchiveSettings;
 
-/// What the deltas take, and what the disk has left.
-#[derive(Clone, Copy)]
-pub(super) struct Usage {
-    stored_bytes: u64,
-    free_bytes: u64,
+/// A disk can run out of either first.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Space {
+    pub(super) bytes: u64,
+    pub(super) files: u64,
 }
 
-impl Usage {
-    /// Blocks.
-    pub(super) fn of(disk: &dyn Disk, stored_bytes: u64) -> io::Result<Self> {
-        Ok(Self { stored_bytes, free_bytes: disk.free_bytes()? })
-    }
-
+impl Space {
     /// For a disk that does not say what it has left, so that the limits on the archive still hold.
-    pub(super) fn unbounded(stored_bytes: u64) -> Self {
-        Self { stored_bytes, free_bytes: u64::MAX }
+    pub(super) const ENDLESS: Self = Self { bytes: u64::MAX, files: u64::MAX };
+
+    /// Blocks.
+    pub(super) fn free_on(disk: &dyn Disk) -> io::Result<Self> {
+        Ok(Self { bytes: disk.free_bytes()?, files: disk.free_files()? })
     }
 
-    pub(super) fn after_storing(self, bytes: u64) -> Self {
-        Self {
-            stored_bytes: self.stored_bytes + bytes,
-            free_bytes: self.free_bytes.saturating_sub(bytes),
-        }
+    pub(super) fn plus(self, more: Self) -> Self {
+        Self { bytes: self.bytes + more.bytes, files: self.files + more.files }
     }
 
-    /// How much must go.
-    pub(super) fn excess_bytes(self, settings: &ArchiveSettings) -> u64 {
-        (self.stored_bytes.saturating_sub(settings.keep_bytes))
-            .max(settings.leave_free_bytes.saturating_sub(self.free_bytes))
-            // Holding no more than is left free also shares a disk fairly among archives.
-            .max(self.stored_bytes.saturating_sub(self.free_bytes) / 2)
+    pub(super) fn less(self, other: Self) -> Self {
+        let (bytes, files) = (self.bytes, self.files);
+        Self { bytes: bytes.saturating_sub(other.bytes), files: files.saturating_sub(other.files) }
     }
+
+    pub(super) fn is_zero(self) -> bool {
+        self == Self::default()
+    }
+}
+
+/// How much of the `stored` deltas must go.
+pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> Space {
+    // Holding no more than is left free also shares a disk fairly among archives.
+    let past_half = stored.less(free);
+    let bytes = (past_half.bytes / 2)
+        .max(stored.bytes.saturating_sub(settings.keep_bytes))
+        .max(settings.leave_free_bytes.saturating_sub(free.bytes));
+    Space { bytes, files: past_half.files.div_ceil(2) }
 }

@@ -5,10 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_host::{Disk, Workers};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{AssetList, SignedHeader};
 
 use super::batch_file::{self, Wanted};
-use super::{Held, WriteError, same_header};
+use super::retention::Space;
+use super::{Held, WriteError, asset_file, same_header};
 use crate::{ArchiveSettings, Batch};
 
 #[derive(Default)]
@@ -30,7 +31,11 @@ pub(super) struct State {
 
     /// Each batch file's size.
     pub(super) stored: BTreeMap<u64, u64>,
-    pub(super) stored_bytes: u64,
+    stored_bytes: u64,
+    /// The list that the asset files hold. Empty for as long as batches hold their own.
+    pub(super) filed_assets: AssetList,
+    /// Whether one of those files is damaged or behind.
+    pub(super) must_refile_assets: bool,
     pub(super) floor: Option<u64>,
 
     /// Batches whose files failed a read, or are missing above the floor.
@@ -44,6 +49,7 @@ pub(super) struct State {
     pub(super) handovers: BTreeMap<u64, SignedHeader>,
 
     pub(super) trouble: Option<String>,
+    pub(super) is_out_of_inodes: bool,
     pub(super) stopped: Option<String>,
 }
 
@@ -62,8 +68,9 @@ impl State {
         }
         // A process that died may have renamed a file and not synced the folder.
         disk.sync()?;
+        state.filed_assets = asset_file::read(disk).list;
         for &batch in state.stored.keys().rev() {
-            match batch_file::read(disk, batch, Wanted::Front) {
+            match batch_file::read(disk, batch, Wanted::Front, &state.filed_assets) {
                 Ok(head) => {
                     state.head = Some(head);
                     break;
@@ -79,6 +86,11 @@ impl State {
 
     pub(super) fn newest(&self) -> Option<u64> {
         self.head.as_ref().map(Batch::number)
+    }
+
+    /// What the batch files take.
+    pub(super) fn space(&self) -> Space {
+        Space { bytes: self.stored_bytes, files: self.stored.len() as u64 }
     }
 
     pub(super) fn oldest(&self) -> Option<u64> {
@@ -176,8 +188,8 @@ impl State {
 
     fn cache(&mut self, batch: &Batch) {
         if self.held.contains_key(&batch.number()) {
-            self.cached.push_back((batch.number(), batch.bytes()));
-            self.cached_bytes += batch.bytes();
+            self.cached.push_back((batch.number(), Held::memory_bytes(batch)));
+            self.cached_bytes += Held::memory_bytes(batch);
         }
     }
 

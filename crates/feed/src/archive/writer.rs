@@ -3,24 +3,32 @@
 use std::io;
 use std::time::Duration;
 
-use rootbook_host::{Disk, Lane};
-use rootbook_protocol::SignedHeader;
+use rootbook_host::{Disk, Lane, reached};
+use rootbook_protocol::{AssetList, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::retention::Usage;
-use super::{Archive, WriteError, batch_file, header_file, same_header};
+use super::retention::{Space, excess};
+use super::state::State;
+use super::{Archive, WriteError, asset_file, batch_file, header_file, same_header};
 use crate::Batch;
 
 /// Small enough that a long backlog shows progress, and has few files open.
 const GROUP_BATCHES: usize = 32;
 /// Files removed between two writes, so that a lowered limit does not hold the writes up.
 const PRUNE_BATCHES: usize = 2 * GROUP_BATCHES;
+/// Others fill the disk too, and then no batch may come to wake the writer.
+const IDLE_PRUNE_PERIOD: Duration = Duration::from_secs(5);
+/// With fewer free inodes than this, a node cannot count on making the files that it starts with.
+const FEWEST_INODES: u64 = 8;
 
 pub(super) struct Group {
-    pub(super) batches: Vec<Batch>,
+    batches: Vec<Batch>,
     /// In rising order, and including the batches' own.
-    pub(super) headers: Vec<SignedHeader>,
+    headers: Vec<SignedHeader>,
+    /// What the asset files hold once it is written.
+    assets: AssetList,
+    files_assets: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +55,16 @@ fn is_full(error: &io::Error) -> bool {
 }
 
 impl Group {
+    pub(super) fn new(batches: Vec<Batch>, headers: Vec<SignedHeader>, state: &State) -> Self {
+        let (mut assets, mut files_assets) = (&state.filed_assets, state.must_refile_assets);
+        for list in batches.iter().map(|batch| &*batch.assets) {
+            if list.count() > assets.count().max(asset_file::MOST_INLINE) && list.extends(assets) {
+                (assets, files_assets) = (list, true);
+            }
+        }
+        Self { assets: assets.clone(), files_assets, batches, headers }
+    }
+
     /// Makes the group durable, and gives each batch file's size.
     pub(super) fn write(&self, disk: &dyn Disk) -> Result<Vec<u64>, Failure> {
         for signed in &self.headers {
@@ -55,7 +73,12 @@ impl Group {
                 same_header(kept, signed)?;
             }
         }
-        let drafts = self.batches.iter().map(|batch| batch_file::write_draft(disk, batch));
+        if self.files_assets {
+            asset_file::write(disk, &self.assets)?;
+            reached!("archive: filed a long asset list");
+        }
+        let write_draft = |batch| batch_file::write_draft(disk, batch, &self.assets);
+        let drafts = self.batches.iter().map(write_draft);
         let drafts = drafts.collect::<io::Result<Vec<_>>>()?;
 
         // Headers go first, so that no batch file ever holds the only copy of its header.
@@ -96,9 +119,11 @@ impl Archive {
                     if self.prune(0).await || wrote {
                         continue;
                     }
+                    self.count_inodes().await;
                     tokio::select! {
                         biased;
                         () = self.0.to_write.notified() => {}
+                        () = sleep(IDLE_PRUNE_PERIOD) => {}
                         () = shutdown.cancelled() => return Ok(()),
                     }
                 }
@@ -114,18 +139,19 @@ impl Archive {
         let group = {
             let mut state = self.0.state.lock();
             state.trim_cache(self.0.settings.cache_bytes);
-            Group {
-                batches: state.unwritten.iter().take(GROUP_BATCHES).cloned().collect(),
-                headers: state.unwritten_headers.values().copied().collect(),
-            }
+            let batches = state.unwritten.iter().take(GROUP_BATCHES).cloned().collect();
+            Group::new(batches, state.unwritten_headers.values().copied().collect(), &state)
         };
-        if group.batches.is_empty() && group.headers.is_empty() {
+        if group.batches.is_empty() && group.headers.is_empty() && !group.files_assets {
             return Ok(false);
         }
-        let write = move |disk: &dyn Disk| group.write(disk).map(|sizes| (group.headers, sizes));
-        let (headers, sizes) = self.on_disk(Lane::Disk, write).await?;
+        let write = move |disk: &dyn Disk| group.write(disk).map(|sizes| (group, sizes));
+        let (Group { headers, assets, files_assets, .. }, sizes) =
+            self.on_disk(Lane::Disk, write).await?;
 
         let mut state = self.0.state.lock();
+        state.filed_assets = assets;
+        state.must_refile_assets &= !files_assets;
         for signed in headers {
             state.unwritten_headers.remove(&signed.header.batch);
         }
@@ -151,15 +177,21 @@ impl Archive {
             tracing::error!(%error, "cannot write the archive; will keep trying");
         }
         if !(is_full(&error) && self.prune(backlog_bytes).await) {
+            self.count_inodes().await;
             sleep(Duration::from_millis(self.0.settings.retry_ms)).await;
         }
+    }
+
+    async fn count_inodes(&self) {
+        let free = self.on_disk(Lane::Disk, |disk| disk.free_files()).await;
+        self.0.state.lock().is_out_of_inodes = free.is_ok_and(|free| free < FEWEST_INODES);
     }
 
     /// Removes the oldest files that the settings let go, and at least `wanted_bytes` if the floor
     /// allows. Says whether it removed any.
     async fn prune(&self, wanted_bytes: u64) -> bool {
         let settings = self.0.settings;
-        let (candidates, stored_bytes, oldest_ms) = {
+        let (candidates, stored, oldest_ms) = {
             let state = self.0.state.lock();
             let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
                 return false;
@@ -167,7 +199,7 @@ impl Archive {
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
             (
                 below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(),
-                state.stored_bytes,
+                state.space(),
                 state.oldest_kept_ms(&settings),
             )
         };
@@ -175,11 +207,12 @@ impl Archive {
             return false;
         }
         let choose = move |disk: &dyn Disk| {
-            let usage = Usage::of(disk, stored_bytes).unwrap_or(Usage::unbounded(stored_bytes));
-            let mut excess_bytes = wanted_bytes.max(usage.excess_bytes(&settings));
-            let goes = |&(batch, size): &(u64, u64)| {
-                let is_excess = excess_bytes > 0;
-                excess_bytes = excess_bytes.saturating_sub(size);
+            let mut excess =
+                excess(stored, Space::free_on(disk).unwrap_or(Space::ENDLESS), &settings);
+            excess.bytes = excess.bytes.max(wanted_bytes);
+            let goes = |&(batch, bytes): &(u64, u64)| {
+                let is_excess = !excess.is_zero();
+                excess = excess.less(Space { bytes, files: 1 });
                 let slot = &header_file::read(disk, batch..batch + 1)[0];
                 is_excess || slot.header().is_some_and(|signed| signed.header.time_ms < oldest_ms)
             };

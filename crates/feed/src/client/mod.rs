@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_host::{Host, Lane, Workers};
 use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
-use rootbook_protocol::{Published, SliceRange};
+use rootbook_protocol::{DecodeError, Published, SliceRange};
 use rootbook_wire::{Call, CallError, Peer, StatusCode, Transport};
 use tokio::time::Instant;
 
@@ -79,6 +79,8 @@ struct Shared {
     settings: ClientSettings,
     failed: Mutex<BTreeMap<String, Shunned>>,
     seen: Mutex<Seen>,
+    /// The longest asset list so far, whose memory the others share.
+    assets: Mutex<AssetList>,
 }
 
 /// A source that let us down, and is tried after the others for a while.
@@ -96,7 +98,17 @@ impl FeedClient {
         settings: ClientSettings,
     ) -> Self {
         let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
-        Self(Arc::new(Shared { transport, workers, trust, sources, settings, failed, seen }))
+        let assets = Mutex::default();
+        Self(Arc::new(Shared {
+            transport,
+            workers,
+            trust,
+            sources,
+            settings,
+            failed,
+            seen,
+            assets,
+        }))
     }
 
     pub(crate) fn transport(&self) -> &Transport {
@@ -137,8 +149,19 @@ impl FeedClient {
     /// The list that `header` names.
     pub async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
         let path = format!("/v1/assets/{}", header.asset_count);
-        let list = AssetList::decode(&self.with_digest(&path, header.assets).await?);
-        list.map(Arc::new).map_err(|error| FeedError::Unavailable(error.to_string()))
+        let list = self.decode_assets(&self.with_digest(&path, header.assets).await?);
+        list.map_err(|error| FeedError::Unavailable(error.to_string()))
+    }
+
+    /// The feed sends the whole list whenever it grows.
+    fn decode_assets(&self, encoded: &[u8]) -> Result<Arc<AssetList>, DecodeError> {
+        let list = AssetList::decode(encoded)?;
+        let mut longest = self.0.assets.lock();
+        let list = list.sharing(&longest);
+        if list.count() > longest.count() {
+            *longest = list.clone();
+        }
+        Ok(Arc::new(list))
     }
 
     /// One batch, checked against its own header. With no `range`, every slice.

@@ -180,7 +180,7 @@ impl Reading {
                     self.client.check_digests(vec![(list, header.assets)]).await?.remove(0)
                 }
             };
-            *assets = AssetList::decode(&list).ok().map(Arc::new);
+            *assets = self.client.decode_assets(&list).ok();
             let headers = Box::new([self.last, signed]);
             let evidence = Evidence::BadAssets { headers, list: list.into() };
             fault = evidence.check(&self.client.keyring()).is_ok().then_some(evidence);

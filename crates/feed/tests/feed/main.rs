@@ -3,6 +3,8 @@
 mod support;
 
 mod archive;
+mod asset_lists;
+mod backfill;
 mod board;
 mod disks;
 mod following;

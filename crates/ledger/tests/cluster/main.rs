@@ -10,6 +10,7 @@ mod clocks;
 mod disks;
 mod failover;
 mod fences;
+mod inodes;
 mod rules;
 mod slow_disks;
 mod uploads;

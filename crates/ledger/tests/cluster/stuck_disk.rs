@@ -54,4 +54,8 @@ impl Disk for StuckDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         self.inner.free_bytes()
     }
+
+    fn free_files(&self) -> io::Result<u64> {
+        self.inner.free_files()
+    }
 }

@@ -105,6 +105,10 @@ impl Disk for FaultyDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         if self.saboteur.orders().disk_is_full { Ok(0) } else { self.real.free_bytes() }
     }
+
+    fn free_files(&self) -> io::Result<u64> {
+        self.real.free_files()
+    }
 }
 
 /// Gives the order of the first change that the sync need not cover.

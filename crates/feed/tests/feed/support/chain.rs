@@ -18,6 +18,8 @@ pub struct Chain {
     pub batches: Vec<Batch>,
     slicing: Slicing,
     records_per_slice: u64,
+    /// How many assets genesis lists besides its own.
+    more_assets: u64,
     /// The number of the key that signs the next batch.
     pub signer: u8,
 }
@@ -30,7 +32,12 @@ impl Chain {
 
     pub fn sized(newest: u64, slice_bits: u8, records_per_slice: u64) -> Self {
         let slicing = Slicing::new(slice_bits).unwrap();
-        Self { batches: Vec::new(), slicing, records_per_slice, signer: 0 }.grown_to(newest)
+        let batches = Vec::new();
+        Self { batches, slicing, records_per_slice, more_assets: 0, signer: 0 }.grown_to(newest)
+    }
+
+    pub fn with_assets(newest: u64, more_assets: u64) -> Self {
+        Self { batches: Vec::new(), more_assets, ..Self::new(0) }.grown_to(newest)
     }
 
     pub fn grown_to(mut self, newest: u64) -> Self {
@@ -56,7 +63,7 @@ impl Chain {
     fn push(&mut self, edit: impl FnOnce(&mut Header)) {
         let batch = self.batches.len() as u64;
         let mut assets = AssetList::default();
-        for number in 0..=batch / 3 {
+        for number in 0..=self.more_assets + batch / 3 {
             assets.insert(Asset::new(format!("COIN{number}").as_bytes()).unwrap()).unwrap();
         }
         let mut table = vec![SliceSummary::default(); self.slicing.count()];

@@ -107,7 +107,7 @@ impl Sink for Tally {
 }
 
 async fn tally(rebuild: &Rebuild) -> Result<Vec<Tally>> {
-    let (assets, mut tallies) = (rebuild.assets().names().len(), Vec::new());
+    let (assets, mut tallies) = (rebuild.assets().count() as usize, Vec::new());
     let start = move |_| Tally { totals: Default::default(), holders: vec![0; assets] };
     let keep = |tally| {
         tallies.push(tally);
@@ -127,7 +127,7 @@ fn require_crowds(tallies: &[Tally], assets: &AssetList) -> Result<()> {
     let is_exposed = |index: usize| {
         tallies.iter().any(|tally| (1..FEWEST_TO_HIDE_AMONG).contains(&tally.holders[index]))
     };
-    let names = assets.names().iter().enumerate().filter(|(index, _)| is_exposed(*index));
+    let names = assets.names().into_iter().enumerate().filter(|(index, _)| is_exposed(*index));
     let exposed: Vec<_> = names.map(|(_, name)| name.to_string()).collect();
     if exposed.is_empty() {
         return Ok(());
