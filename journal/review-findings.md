@@ -115,13 +115,9 @@ The rest were settled by reading.
   header can sometimes be signed. Followers that saw the first then halt with both as evidence.
 - After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
   cosignatures say so.
-- If the exchange's clock alone is slow, and by less than one pause between batches, [headers follow it](header-time.md#clocks-outside-the-ledger)
-  for as long as it stays slow.
 - Nodes that share a machine each keep to their `memory_share`, so a window can be cut short while the machine has room.
 - A hub that was out of touch is sent only an auditor's last 100 cosignatures. If a post fails at every hub during a fast backlog, older ones may be lost.
 - A pin can end although it was extended, if the only proof server that knows so stays silent.
-- A second writer that saves an id in the middle of a spool's burst can let later batches past the stop.
-- Repeating `spool add` while `follow --delete` runs can leave a lone checksum, which stops the spool until it is removed.
 - An I/O error in the Raft log at a start stops the node, and is not repaired as damage.
 - A follower that has followed a thief stops once the key is retired. Starting it afresh has not been tried.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.
