@@ -1,4 +1,4 @@
-//! What a proof server says about its pinned batches, and how to ask it.
+//! What a proof server or a ledger node says about its pinned batches, and how to ask it.
 //!
 //! ```text
 //! GET  /v1/pins        a catalog, in JSON
@@ -10,13 +10,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rootbook_protocol::{AssetList, Cosignature, DecodeError, Encoded, Published, Reader};
 use rootbook_protocol::{Root, SliceRange};
 use rootbook_wire::{CallError, Peer, Role, Transport};
 use serde::{Deserialize, Serialize};
 
-const PATH: &str = "/v1/pins";
+use crate::PastError;
+
+pub(crate) const PATH: &str = "/v1/pins";
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Above the longest table and asset list, with a cosignature for every part of 500 auditors.
 const FRONT_LIMIT_BYTES: usize = 8 << 20;
@@ -92,9 +94,12 @@ impl Order {
 }
 
 impl Catalog {
-    /// The catalog of every other proof server, or why it gave none.
-    pub async fn of_each(transport: &Transport) -> Vec<(Peer, Result<Self, CallError>)> {
-        let mut servers = transport.peers(Role::Prover);
+    /// The catalog of every other member with that role, or why it gave none.
+    pub async fn of_each(
+        transport: &Transport,
+        role: Role,
+    ) -> Vec<(Peer, Result<Self, CallError>)> {
+        let mut servers = transport.peers(role);
         servers.retain(|server| server.name() != transport.name());
         let ask = |server: Peer| async move {
             let catalog = server.get(PATH).timeout(TIMEOUT).json().await;
@@ -105,6 +110,50 @@ impl Catalog {
 
     pub fn pin(&self, batch: u64) -> Option<&Listed> {
         self.pins.iter().find(|pin| pin.batch == batch)
+    }
+}
+
+/// What all the others that keep pins have, and who did not say.
+pub(crate) struct Catalogs {
+    /// Proof servers come first, so that ledger nodes are read last.
+    heard: Vec<(Peer, Catalog)>,
+    pub silent: Vec<(String, Role)>,
+}
+
+impl Catalogs {
+    pub async fn gather(transport: &Transport) -> Self {
+        let ask = |role| Catalog::of_each(transport, role);
+        let (provers, ledgers) = join(ask(Role::Prover), ask(Role::Ledger)).await;
+        let (mut heard, mut silent) = (Vec::new(), Vec::new());
+        for (role, answers) in [(Role::Prover, provers), (Role::Ledger, ledgers)] {
+            for (server, answer) in answers {
+                match answer {
+                    Ok(catalog) => heard.push((server, catalog)),
+                    Err(_) => silent.push((server.name().to_owned(), role)),
+                }
+            }
+        }
+        Self { heard, silent }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Peer, Catalog)> {
+        self.heard.iter()
+    }
+
+    /// A batch is lost only if everybody who could have a pin for it has said that it has none.
+    pub fn qualify(&self, error: PastError) -> PastError {
+        match error {
+            PastError::Gone { batch } | PastError::NoBase { batch, .. }
+                if !self.silent.is_empty() =>
+            {
+                let names = Vec::from_iter(self.silent.iter().map(|(name, _)| name.as_str()));
+                PastError::Unavailable(format!(
+                    "batch {batch} cannot be made from what the archive and the other nodes have, and there is no answer from {}",
+                    names.join(", ")
+                ))
+            }
+            other => other,
+        }
     }
 }
 

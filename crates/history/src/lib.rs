@@ -2,7 +2,8 @@
 //!
 //! A slice at any batch is an earlier copy of it, the *base*, with the deltas since laid over it.
 //! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
-//! A proof server's [`Pins`] are such rebuilds kept on disk, and are the bases for later ones.
+//! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
+//! theirs. Ledger nodes keep the daily ones too, so that a base exists with no proof server at all.
 
 mod catalog;
 mod past;
@@ -12,5 +13,5 @@ mod vouching;
 
 pub use catalog::{Catalog, Front, Listed, Order};
 pub use past::{Past, PastError};
-pub use pins::{Keeper, Pin, PinSettings, Pins, check};
+pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, check};
 pub use rebuild::{Entry, Rebuild, Sink};

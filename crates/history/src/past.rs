@@ -9,10 +9,11 @@ use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_host::{Host, MemoryDisk, Workers};
 use rootbook_protocol::{Header, SignedHeader};
-use rootbook_wire::{Peer, Transport};
+use rootbook_wire::Transport;
 use tokio::time::sleep;
 
-use crate::{Catalog, Front, Rebuild};
+use crate::catalog::Catalogs;
+use crate::{Front, Rebuild};
 
 /// Time enough for a batch that has closed to be published, even across a change of leader.
 const PUBLISHING: Duration = Duration::from_secs(2);
@@ -32,10 +33,10 @@ pub enum PastError {
         "batch {batch} is dated in the future, so times cannot tell which batch came last: check this machine's clock, or name the batch"
     )]
     Misdated { batch: u64 },
-    /// Final, unless a relay or proof server that is down holds more.
+    /// Final, unless a relay that is down holds more.
     #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
     Gone { batch: u64 },
-    /// Final, unless a proof server that is down holds an earlier pin.
+    /// Final.
     #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
     NoBase { batch: u64, slice: usize },
     /// Try again if auditors were down. Those that began after the batch can never vouch for it.
@@ -75,7 +76,8 @@ pub struct Past {
 
 impl Past {
     pub fn new(workers: Arc<dyn Workers>, transport: Transport, trust: LiveTrust) -> Self {
-        Self::on(&Self::diskless(workers), transport, trust, ClientSettings::default())
+        let feed = (Sources::RelaysThenLedgers, ClientSettings::default());
+        Self::on(&Self::diskless(workers), transport, trust, feed)
     }
 
     pub(crate) fn diskless(workers: Arc<dyn Workers>) -> Host {
@@ -86,9 +88,8 @@ impl Past {
         host: &Host,
         transport: Transport,
         trust: LiveTrust,
-        settings: ClientSettings,
+        (sources, settings): (Sources, ClientSettings),
     ) -> Self {
-        let sources = Sources::RelaysThenLedgers;
         let feed = FeedClient::new(host, transport.clone(), trust.clone(), sources, settings);
         Self { workers: host.workers.clone(), transport, trust, feed }
     }
@@ -186,21 +187,17 @@ impl Past {
         }
     }
 
-    /// Of the proof servers that answer.
-    pub(crate) async fn catalogs(&self) -> Vec<(Peer, Catalog)> {
-        let answers = Catalog::of_each(&self.transport).await.into_iter();
-        answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?))).collect()
+    pub(crate) async fn catalogs(&self) -> Catalogs {
+        Catalogs::gather(&self.transport).await
     }
 
     /// A signed and coherent front, with no cosignatures: from the archive, or else from a pin.
-    pub(crate) async fn front(
-        &self,
-        batch: u64,
-        catalogs: &[(Peer, Catalog)],
-    ) -> Result<Front, PastError> {
+    pub(crate) async fn front(&self, batch: u64, catalogs: &Catalogs) -> Result<Front, PastError> {
         let front = match self.archived_front(batch).await {
             Ok(front) => front,
-            Err(error) => self.pinned_front(batch, catalogs).await?.ok_or(error)?,
+            Err(error) => {
+                self.pinned_front(batch, catalogs).await?.ok_or(catalogs.qualify(error))?
+            }
         };
         front.published.is_coherent().then_some(front).ok_or(PastError::Contradicted)
     }
@@ -215,16 +212,20 @@ impl Past {
     async fn pinned_front(
         &self,
         batch: u64,
-        catalogs: &[(Peer, Catalog)],
+        catalogs: &Catalogs,
     ) -> Result<Option<Front>, PastError> {
-        for (server, catalog) in catalogs {
-            if catalog.pin(batch).is_some()
-                && let Ok(front) = Front::fetch(server, batch).await
-                && front.published.signed == self.header(batch).await?
-            {
-                return Ok(Some(Front { cosignatures: Vec::new(), ..front }));
+        let mut outcome = Ok(None);
+        for (server, _) in catalogs.iter().filter(|(_, it)| it.pin(batch).is_some()) {
+            match Front::fetch(server, batch).await {
+                Ok(front) if front.published.signed == self.header(batch).await? => {
+                    return Ok(Some(Front { cosignatures: Vec::new(), ..front }));
+                }
+                Ok(_of_another_history) => {}
+                Err(error) => {
+                    outcome = Err(PastError::Unavailable(format!("{}: {error}", server.name())));
+                }
             }
         }
-        Ok(None)
+        outcome
     }
 }

@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{Board, FeedClient, LiveTrust};
-use rootbook_history::Pins;
-use rootbook_host::{Host, Lane, Turns};
+use rootbook_history::{Pins, Standing};
+use rootbook_host::{Host, Lane, Turns, reached};
 use rootbook_protocol::{ProofRequest, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_wire::{NodeStatus, Refusal, Role, State, Transport};
@@ -18,7 +18,7 @@ use crate::gate::Gate;
 use crate::handovers::Handovers;
 use crate::meters::Meters;
 use crate::party::Parties;
-use crate::proving::{Proved, prove};
+use crate::proving::{Proved, prove, prove_from_disk};
 use crate::routing::{Holders, PinnedProofs};
 
 /// A batch further ahead than this is refused without a wait.
@@ -83,8 +83,8 @@ impl Prover {
     /// Opens the server once it has reached the feed's head. The feed decides, not the ledger nodes,
     /// so that a server can start while they are down and answer `stale`.
     ///
-    /// Its window is full by then, unless its segments were folded by a node that was short of
-    /// memory. Only new batches can fill it, and they may never come.
+    /// Its window is full by then, unless its segments were folded by a node that retained fewer
+    /// versions. Only new batches can fill it, and they may never come.
     pub async fn catch_up(&self, feed: &FeedClient) {
         loop {
             if self.reader.window().is_some()
@@ -138,7 +138,7 @@ impl Prover {
     pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
         if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
-            let _ = timeout_at(deadline, self.pinned.pins.until_known()).await;
+            let _ = timeout_at(deadline, self.pinned.pins.until_asked()).await;
         }
         self.pin(batch)
     }
@@ -172,14 +172,18 @@ impl Prover {
             PinError::NotYet { .. } => {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
             }
-            PinError::TooOld { .. } if self.pinned.pins.may_be_due(batch) => Refusal::unavailable(
-                format!("this server is still learning whether batch {batch} is pinned"),
-            ),
             PinError::TooOld { .. } if self.reader.holds_full_window() => {
-                Refusal::gone(format!("batch {batch} is too old to prove, and not pinned: {error}"))
-            }
-            PinError::CutShort { .. } => {
-                Refusal::unavailable(format!("this server cannot prove batch {batch}: {error}"))
+                match self.pinned.pins.standing(batch) {
+                    Standing::Unpinned => Refusal::gone(format!(
+                        "batch {batch} is too old to prove, and not pinned: {error}"
+                    )),
+                    Standing::Pinned => Refusal::unavailable(format!(
+                        "this server has no copy of pinned batch {batch} yet"
+                    )),
+                    Standing::Unknown => Refusal::unavailable(format!(
+                        "batch {batch} is too old for the latest roots, and until every proof server answers, this one cannot tell whether it is pinned"
+                    )),
+                }
             }
             // It may well be among the latest roots, and another server will have it.
             PinError::TooOld { .. } | PinError::Empty => catching_up(),
@@ -199,7 +203,13 @@ impl Prover {
     /// From this server's own slices.
     pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<Proved, Refusal> {
         let (batch, reader) = (pinned.published().batch(), self.reader.clone());
-        let proved = self.work(tags.len(), move || prove(&reader, &pinned, &tags)).await;
+        let count = tags.len();
+        let from_memory = move || (prove(&reader, &pinned, &tags), reader, pinned, tags);
+        let (mut proved, reader, pinned, tags) = self.work(count, from_memory).await;
+        if let Err(ProveError::OnDisk) = proved {
+            reached!("prover: a recent root is proved from the disk");
+            proved = self.pinned.in_turn(move || prove_from_disk(&reader, &pinned, &tags)).await?;
+        }
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
             _ => Refusal::unavailable(format!("{error}: ask another proof server")),
@@ -228,10 +238,15 @@ impl Prover {
                 .borrow()
                 .detail
                 .clone()
-                .or_else(|| self.reader.shortage())
+                .or_else(|| self.shortage())
                 .or_else(|| self.pinned.pins.trouble()),
             ..NodeStatus::new(name, Role::Prover, state)
         }
+    }
+
+    fn shortage(&self) -> Option<String> {
+        let held = self.reader.window().filter(|_| !self.reader.holds_full_window())?.count();
+        Some(format!("it holds only the latest {held} roots, until more batches come"))
     }
 
     fn is_halted(&self) -> bool {

@@ -1,5 +1,7 @@
 //! From tags to an answer that has been checked as its user will check it.
 
+use std::collections::BTreeMap;
+
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetList, Hash, Header, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Proof, ProofAnswer, Tag};
@@ -17,8 +19,28 @@ pub struct Proved {
 /// and a slice that gives a bad proof is reported to `reader` for repair. The answer is stale
 /// until its caller knows better.
 pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<Proved, ProveError> {
+    prove_by(reader, pinned, tags, |path| pinned.prove(path))
+}
+
+/// The same for a batch that is [not in memory](ProveError::OnDisk). It blocks for long.
+pub fn prove_from_disk(
+    reader: &Reader,
+    pinned: &Pinned,
+    tags: &[Tag],
+) -> Result<Proved, ProveError> {
+    let paths = Vec::from_iter(tags.iter().map(Tag::path));
+    let walks = BTreeMap::from_iter(paths.iter().zip(pinned.prove_from_disk(&paths)?));
+    prove_by(reader, pinned, tags, |path| Ok(walks[path].clone()))
+}
+
+fn prove_by(
+    reader: &Reader,
+    pinned: &Pinned,
+    tags: &[Tag],
+    walk: impl Fn(&Path) -> Result<(PathProof, Option<OpenRecord>), ProveError>,
+) -> Result<Proved, ProveError> {
     let header = pinned.published().header();
-    let attempt = |tags: &[Tag]| checked(header, pinned.assets(), tags, |path| pinned.prove(path));
+    let attempt = |tags: &[Tag]| checked(header, pinned.assets(), tags, &walk);
     if let Some(answer) = attempt(tags)? {
         return Ok(answer);
     }

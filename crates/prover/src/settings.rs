@@ -21,7 +21,8 @@ pub struct Settings {
     pub large_requests_at_once: usize,
     /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
-    /// Requests for proofs that read a pinned batch from the disk. More get 503.
+    /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no room
+    /// for. More get 503.
     pub pinned_requests_at_once: usize,
     pub pins: PinSettings,
     pub rounds: RoundSettings,

@@ -19,8 +19,6 @@ pub(crate) struct View<R> {
     pub slices: Vec<rootbook_store::Reader<R>>,
     /// Consecutive batches, never none.
     pub editions: Vec<Arc<Edition>>,
-    /// Whether older batches have left the window early, for want of memory.
-    pub is_cut_short: bool,
 }
 
 impl<R: Kept> View<R> {
@@ -52,8 +50,6 @@ pub enum PinError {
     Empty,
     #[error("the oldest batch held is {oldest}")]
     TooOld { oldest: u64 },
-    #[error("it is short of memory, so the oldest batch held is {oldest}")]
-    CutShort { oldest: u64 },
     #[error("the newest batch held is {newest}")]
     NotYet { newest: u64 },
 }
@@ -79,9 +75,6 @@ impl<R: Kept> Reader<R> {
     pub fn pin(&self, batch: u64) -> Result<Pinned<R>, PinError> {
         let view = self.0.view.load_full().ok_or(PinError::Empty)?;
         let (oldest, newest) = view.window().into_inner();
-        if view.is_cut_short && batch < oldest && newest - batch < self.0.retained_versions as u64 {
-            return Err(PinError::CutShort { oldest });
-        }
         let place = batch.checked_sub(oldest).ok_or(PinError::TooOld { oldest })?;
         if batch > newest {
             return Err(PinError::NotYet { newest });
@@ -93,25 +86,11 @@ impl<R: Kept> Reader<R> {
         self.0.view.load().as_ref().map(|view| view.window())
     }
 
-    /// Whether it holds as many versions as the settings ask for and the memory allows, or all since
-    /// genesis.
+    /// Whether it holds as many versions as the settings ask for, or all since genesis.
     pub fn holds_full_window(&self) -> bool {
         self.0.view.load().as_ref().is_some_and(|view| {
-            view.editions.len() >= self.0.retained_versions
-                || view.editions[0].batch() == 0
-                || view.is_cut_short
+            view.editions.len() >= self.0.retained_versions || view.editions[0].batch() == 0
         })
-    }
-
-    /// For the operator, while it holds fewer versions than the settings ask for.
-    pub fn shortage(&self) -> Option<String> {
-        let view = self.0.view.load_full()?;
-        let holds = format!("it holds only the latest {} roots", view.editions.len());
-        if view.is_cut_short {
-            Some(format!("short of memory, so {holds}"))
-        } else {
-            (!self.holds_full_window()).then(|| format!("{holds}, until more batches come"))
-        }
     }
 
     /// The newest published batch.
@@ -196,6 +175,9 @@ pub enum ProveError {
     NotHeld { slice: usize },
     #[error("the batch is no longer retained")]
     Pruned,
+    /// Use [`Pinned::prove_from_disk`].
+    #[error("the batch is no longer in memory")]
+    OnDisk,
     /// It has been reported, and will be repaired.
     #[error("slice {slice} is damaged")]
     Damaged { slice: usize },
@@ -244,20 +226,47 @@ impl<R: Kept> Pinned<R> {
             .collect()
     }
 
+    /// [`Self::prove`] for each, even if it says [`ProveError::OnDisk`]. It reads and hashes every
+    /// slice that it needs whole, so it blocks for long.
+    pub fn prove_from_disk(&self, paths: &[Path]) -> Result<Vec<Walk<R>>, ProveError> {
+        let edition = self.edition();
+        let slices: BTreeSet<_> = paths.iter().map(|path| self.slice_to_prove(path)).collect();
+        let mut walks = vec![None; paths.len()];
+        for slice in slices {
+            let inside = paths.iter().enumerate().filter(|it| self.slice_to_prove(it.1) == slice);
+            let (places, walked): (Vec<_>, Vec<_>) =
+                inside.map(|(place, path)| (place, edition.crown.path_to_prove(path))).unzip();
+            let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
+            let proved = tree.prove_from_disk(edition.batch(), &walked, &edition.assets);
+            let proved = proved.map_err(|error| self.explain(slice, error))?;
+            for ((place, walked), walk) in places.into_iter().zip(&walked).zip(proved) {
+                walks[place] = Some(self.extend(&paths[place], walked, walk));
+            }
+        }
+        Ok(walks.into_iter().map(|walk| walk.expect("each path is in a slice")).collect())
+    }
+
     fn begin(&self, path: &Path) -> Result<Begun<R>, ProveError> {
         let edition = self.edition();
         let walked = edition.crown.path_to_prove(path);
         let slice = edition.header().slicing.slice_of(&walked);
         let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
-        let tree = tree.pin(edition.batch()).map_err(|error| self.explain(slice, error))?;
+        let tree = tree.pin(edition.batch()).map_err(|error| {
+            let is_on_disk = tree.provable().contains(&edition.batch());
+            if is_on_disk { ProveError::OnDisk } else { self.explain(slice, error) }
+        })?;
         Ok(Begun { tree, slice, walked })
     }
 
     fn finish(&self, path: &Path, begun: &Begun<R>) -> Result<Walk<R>, ProveError> {
         let (edition, Begun { tree, slice, walked }) = (self.edition(), begun);
-        let (walk, entry) =
-            tree.prove(walked, &edition.assets).map_err(|error| self.explain(*slice, error))?;
-        Ok((edition.crown.extend(path, walk), entry.filter(|_| walked == path)))
+        let walk = tree.prove(walked, &edition.assets);
+        Ok(self.extend(path, walked, walk.map_err(|error| self.explain(*slice, error))?))
+    }
+
+    /// From the walk to `walked` within its slice, to that of `path` from the root.
+    fn extend(&self, path: &Path, walked: &Path, (walk, entry): Walk<R>) -> Walk<R> {
+        (self.edition().crown.extend(path, walk), entry.filter(|_| walked == path))
     }
 
     fn explain(&self, slice: usize, error: Error) -> ProveError {

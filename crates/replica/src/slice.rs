@@ -43,10 +43,6 @@ impl<R: Kept> Slice<R> {
         self.tree.batch()
     }
 
-    pub fn is_cut_short(&self) -> bool {
-        self.tree.is_cut_short()
-    }
-
     pub fn reader(&self) -> rootbook_store::Reader<R> {
         self.tree.reader()
     }

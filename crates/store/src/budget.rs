@@ -43,7 +43,7 @@ pub struct Budget {
     pub needed_mib: Option<u64>,
     /// Past this in the nodes that they replaced, old versions keep only their outline.
     pub most_node_bytes: u64,
-    /// Past this, old versions leave the window early. Only a window that needs more gets there.
+    /// Past this, old versions are proved from the disk. Only a window that needs more gets there.
     pub most_window_bytes: u64,
 }
 

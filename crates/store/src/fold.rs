@@ -2,18 +2,24 @@
 //!
 //! Slices take turns, oldest segment first, at an even pace. The pace is a share of one cycle over
 //! all of them for each batch and for each change, whichever is more.
+//!
+//! The segment on disk never passes the window. A fold that must, to free memory, leaves a
+//! [trail](crate::trail), and its segment waits until the window has reached it. Only one of a slice
+//! waits at a time. The others serve the live tree, and never get a name.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use rootbook_host::reached;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::Path;
 
 use crate::fetch::Entries;
 use crate::overlay::Link;
 use crate::prefix::{Rising, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare};
+use crate::segment::{BLOCK_RECORDS, Draft, Finished, Index, Label, Segment, Spare};
 use crate::shared::{Shared, Window};
+use crate::trail::Stretch;
 use crate::tree::dangling;
 use crate::{Damage, Error, Reader};
 
@@ -47,18 +53,27 @@ pub struct Folder<R> {
     replaced: Vec<Arc<Segment<R>>>,
     /// The file that the last fold retired, with its slice, for the next to write over.
     spare: Option<(usize, Spare)>,
+    waiting: Vec<Waiting<R>>,
+}
+
+/// A segment that is later than the oldest provable batch.
+struct Waiting<R> {
+    shared: Arc<Shared<R>>,
+    batch: u64,
+    file: Finished,
 }
 
 impl<R> Default for Folder<R> {
     fn default() -> Self {
-        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new(), spare: None }
+        let (replaced, waiting) = Default::default();
+        Self { seen: None, due: 0.0, under_way: None, replaced, spare: None, waiting }
     }
 }
 
 impl<R: Hashable> Folder<R> {
     /// Does the folding that has come due since the last call. Call it about once a batch.
     ///
-    /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
+    /// No segment goes past batch `limit`, or past its slice's oldest version in memory. An error
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
     pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         for Reader { shared } in slices {
@@ -104,10 +119,11 @@ impl<R: Hashable> Folder<R> {
         pace: Pace,
     ) -> Result<Folded, (usize, Error)> {
         // A slice that was opened afresh is another slice, though it has the same file.
-        let is_held =
-            |fold: &mut Fold<R>| slices.iter().any(|s| Arc::ptr_eq(&s.shared, &fold.shared));
-        self.under_way.take_if(|fold| !is_held(fold));
+        let is_held = |shared: &_| slices.iter().any(|slice| Arc::ptr_eq(&slice.shared, shared));
+        self.under_way.take_if(|fold| !is_held(&fold.shared));
+        self.waiting.retain(|waiting| is_held(&waiting.shared));
         let mut folded = Folded::default();
+        self.install_waiting()?;
         self.close_unread();
         while self.due > 0.0 {
             let Some(fold) = self.next_fold(slices, limit)? else {
@@ -129,6 +145,24 @@ impl<R: Hashable> Folder<R> {
             }
         }
         Ok(folded)
+    }
+
+    fn install_waiting(&mut self) -> Result<(), (usize, Error)> {
+        let is_reached = |it: &mut Waiting<R>| it.batch <= it.shared.window.load().oldest_provable;
+        for Waiting { shared, batch, file } in self.waiting.extract_if(.., is_reached) {
+            reached!("store: the window reaches a waiting segment");
+            file.install().map_err(|error| (shared.slice, error.into()))?;
+            shared.move_window(&mut shared.history.lock(), |window, _| {
+                let mut window = window.clone();
+                window.trail.retain(|stretch| stretch.base.batch() >= batch);
+                window
+            });
+        }
+        Ok(())
+    }
+
+    fn waiting_batch(&self, slice: usize) -> Option<u64> {
+        self.waiting.iter().find(|it| it.shared.slice == slice).map(|it| it.batch)
     }
 
     fn close_unread(&mut self) {
@@ -156,10 +190,12 @@ impl<R: Hashable> Folder<R> {
             let place = runs.partition_point(|run| run.batch <= latest).checked_sub(1);
             place.map_or(0, |place| runs[place].batch)
         };
-        let behind = slices.iter().filter(|slice| slice.segment_batch() < target(slice));
-        let Some(slice) = behind.min_by_key(|slice| slice.segment_batch()) else { return Ok(None) };
+        let folded_to = |slice: &Reader<R>| slice.shared.window.load().segment.piece.batch();
+        let behind = slices.iter().filter(|slice| folded_to(slice) < target(slice));
+        let Some(slice) = behind.min_by_key(|slice| folded_to(slice)) else { return Ok(None) };
         let spare = self.spare.take().map(|(_, spare)| spare);
-        let fold = Fold::start(&slice.shared, target(slice), spare);
+        let waiting = self.waiting_batch(slice.slice());
+        let fold = Fold::start(&slice.shared, target(slice), waiting, spare);
         fold.map(Some).map_err(|error| (slice.slice(), error))
     }
 
@@ -181,11 +217,41 @@ impl<R: Hashable> Folder<R> {
             self.under_way = Some(fold);
             return Ok(None);
         }
-        let slice = fold.shared.slice;
-        let (old, spare) = fold.finish()?;
-        self.spare = spare.map(|spare| (slice, spare));
+        let old = fold.base.clone();
+        self.finish(fold)?;
         folded.segments += 1;
         Ok(Some(old))
+    }
+
+    /// Makes the new segment durable if the window has reached it, then shows it to readers.
+    fn finish(&mut self, fold: Fold<R>) -> Result<(), Error> {
+        if fold.rising.count() != fold.expected_count {
+            return Err(fold.damaged_overlay().into());
+        }
+        let Fold { shared, base, draft, index, stretch, .. } = fold;
+        let (piece, file) = draft.finish()?;
+        let (slice, batch) = (shared.slice, piece.batch());
+        if stretch.is_none() {
+            self.waiting.retain(|waiting| waiting.shared.slice != slice);
+            // Random reads leave a cold file cached in small pages, which writing over it would keep,
+            // at the cost of more reads. And its freed pages are taken again at once.
+            let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
+            self.spare = spare.map(|spare| (slice, spare));
+        } else if self.waiting_batch(slice).is_none() {
+            reached!("store: a fold passes the window");
+            self.waiting.push(Waiting { shared: shared.clone(), batch, file: file.set_aside()? });
+        }
+        let segment = Arc::new(Segment::new(&shared.store, piece, index));
+        shared.move_window(&mut shared.history.lock(), |window, _| {
+            assert!(Arc::ptr_eq(&window.segment, &base), "a store has one folder");
+            let mut window = Window { segment, ..window.clone() };
+            window.runs.retain(|run| run.batch > batch);
+            let from = stretch.as_ref().map_or(0, |stretch| stretch.base.batch());
+            window.trail.retain(|earlier| earlier.base.batch() < from);
+            window.trail.extend(stretch.map(Arc::new));
+            window
+        });
+        Ok(())
     }
 }
 
@@ -200,10 +266,18 @@ struct Fold<R> {
     draft: Draft,
     index: Index,
     rising: Rising,
+    /// If the fold passes the window: the end of the trail, with these changes on it.
+    stretch: Option<Stretch<R>>,
 }
 
 impl<R: Hashable> Fold<R> {
-    fn start(shared: &Arc<Shared<R>>, batch: u64, spare: Option<Spare>) -> Result<Self, Error> {
+    /// `waiting` is the batch of the slice's waiting segment.
+    fn start(
+        shared: &Arc<Shared<R>>,
+        batch: u64,
+        waiting: Option<u64>,
+        spare: Option<Spare>,
+    ) -> Result<Self, Error> {
         let base = shared.window.load().segment.clone();
         let unfolded = base.piece.batch() + 1..=batch;
         let history = shared.history.lock();
@@ -218,11 +292,15 @@ impl<R: Hashable> Fold<R> {
             return Err(Error::Io(ErrorKind::StorageFull.into()));
         }
 
+        let mut stretch = Self::stretch(shared, batch, waiting)?;
         let mut records = Vec::with_capacity(runs.iter().map(|run| run.changes.len()).sum());
         for run in &runs {
             for &slot in &run.changes {
                 let change = shared.overlay.read(Link { batch: run.batch, slot });
                 records.push(change.ok_or_else(|| dangling(shared.prefix))?.0);
+            }
+            if let Some(stretch) = &mut stretch {
+                stretch.push(run.batch, &records[records.len() - run.changes.len()..])?;
             }
         }
 
@@ -240,7 +318,23 @@ impl<R: Hashable> Fold<R> {
             draft: Draft::over(&store.disk, label, spare)?,
             index: Index::new(shared.prefix.depth, expected_count, capacity),
             rising: Rising::within(shared.prefix),
+            stretch,
         })
+    }
+
+    /// A segment that is on disk, or will be, begins a stretch. Any other is passed over.
+    fn stretch(
+        shared: &Shared<R>,
+        batch: u64,
+        waiting: Option<u64>,
+    ) -> io::Result<Option<Stretch<R>>> {
+        let window = shared.window.load_full();
+        let live = &window.segment.piece;
+        match window.trail.last() {
+            _ if batch <= window.oldest_provable => Ok(None),
+            Some(last) if waiting != Some(live.batch()) => Ok(Some(Stretch::clone(last))),
+            _ => Stretch::new(&*shared.store.disk, live.clone()).map(Some),
+        }
     }
 
     /// Writes one block of the old segment, with the changes up to its end. Returns their size.
@@ -270,25 +364,6 @@ impl<R: Hashable> Fold<R> {
         self.index.extend(&merged.records, &merged.paths);
         self.draft.push(&merged.records)?;
         Ok((merged.len() * R::BYTES) as u64)
-    }
-
-    /// Makes the new segment durable, then shows it to readers. Returns the old one and its file.
-    fn finish(self) -> Result<(Arc<Segment<R>>, Option<Spare>), Error> {
-        if self.rising.count() != self.expected_count {
-            return Err(self.damaged_overlay().into());
-        }
-        let (piece, file) = self.draft.finish()?;
-        // Random reads leave a cold file cached in small pages, which writing over it would keep,
-        // at the cost of more reads. And its freed pages are taken again at once.
-        let spare = if self.base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
-        let segment = Arc::new(Segment::new(&self.shared.store, piece, self.index));
-        self.shared.move_window(&mut self.shared.history.lock(), |window, _| {
-            assert!(Arc::ptr_eq(&window.segment, &self.base), "a store has one folder");
-            let unfolded = window.runs.iter().filter(|run| run.batch > segment.piece.batch());
-            let runs = unfolded.cloned().collect();
-            Window { segment, versions: window.versions.clone(), runs, ..*window }
-        });
-        Ok((self.base, spare))
     }
 
     fn damaged_overlay(&self) -> Damage {

@@ -25,6 +25,7 @@ mod overlay;
 mod prefix;
 mod prove;
 mod reader;
+mod rebuild;
 mod scout;
 mod scrub;
 mod segment;
@@ -33,6 +34,7 @@ mod shared;
 mod slab;
 mod slice;
 mod store;
+mod trail;
 mod tree;
 mod walk;
 

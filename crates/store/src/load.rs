@@ -160,6 +160,8 @@ pub fn open<R: Hashable>(
     let window = Window {
         segment: Arc::new(Segment::new(store, piece, index)),
         versions: vec![Version { batch, root, subtree: Subtree { hash, count } }],
+        trail: Vec::new(),
+        oldest_provable: batch,
         oldest_in_full: batch,
         runs: Vec::new(),
         changes: 0,

@@ -12,7 +12,7 @@ use crate::prefix::{Prefix, digit};
 use crate::shared::{Shared, Version, Window};
 use crate::tree::{DIGIT_BITS, Kind, NodeRef, dangling};
 use crate::walk::Walk;
-use crate::{Damage, Error, Flaw, Piece, prove};
+use crate::{Damage, Error, Piece, prove};
 
 /// Buckets read at a time when iterating.
 const SCAN_BUCKETS: usize = 512;
@@ -36,6 +36,12 @@ impl<R: Hashable> Reader<R> {
         window.oldest().batch..=window.newest().batch
     }
 
+    /// Those, and any before them that memory had no room for. See [`Self::prove_from_disk`].
+    pub fn provable(&self) -> RangeInclusive<u64> {
+        let window = self.shared.window.load();
+        window.oldest_provable..=window.newest().batch
+    }
+
     pub fn pin(&self, batch: u64) -> Result<Pinned<R>, Error> {
         let window = self.shared.window.load_full();
         let version = window.version(batch)?;
@@ -51,12 +57,12 @@ impl<R: Hashable> Reader<R> {
 
     /// The batch of the slice's durable segment. A restart needs only the deltas after it.
     pub fn segment_batch(&self) -> u64 {
-        self.shared.window.load().segment.piece.batch()
+        self.shared.window.load().durable().batch()
     }
 
-    /// The slice's segment, to send as a snapshot piece.
+    /// The slice's durable segment, to send as a snapshot piece.
     pub fn piece(&self) -> Piece<R> {
-        self.shared.window.load().segment.piece.clone()
+        self.shared.window.load().durable().clone()
     }
 
     /// The memory that a store of slices like this one needs for a whole window of the largest
@@ -102,7 +108,7 @@ impl<R: Hashable> Pinned<R> {
     }
 
     pub fn get(&self, path: &Path) -> Result<Option<R>, Error> {
-        self.require_inside(path)?;
+        self.shared.require_inside(path)?;
         let Entries { paths, records } = self.entries(&[self.descend(path, usize::MAX)?])?;
         Ok(paths.iter().position(|held| held == path).map(|at| records[at]))
     }
@@ -112,7 +118,7 @@ impl<R: Hashable> Pinned<R> {
     /// Records from the disk are checked. The tree in memory is not, so whoever relies on the
     /// proof verifies it.
     pub fn prove(&self, path: &Path, assets: &AssetList) -> Result<(PathProof, Option<R>), Error> {
-        self.require_inside(path)?;
+        self.shared.require_inside(path)?;
         prove::prove(self, path, assets)
     }
 
@@ -163,10 +169,5 @@ impl<R: Hashable> Pinned<R> {
             (depth, levels) = (depth + DIGIT_BITS, levels - 1);
         }
         Ok(Place { node, prefix: Prefix::of(path, depth) })
-    }
-
-    fn require_inside(&self, path: &Path) -> Result<(), Error> {
-        let is_inside = self.shared.prefix.contains(path);
-        is_inside.then_some(()).ok_or(Error::BadRecord { index: 0, flaw: Flaw::OutsideSlice })
     }
 }

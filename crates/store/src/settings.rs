@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// How many published versions stay readable.
+    /// How many published versions stay provable.
     pub retained_versions: usize,
     /// The memory that the store sizes itself to, page cache included. 0 means no limit.
     pub memory_mib: u64,

@@ -11,13 +11,14 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_lanes::Hashable;
-use rootbook_protocol::Subtree;
+use rootbook_protocol::{Path, Subtree};
 
 use crate::overlay::{Overlay, Run};
 use crate::prefix::Prefix;
 use crate::segment::Segment;
+use crate::trail::Stretch;
 use crate::tree::{NodeRef, Nodes};
-use crate::{Error, Store};
+use crate::{Error, Flaw, Piece, Store};
 
 #[derive(Clone, Copy)]
 pub struct Version {
@@ -26,9 +27,15 @@ pub struct Version {
     pub subtree: Subtree,
 }
 
+#[derive(Clone)]
 pub struct Window<R> {
     /// At or before the oldest version.
     pub segment: Arc<Segment<R>>,
+    /// The segments that this one has left behind and that are still needed, oldest first. The first
+    /// is the one on disk. Empty unless memory is short.
+    pub trail: Vec<Arc<Stretch<R>>>,
+    /// Never before the segment on disk. Batches from here to the oldest version are not in memory.
+    pub oldest_provable: u64,
     /// Consecutive batches, never none.
     pub versions: Vec<Version>,
     /// Versions before this batch have only their outline.
@@ -46,6 +53,11 @@ impl<R: Hashable> Window<R> {
 
     pub fn newest(&self) -> Version {
         self.versions[self.versions.len() - 1]
+    }
+
+    /// The segment that a restart would open.
+    pub fn durable(&self) -> &Piece<R> {
+        self.trail.first().map_or(&self.segment.piece, |stretch| &stretch.base)
     }
 
     pub fn version(&self, batch: u64) -> Result<Version, Error> {
@@ -75,7 +87,7 @@ pub struct Shared<R> {
     pub nodes: Nodes,
     pub overlay: Overlay<R>,
     pub window: ArcSwap<Window<R>>,
-    /// Held for microseconds by the writer and the folder, and never by a reader.
+    /// Held for microseconds by the writer and the folder, and by no reader of a version in memory.
     pub history: Mutex<History<R>>,
 }
 
@@ -93,6 +105,11 @@ impl<R> Default for History<R> {
 }
 
 impl<R: Hashable> Shared<R> {
+    pub fn require_inside(&self, path: &Path) -> Result<(), Error> {
+        let is_inside = self.prefix.contains(path);
+        is_inside.then_some(()).ok_or(Error::BadRecord { index: 0, flaw: Flaw::OutsideSlice })
+    }
+
     /// Replaces the window, and returns how far back anyone may still be reading.
     pub fn move_window(
         &self,
@@ -100,6 +117,7 @@ impl<R: Hashable> Shared<R> {
         next: impl FnOnce(&Window<R>, &VecDeque<Arc<Run>>) -> Window<R>,
     ) -> Reach {
         let next = next(&self.window.load(), &history.runs);
+        assert!(next.durable().batch() <= next.oldest_provable, "a restart reaches the window");
         let reach = next.reach();
         let old = self.window.swap(Arc::new(next));
         history.replaced.push_back((Arc::downgrade(&old), old.reach()));

@@ -70,11 +70,6 @@ impl<R: Hashable> Slice<R> {
         self.published.batch
     }
 
-    /// Whether it retains fewer versions than the settings ask for, for want of memory.
-    pub fn is_cut_short(&self) -> bool {
-        self.retention.is_cut_short
-    }
-
     fn tip(&self) -> Version {
         self.staged.back().map_or(self.published, |staged| staged.version)
     }
@@ -164,7 +159,8 @@ impl<R: Hashable> Slice<R> {
 
     fn publish_one(&mut self, Staged { version, run, replaced, .. }: Staged) {
         let records = (run.changes.len() + run.copies.len()) as u64;
-        if version.batch > self.published.batch + 1 {
+        let is_leap = version.batch > self.published.batch + 1;
+        if is_leap {
             self.retention = Retention::of_one_version();
         } else {
             let nodes = [&replaced.outline, &replaced.detail].map(|nodes| nodes.len() as u64);
@@ -177,6 +173,8 @@ impl<R: Hashable> Slice<R> {
 
         let (older, older_in_full) = (self.retention.older(), self.retention.older_in_full());
         let oldest_in_full = version.batch - older_in_full as u64;
+        let provable =
+            if is_leap { 1 } else { self.shared.store.settings.retained_versions.max(1) };
         let mut history = self.shared.history.lock();
         let reach = self.shared.move_window(&mut history, |window, runs| {
             let kept = &window.versions[window.versions.len().saturating_sub(older)..];
@@ -184,6 +182,10 @@ impl<R: Hashable> Slice<R> {
             let runs = runs.iter().take_while(|_| older_in_full < older);
             Window {
                 segment: window.segment.clone(),
+                trail: window.trail.clone(),
+                oldest_provable: window
+                    .oldest_provable
+                    .max(version.batch.saturating_sub(provable as u64 - 1)),
                 versions: [kept, &[version]].concat(),
                 oldest_in_full,
                 runs: runs.filter(|run| recalled.contains(&run.batch)).cloned().collect(),

@@ -12,6 +12,8 @@ pub enum Sources {
     Hubs,
     /// For proof servers: the relays, and the ledger nodes while those fail.
     RelaysThenLedgers,
+    /// For a ledger node that reads the past: its own port, and then as a proof server does.
+    ItselfThenHubs,
 }
 
 impl Sources {
@@ -22,6 +24,10 @@ impl Sources {
             Self::Hubs => vec![roster.hubs().collect()],
             Self::RelaysThenLedgers => {
                 [Role::Relay, Role::Ledger].map(|role| roster.with_role(role).collect()).into()
+            }
+            Self::ItselfThenHubs => {
+                let others = Self::RelaysThenLedgers.tiers(roster, follower);
+                return [vec![vec![follower.to_owned()]], others].concat();
             }
         };
         // Places in the roster deal followers out evenly, which hashing their names would not.

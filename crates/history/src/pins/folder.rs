@@ -44,7 +44,7 @@ pub fn recover(
     let mut pins = BTreeMap::new();
     for &batch in &batches {
         // Without its front, a pin's slices wait to be found again when the front is fetched.
-        if let Found::Sound { contents, is_twice } = note::read(&**disk, &front_name(batch))
+        if let Ok(Found::Sound { contents, is_twice }) = note::read(&**disk, &front_name(batch))
             && let Ok((promised_ms, front)) = Pin::decode_note(&contents)
         {
             let pin = Pin::new(disk.clone(), to_write.clone(), front);
@@ -54,11 +54,11 @@ pub fn recover(
             pins.insert(batch, Arc::new(pin));
         }
     }
-    Ok((pins, recover_orders(&**disk, batches)))
+    Ok((pins, recover_orders(&**disk, batches)?))
 }
 
-fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> Orders {
-    let (read, is_twice) = match note::read(disk, ORDERS) {
+fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> io::Result<Orders> {
+    let (read, is_twice) = match note::read(disk, ORDERS)? {
         // The first start saves an empty list, so that later a missing one is known to be lost.
         Found::Missing if on_disk.is_empty() => (Some(Vec::new()), false),
         Found::Sound { contents, is_twice } => (serde_json::from_slice(&contents).ok(), is_twice),
@@ -76,7 +76,7 @@ fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> Orders {
     if !is_twice && let Err(error) = save_orders(disk, &orders) {
         tracing::warn!(%error, "cannot mend the orders to pin");
     }
-    orders
+    Ok(orders)
 }
 
 pub fn find_slices(disk: &dyn Disk, pin: &Pin) {
@@ -96,8 +96,14 @@ pub fn remove_drafts(disk: &dyn Disk) -> io::Result<()> {
     remove_where(disk, |name| name.ends_with(Draft::SUFFIX))
 }
 
-pub fn remove_all_but(disk: &dyn Disk, kept: &BTreeSet<u64>) -> io::Result<()> {
-    remove_where(disk, |name| batch_of(name).is_some_and(|batch| !kept.contains(&batch)))
+/// Removes the files of each stray batch that has ended. Says whether that left no stray.
+pub fn sweep(
+    disk: &dyn Disk,
+    is_stray: impl Fn(u64) -> bool,
+    has_ended: impl Fn(u64) -> bool,
+) -> io::Result<bool> {
+    remove_where(disk, |name| batch_of(name).is_some_and(|it| is_stray(it) && has_ended(it)))?;
+    Ok(!disk.list()?.iter().filter_map(|name| batch_of(name)).any(is_stray))
 }
 
 /// A removal that a crash undoes is simply made again, so none is synced.
@@ -105,7 +111,7 @@ fn remove_where(disk: &dyn Disk, goes: impl Fn(&str) -> bool) -> io::Result<()> 
     disk.list()?.iter().filter(|name| goes(name)).try_for_each(|name| disk.remove(name))
 }
 
-/// Reads every byte of the pins in a stopped proof server's data folder.
+/// Reads every byte of the pins in a stopped node's data folder.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let disk = data.folder(FOLDER)?;
     let check_file = |name: &str| {

@@ -1,17 +1,18 @@
 //! Deciding which batches are pinned, and keeping all of each but its slices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootbook_feed::hub::cosignatures_of;
-use rootbook_feed::{Board, ClientSettings};
-use rootbook_host::{Clock, Disk, Gauge, Host};
-use rootbook_protocol::{Cosignature, SliceRange};
+use rootbook_feed::{Board, ClientSettings, Sources};
+use rootbook_host::{Clock, Disk, Gauge, Host, reached};
+use rootbook_protocol::{Cosignature, Header, SliceRange};
 use rootbook_replica::Reader;
 use rootbook_wire::{Peer, Transport};
 use tokio::sync::Notify;
@@ -19,11 +20,25 @@ use tokio::time::{sleep, timeout};
 
 use super::schedule::Schedule;
 use super::settings::pause;
-use super::{Pin, PinSettings, Pins, Unhurried, folder, merge};
+use super::standing::{Round, Standing};
+use super::{Pin, PinSettings, Pins, Unhurried, folder};
+use crate::catalog::Catalogs;
 use crate::rebuild::Stored;
-use crate::{Catalog, Front, Order, Past, PastError};
+use crate::{Catalog, Front, Past};
 
-/// Looks after a proof server's [`Pins`].
+/// While a proof server is silent, the pause before the next round starts at this and doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a node keeps pins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// A proof server's: the scheduled pins and the ordered ones, for its key range.
+    Proofs(Option<SliceRange>),
+    /// A ledger node's: the scheduled pins, as bases. It only remembers orders, for new servers.
+    Bases,
+}
+
+/// Looks after a node's [`Pins`].
 pub struct Keeper {
     pub(super) pins: Pins,
     pub(super) past: Past,
@@ -33,19 +48,16 @@ pub struct Keeper {
     /// Whether the folder may hold files of a batch that is not pinned.
     pub(super) needs_sweep: AtomicBool,
     pub(super) to_scrub: Notify,
+    duty: Duty,
     reader: Reader,
     board: Board,
     clock: Arc<dyn Clock>,
     failing: Gauge,
     /// The batches that should be pinned, each with the schedule's promise for it.
     wanted: Mutex<BTreeMap<u64, u64>>,
-    /// Those of them that the archive cannot make, which only another server can bring back.
-    lost: Mutex<BTreeSet<u64>>,
-    /// No pin ends before the others have been asked: it may have been extended meanwhile.
-    has_asked_for_orders: AtomicBool,
-    /// Orders of theirs that the disk has not taken. They still keep a pin from ending, and
-    /// others must go on ending, since that is what makes room.
-    unsaved: Mutex<BTreeSet<Order>>,
+    /// The live store's segments of batch 0, from the start until that batch's pin is written. It
+    /// has no earlier pin to be made from, and folding does not wait.
+    pub(super) genesis: Mutex<Vec<Arc<dyn Stored>>>,
 }
 
 impl Keeper {
@@ -53,13 +65,17 @@ impl Keeper {
         host: &Host,
         transport: Transport,
         pins: Pins,
-        (reader, range): (Reader, Option<SliceRange>),
+        (reader, duty): (Reader, Duty),
         board: Board,
         (settings, feed): (PinSettings, ClientSettings),
     ) -> Self {
         let host = Host { workers: Arc::new(Unhurried(host.workers.clone())), ..host.clone() };
-        let past = Past::on(&host, transport, pins.0.trust.clone(), feed);
-        let (needs_sweep, (wanted, lost)) = (AtomicBool::new(true), Default::default());
+        let (range, sources) = match duty {
+            Duty::Proofs(range) => (range, Sources::RelaysThenLedgers),
+            Duty::Bases => (None, Sources::ItselfThenHubs),
+        };
+        let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
+        let (needs_sweep, (wanted, genesis)) = (AtomicBool::new(true), Default::default());
         let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
         let (clock, to_scrub) = (host.clock, Notify::new());
         Self {
@@ -69,19 +85,20 @@ impl Keeper {
             range,
             needs_sweep,
             to_scrub,
+            duty,
             reader,
             board,
             clock,
             failing,
             wanted,
-            lost,
-            has_asked_for_orders: AtomicBool::new(false),
-            unsaved: Mutex::default(),
+            genesis,
         }
     }
 
     /// Runs until it is dropped.
     pub async fn run(self) {
+        let _ = self.reader.subscribe().wait_for(Option::is_some).await;
+        *self.genesis.lock() = self.segments(0);
         let tend = self.tend().boxed();
         join_all([tend, self.sync().boxed(), self.write().boxed(), self.scrub().boxed()]).await;
     }
@@ -90,18 +107,21 @@ impl Keeper {
     async fn tend(&self) {
         let mut schedule = Schedule::default();
         loop {
-            if let Some(newest) = self.reader.newest().map(|newest| *newest.published().header()) {
-                // Either clock may jump ahead, and it takes both to end a pin.
-                let now_ms = newest.time_ms.min(self.clock.unix_ms());
+            if let Some((newest, now_ms)) = self.now() {
                 let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
-                let may_expire = self.has_asked_for_orders.load(Acquire);
                 self.want(&schedule, now_ms).await;
                 match advanced {
-                    Ok(()) if may_expire => {
-                        self.note_due();
+                    Ok(()) => {
+                        let is_whole = |pin: Arc<Pin>| pin.missing(self.range).is_empty();
+                        if !schedule.marks.contains_key(&0)
+                            || self.pins.get(0).is_some_and(is_whole)
+                        {
+                            self.genesis.lock().clear();
+                        }
+                        let marks = Some(schedule.marks.clone());
+                        self.pins.0.outlook.send_modify(|outlook| outlook.marks = marks);
                         self.expire(now_ms).await;
                     }
-                    Ok(()) => {}
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
                 }
             }
@@ -109,19 +129,21 @@ impl Keeper {
                 pin.add_cosignatures(self.board.cosignatures(pin.header()));
                 self.save(&pin).await;
             }
-            let failing = self.pins.all().into_iter().filter(|pin| pin.state().trouble.is_some());
-            self.failing.set(failing.count() as f64);
+            self.failing.set(self.pins.troubles().len() as f64);
             sleep(pause(self.settings.tend_ms)).await;
         }
     }
 
+    /// The newest header, and the time. Either clock may jump ahead, and it takes both to end a pin.
+    fn now(&self) -> Option<(Header, u64)> {
+        let newest = *self.reader.newest()?.published().header();
+        Some((newest, newest.time_ms.min(self.clock.unix_ms())))
+    }
+
     async fn want(&self, schedule: &Schedule, now_ms: u64) {
-        // In this order, since one leaves `unsaved` only once it is among the saved.
-        let unsaved = self.unsaved.lock().clone();
-        let mut orders = self.pins.0.orders.lock().clone();
-        merge(&mut orders, unsaved);
-        let orders = orders.into_values();
-        let ordered = orders.filter(|order| order.until_ms > now_ms).map(|order| (order.batch, 0));
+        let orders = self.pins.0.orders.lock().clone().into_values();
+        let ordered = orders.filter(|order| self.duty != Duty::Bases && order.until_ms > now_ms);
+        let ordered = ordered.map(|order| (order.batch, 0));
         let wanted: BTreeMap<_, _> = ordered.chain(schedule.marks.clone()).collect();
         let before = std::mem::replace(&mut *self.wanted.lock(), wanted.clone());
         for (batch, promised_ms) in wanted {
@@ -141,15 +163,9 @@ impl Keeper {
         }
     }
 
-    fn note_due(&self) {
-        let wanted: BTreeSet<_> = self.wanted.lock().keys().copied().collect();
-        let due = &wanted - &self.lost.lock();
-        self.pins.0.due.send_replace(Some(due));
-    }
-
     async fn adopt(&self, front: Front) -> Arc<Pin> {
         let pin = Pin::new(self.pins.0.disk.clone(), self.pins.0.to_write.clone(), front);
-        pin.state().segments = self.segments(&pin);
+        pin.state().segments = self.segments(pin.batch());
         let find = move |disk: &dyn Disk| {
             folder::find_slices(disk, &pin);
             Arc::new(pin)
@@ -164,10 +180,11 @@ impl Keeper {
         pin
     }
 
-    /// The live store's segments that have not been folded past the pin's batch.
-    pub(super) fn segments(&self, pin: &Pin) -> Vec<Arc<dyn Stored>> {
-        let segments = (0..pin.published().table.len()).filter_map(|it| self.reader.segment(it));
-        let usable = segments.filter(|segment| segment.batch() <= pin.batch());
+    /// The live store's segments that have not been folded past `batch`.
+    pub(super) fn segments(&self, batch: u64) -> Vec<Arc<dyn Stored>> {
+        let slices = self.reader.newest().map_or(0, |newest| newest.published().table.len());
+        let segments = (0..slices).filter_map(|slice| self.reader.segment(slice));
+        let usable = segments.filter(|segment| segment.batch() <= batch);
         usable.map(|segment| Arc::new(segment) as _).collect()
     }
 
@@ -186,74 +203,74 @@ impl Keeper {
     }
 
     async fn expire(&self, now_ms: u64) {
-        let mut kept: BTreeSet<_> = self.wanted.lock().keys().copied().collect();
-        for pin in self.pins.all() {
-            if pin.state().promised_ms > now_ms {
-                kept.insert(pin.batch());
-            } else if !kept.contains(&pin.batch()) {
-                tracing::info!(batch = pin.batch(), "a batch is no longer pinned");
-                self.pins.0.pins.lock().remove(&pin.batch());
-                self.needs_sweep.store(true, Relaxed);
-            }
+        let (pins, duty, wanted) = (self.pins.clone(), self.duty, self.wanted.lock().clone());
+        let has_ended = move |batch| match duty {
+            _ if wanted.contains_key(&batch) => false,
+            Duty::Proofs(_) => pins.standing(batch) == Standing::Unpinned,
+            Duty::Bases => pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms),
+        };
+        for batch in self.pins.all().iter().map(|pin| pin.batch()).filter(|&it| has_ended(it)) {
+            reached!("pins: a pin has ended");
+            tracing::info!(batch, "a batch is no longer pinned");
+            self.pins.0.pins.lock().remove(&batch);
+            self.needs_sweep.store(true, Relaxed);
         }
         if self.needs_sweep.swap(false, Relaxed) {
-            let swept = self.pins.in_background(move |disk| folder::remove_all_but(disk, &kept));
-            self.needs_sweep.fetch_or(swept.await.is_err(), Relaxed);
+            let pins = self.pins.clone();
+            let is_stray = move |batch| pins.get(batch).is_none();
+            let sweep = move |disk: &dyn Disk| folder::sweep(disk, is_stray, has_ended);
+            let is_clean = matches!(self.pins.in_background(sweep).await, Ok(true));
+            self.needs_sweep.fetch_or(!is_clean, Relaxed);
         }
     }
 
-    /// Learns what this server missed: orders, batches that are no longer recent, and cosignatures.
+    /// Learns what this node missed: orders, batches that are no longer recent, and cosignatures.
     async fn sync(&self) {
+        let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
         loop {
+            let asked_ms = self.now().map_or(0, |(_, now_ms)| now_ms);
             let catalogs = self.past.catalogs().await;
+            let round = Round::new(asked_ms, &catalogs);
+            let is_in_doubt = self.duty != Duty::Bases && !round.is_whole();
+            // Before its orders are saved, which may fail. They still keep a pin from ending, and
+            // others must go on ending, since that is what makes room.
+            self.pins.0.outlook.send_modify(|outlook| outlook.round = Some(round));
             let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone());
-            self.unsaved.lock().extend(orders);
-            let unsaved = Vec::from_iter(self.unsaved.lock().clone());
-            match self.pins.take_orders(unsaved).await {
-                Ok(()) => self.unsaved.lock().clear(),
-                Err(error) => tracing::warn!(%error, "cannot save the orders to pin"),
+            if let Err(error) = self.pins.take_orders(orders.collect()).await {
+                tracing::warn!(%error, "cannot save the orders to pin");
             }
-            self.has_asked_for_orders.store(true, Release);
-            let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();
-            self.lost.lock().retain(|batch| wanted.contains(batch));
-            for batch in wanted.into_iter().filter(|&batch| self.pins.get(batch).is_none()) {
-                let mut theirs = catalogs.iter().filter_map(|(_, catalog)| catalog.pin(batch));
-                let is_hopeful = self.pins.ordered_ms(batch) > 0 || theirs.any(|pin| pin.bytes > 0);
-                if !is_hopeful && self.lost.lock().contains(&batch) {
-                    continue;
-                }
-                match self.past.front(batch, &catalogs).await {
-                    Ok(front) => drop(self.adopt(front).await),
-                    Err(PastError::Gone { .. }) => self.note_lost(batch),
-                    Err(error) => tracing::debug!(batch, %error, "cannot pin a batch yet"),
-                }
-            }
-            for (server, catalog) in &catalogs {
+            self.fetch_fronts(&catalogs).await;
+            for (server, catalog) in catalogs.iter() {
                 self.copy_cosignatures(server, catalog).await;
             }
             self.fetch_late_cosignatures().await;
-            let _ = timeout(pause(self.settings.sync_ms), self.pins.0.to_sync.notified()).await;
+
+            let mut wait = longest_pause;
+            if is_in_doubt {
+                reached!("pins: a proof server is silent about its orders");
+                wait = wait.min(next_pause);
+            }
+            next_pause = if is_in_doubt { wait.saturating_mul(2) } else { FIRST_PAUSE };
+            let _ = timeout(wait, self.pins.0.to_sync.notified()).await;
         }
     }
 
-    /// Drops a scheduled pin that has no base and nothing worth keeping, such as one from before
-    /// the cluster made pins. Otherwise it would be listed and fail for weeks, with no remedy.
-    pub(super) fn give_up_if_empty(&self, pin: &Pin) {
-        let is_empty = {
-            let state = pin.state();
-            state.written.is_empty() && state.cosignatures.is_empty()
-        };
-        let batch = pin.batch();
-        if is_empty && self.pins.ordered_ms(batch) == 0 && self.reader.pin(batch).is_err() {
-            self.note_lost(batch);
-            self.pins.0.pins.lock().remove(&batch);
+    async fn fetch_fronts(&self, catalogs: &Catalogs) {
+        let wanted: Vec<_> = self.wanted.lock().keys().copied().collect();
+        let mut unmade = BTreeMap::new();
+        for batch in wanted.into_iter().filter(|&batch| self.pins.get(batch).is_none()) {
+            match self.past.front(batch, catalogs).await {
+                Ok(front) => drop(self.adopt(front).await),
+                Err(error) => {
+                    reached!("pins: a batch to pin cannot be had");
+                    if !self.pins.0.unmade.lock().contains_key(&batch) {
+                        tracing::warn!(batch, %error, "cannot pin a batch; will try again");
+                    }
+                    unmade.insert(batch, error.to_string());
+                }
+            }
         }
-    }
-
-    fn note_lost(&self, batch: u64) {
-        if self.lost.lock().insert(batch) {
-            tracing::warn!(batch, "a batch to pin cannot be made from the archive or any server");
-        }
+        *self.pins.0.unmade.lock() = unmade;
     }
 
     async fn copy_cosignatures(&self, server: &Peer, catalog: &Catalog) {

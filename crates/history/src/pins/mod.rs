@@ -1,4 +1,4 @@
-//! A proof server's pinned batches. `docs/regulators.md` has the rules and costs.
+//! A node's pinned batches. `docs/regulators.md` has the rules and costs.
 //!
 //! A pin is written by an ordinary [`Rebuild`](crate::Rebuild), from whichever base is nearest: the
 //! live store's segments, another server's copy, or an earlier pin. So pinning on time, catching up
@@ -12,11 +12,12 @@ mod schedule;
 mod serve;
 mod settings;
 mod slice_file;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -29,10 +30,12 @@ use tokio::sync::{Notify, watch};
 
 use self::folder::Orders;
 pub use self::folder::check;
-pub use self::keeper::Keeper;
+pub use self::keeper::{Duty, Keeper};
 pub use self::pin::Pin;
 pub use self::settings::PinSettings;
 pub(crate) use self::settings::time_for;
+use self::standing::Round;
+pub use self::standing::Standing;
 use crate::{Catalog, Order};
 
 /// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
@@ -44,14 +47,23 @@ struct Shared {
     workers: Arc<dyn Workers>,
     trust: LiveTrust,
     pins: Mutex<BTreeMap<u64, Arc<Pin>>>,
-    /// The batches that are pinned here or soon will be. `None` until the keeper can tell.
-    due: watch::Sender<Option<BTreeSet<u64>>>,
+    outlook: watch::Sender<Outlook>,
+    /// Why each batch that should be pinned has not even its front here.
+    unmade: Mutex<BTreeMap<u64, String>>,
     /// As they are on disk.
     orders: Mutex<Orders>,
     /// Held while they are written.
     ordering: Arc<tokio::sync::Mutex<()>>,
     to_sync: Notify,
     to_write: Arc<Notify>,
+}
+
+/// What the keeper has found out so far.
+#[derive(Default)]
+struct Outlook {
+    /// Each batch that the schedule pins, and until when.
+    marks: Option<BTreeMap<u64, u64>>,
+    round: Option<Round>,
 }
 
 impl Pins {
@@ -61,8 +73,19 @@ impl Pins {
             let (disk, to_write) = (data.folder(folder::FOLDER)?, Arc::default());
             let (pins, orders) = folder::recover(&disk, &to_write)?;
             let (pins, orders) = (Mutex::new(pins), Mutex::new(orders));
-            let (due, ordering, to_sync) = Default::default();
-            Ok(Shared { disk, workers, trust, pins, due, orders, ordering, to_sync, to_write })
+            let (outlook, unmade, ordering, to_sync) = Default::default();
+            Ok(Shared {
+                disk,
+                workers,
+                trust,
+                pins,
+                outlook,
+                unmade,
+                orders,
+                ordering,
+                to_sync,
+                to_write,
+            })
         };
         host.workers.run(Lane::Disk, recover).await.map(|shared| Self(Arc::new(shared)))
     }
@@ -71,14 +94,20 @@ impl Pins {
         self.0.pins.lock().get(&batch).cloned()
     }
 
-    /// Whether `batch` may be pinned though [`Self::get`] does not have it yet, as on a new server.
-    pub fn may_be_due(&self, batch: u64) -> bool {
-        self.0.due.borrow().as_ref().is_none_or(|due| due.contains(&batch))
+    /// It may be pinned though [`Self::get`] does not have it yet, as on a new server.
+    pub fn standing(&self, batch: u64) -> Standing {
+        let promised_ms = self.get(batch).map_or(0, |pin| pin.state().promised_ms);
+        let own = self.0.orders.lock().get(&batch).copied();
+        let Outlook { marks: Some(marks), round: Some(round) } = &*self.0.outlook.borrow() else {
+            return Standing::Unknown;
+        };
+        round.standing(batch, marks.get(&batch).map_or(promised_ms, |&it| it.max(promised_ms)), own)
     }
 
-    /// Returns once the keeper can tell which batches are due.
-    pub async fn until_known(&self) {
-        let _ = self.0.due.subscribe().wait_for(Option::is_some).await;
+    /// Returns once the keeper knows the schedule, and has asked the others.
+    pub async fn until_asked(&self) {
+        let has_asked = |outlook: &Outlook| outlook.marks.is_some() && outlook.round.is_some();
+        let _ = self.0.outlook.subscribe().wait_for(has_asked).await;
     }
 
     pub fn catalog(&self) -> Catalog {
@@ -95,15 +124,24 @@ impl Pins {
             let until_ms = self.ordered_ms(*batch).max(pin.state().promised_ms);
             json!({ "batch": batch, "time_ms": time_ms, "root": post_root, "until_ms": until_ms })
         };
-        json!({ "pins": Vec::from_iter(self.all().into_iter().map(show)) })
+        let is_of_use = |pin: &Arc<Pin>| {
+            let state = pin.state();
+            !state.is_lost || !state.written.is_empty()
+        };
+        json!({ "pins": Vec::from_iter(self.all().into_iter().filter(is_of_use).map(show)) })
     }
 
     /// Why some pin is not being written, for the operator.
     pub fn trouble(&self) -> Option<String> {
-        self.all().iter().rev().find_map(|pin| {
-            let trouble = pin.state().trouble.clone()?;
-            Some(format!("cannot pin batch {}: {trouble}", pin.batch()))
-        })
+        let (batch, trouble) = self.troubles().pop_last()?;
+        Some(format!("cannot pin batch {batch}: {trouble}"))
+    }
+
+    fn troubles(&self) -> BTreeMap<u64, String> {
+        let mut troubles = self.0.unmade.lock().clone();
+        let of_pin = |pin: &Arc<Pin>| Some((pin.batch(), pin.state().trouble.clone()?));
+        troubles.extend(self.all().iter().filter_map(of_pin));
+        troubles
     }
 
     fn ordered_ms(&self, batch: u64) -> u64 {
@@ -119,7 +157,9 @@ impl Pins {
     async fn take_orders(&self, offered: Vec<Order>) -> io::Result<()> {
         let turn = self.0.ordering.clone().lock_owned().await;
         let mut orders = self.0.orders.lock().clone();
-        merge(&mut orders, offered);
+        for order in offered {
+            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
+        }
         if orders == *self.0.orders.lock() {
             return Ok(());
         }
@@ -142,12 +182,6 @@ impl Pins {
     {
         let disk = self.0.disk.clone();
         self.0.workers.run(Lane::Background, move || job(&*disk))
-    }
-}
-
-fn merge(orders: &mut Orders, offered: impl IntoIterator<Item = Order>) {
-    for order in offered {
-        orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
     }
 }
 

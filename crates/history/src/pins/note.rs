@@ -25,16 +25,15 @@ pub fn write(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()> {
     disk.replace(&format!("{name}{COPY}"), &bytes)
 }
 
-pub fn read(disk: &dyn Disk, name: &str) -> Found {
+/// A copy that cannot be read may be sound, so that is an error unless the other one is.
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
     let copies = [disk.read(name), disk.read(&format!("{name}{COPY}"))];
-    if copies.iter().all(|copy| matches!(copy, Ok(None))) {
-        return Found::Missing;
-    }
     let [first, second] = copies.each_ref().map(|copy| contents(copy.as_ref().ok()?.as_ref()?));
-    match first.or(second) {
-        Some(contents) => Found::Sound { contents: contents.to_vec(), is_twice: first == second },
-        None => Found::Damaged,
+    if let Some(contents) = first.or(second) {
+        return Ok(Found::Sound { contents: contents.to_vec(), is_twice: first == second });
     }
+    let [first, second] = copies;
+    Ok(if first?.or(second?).is_some() { Found::Damaged } else { Found::Missing })
 }
 
 /// `None` if the bytes of one copy are damaged.

@@ -37,6 +37,8 @@ pub(super) struct State {
     /// The live store's segments from when the batch was recent. Holding them costs no memory.
     pub segments: Vec<Arc<dyn Stored>>,
     pub trouble: Option<String>,
+    /// Whether the last try found that nobody has anything to make it from.
+    pub is_lost: bool,
 }
 
 impl Pin {

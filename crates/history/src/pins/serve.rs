@@ -11,13 +11,19 @@ use rootbook_wire::{parse, read_json, reply, segments};
 
 use super::{Pin, Pins};
 use crate::Order;
+use crate::catalog::PATH;
 use crate::rebuild::{STRETCH_RECORDS, Stored};
 
 const ORDER_LIMIT_BYTES: usize = 1024;
 /// A pin holds tags, assets and amounts.
-const READERS: &[Role] = &[Role::Prover, Role::OpenAuditor, Role::Exchange];
+const READERS: &[Role] = &[Role::Ledger, Role::Prover, Role::OpenAuditor, Role::Exchange];
 
 impl Pins {
+    /// Whether `path` is one of these routes.
+    pub fn serves(path: &str) -> bool {
+        path.strip_prefix(PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+    }
+
     /// Answers any request, with 404 for a path that is not about pins. So mount it last.
     pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
         let (method, uri) = (request.method().clone(), request.uri().clone());

@@ -1,4 +1,4 @@
-//! Which batches a proof server pins, for how long, and how gently.
+//! Which batches a node pins, for how long, and how gently.
 
 use std::time::Duration;
 

@@ -36,9 +36,8 @@ impl Keeper {
             };
             let (batch, written) = (pin.batch(), self.write_pin(&pin).await);
             let _swept_at_the_next_start = self.pins.in_background(folder::remove_drafts).await;
-            if matches!(written, Err(PastError::NoBase { .. } | PastError::Gone { .. })) {
-                self.give_up_if_empty(&pin);
-            }
+            pin.state().is_lost =
+                matches!(written, Err(PastError::NoBase { .. } | PastError::Gone { .. }));
             let trouble = written.err().map(|error| error.to_string());
             if self.pins.get(batch).is_none() {
                 self.needs_sweep.store(true, Relaxed);
@@ -61,8 +60,9 @@ impl Keeper {
         let slices = pin.missing(self.range);
         self.require_room(pin, &slices).await?;
         if stored.is_empty() {
-            stored = self.segments(pin);
+            stored = self.segments(pin.batch());
         }
+        stored.extend(self.genesis.lock().iter().cloned());
         for earlier in self.pins.all().iter().filter(|other| other.batch() < pin.batch()) {
             let held = slices.iter().filter(|&&slice| earlier.holds(slice));
             stored.extend(held.map(|&slice| Arc::new(earlier.file(slice)) as Arc<dyn Stored>));

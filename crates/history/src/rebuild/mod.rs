@@ -13,7 +13,6 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
 use rootbook_host::Lane;
 use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
-use rootbook_wire::Peer;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,8 +20,9 @@ use self::base::{Base, Reading};
 pub(crate) use self::base::{STRETCH_RECORDS, Stored, decode_records};
 use self::changes::Changes;
 use self::merge::{Merge, MergeError};
+use crate::catalog::Catalogs;
 use crate::pins::time_for;
-use crate::{Catalog, Front, Past, PastError};
+use crate::{Front, Past, PastError};
 
 /// Slices share a pass over the deltas until they hold this many entries. Their changes are what a
 /// rebuild keeps in memory, at 96 bytes each.
@@ -65,7 +65,7 @@ impl Sink for () {
 pub struct Rebuild {
     past: Past,
     front: Front,
-    catalogs: Arc<[(Peer, Catalog)]>,
+    catalogs: Arc<Catalogs>,
     stored: Arc<[Arc<dyn Stored>]>,
     at_once: usize,
     bytes_per_s: Option<u64>,
@@ -83,7 +83,7 @@ impl Rebuild {
     pub(crate) fn new(
         past: Past,
         front: Front,
-        catalogs: Vec<(Peer, Catalog)>,
+        catalogs: Catalogs,
         stored: Vec<Arc<dyn Stored>>,
     ) -> Self {
         let at_once = past.workers.compute_threads().min(8);
@@ -126,7 +126,7 @@ impl Rebuild {
         let in_a_group = groups.first().map_or(1, Vec::len);
         let planned_at_once = (self.at_once / in_a_group).clamp(1, GROUPS_PLANNED_AT_ONCE);
         let at_once = self.at_once.min(GROUPS_DOWNLOADED_AT_ONCE * in_a_group);
-        let (planner, worker) = (self.clone(), self.clone());
+        let (planner, worker, catalogs) = (self.clone(), self.clone(), self.catalogs.clone());
         stream::iter(groups)
             .map(move |group| in_a_task(planner.clone().plan(group)))
             .buffered(planned_at_once)
@@ -134,6 +134,7 @@ impl Rebuild {
             .try_flatten()
             .map_ok(move |plan| in_a_task(worker.clone().carry_out(plan, start.clone())))
             .try_buffered(at_once)
+            .map_err(move |error| catalogs.qualify(error))
             .boxed()
     }
 
@@ -176,7 +177,11 @@ impl Rebuild {
         }
         bases.retain(|base| base.batch() <= self.batch());
         if !self.is_near(bases.iter().map(Base::batch).max()).await {
-            bases.extend(self.snapshots(slice).await);
+            match self.snapshots(slice).await {
+                Ok(snapshots) => bases.extend(snapshots),
+                Err(error) if bases.is_empty() => return Err(error),
+                Err(_) => {}
+            }
         }
         bases.sort_by_key(|base| Reverse(base.batch()));
         let none = PastError::NoBase { batch: self.batch(), slice };
@@ -192,23 +197,23 @@ impl Rebuild {
     }
 
     /// The ledger's piece, if it has not moved past the batch.
-    async fn snapshots(&self, slice: usize) -> Vec<Base> {
+    async fn snapshots(&self, slice: usize) -> Result<Vec<Base>, PastError> {
         let seen = self.open(&Base::Snapshot { attempt: 0, batch: 0 }, slice).await;
-        let batch = seen.ok().map(|piece| piece.batch());
+        let seen = seen.map_err(|error| PastError::of(self.batch(), error))?;
         let attempts =
             |batch| (0..SNAPSHOT_ATTEMPTS).map(move |attempt| Base::Snapshot { attempt, batch });
-        batch.into_iter().flat_map(attempts).collect()
+        Ok(seen.map(|piece| piece.batch()).into_iter().flat_map(attempts).collect())
     }
 
-    /// A copy that is no later than the batch.
-    async fn open(&self, base: &Base, slice: usize) -> Result<Reading, FeedError> {
+    /// A copy that is no later than the batch, or `None` if they all are.
+    async fn open(&self, base: &Base, slice: usize) -> Result<Option<Reading>, FeedError> {
         for _ in 0..ASKS_FOR_AN_EARLIER_PIECE {
             let reading = base.open(&self.past, slice).await?;
             if reading.batch() <= self.batch() {
-                return Ok(reading);
+                return Ok(Some(reading));
             }
         }
-        Err(FeedError::Unavailable(format!("every copy is later than batch {}", self.batch())))
+        Ok(None)
     }
 
     async fn carry_out<S: Sink>(
@@ -241,13 +246,18 @@ impl Rebuild {
         let unusable = |cause: &dyn std::fmt::Display| {
             PastError::Unavailable(format!("cannot rebuild slice {slice}: {cause}"))
         };
-        let mut reading = self.open(base, slice).await.map_err(|error| unusable(&error))?;
+        let open = || async {
+            let opened = self.open(base, slice).await.map_err(|error| unusable(&error))?;
+            let too_late = format!("every copy is later than batch {}", self.batch());
+            opened.ok_or_else(|| unusable(&too_late))
+        };
+        let mut reading = open().await?;
         // A relay asks the ledger's nodes in turn, so each piece may be older than the last.
         while reading.batch() < changes.after {
             // A download that is left unread for this long would be cut off.
             let after = { reading }.batch();
             *changes = changes.reach_back(&self.past, slice, after).await?;
-            reading = self.open(base, slice).await.map_err(|error| unusable(&error))?;
+            reading = open().await?;
         }
         let from = reading.batch();
         let merge = Merge::new(&self.front, slice, changes.entries.clone(), sink);

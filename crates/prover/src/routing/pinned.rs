@@ -23,7 +23,7 @@ use crate::proving::{Proved, checked};
 /// With the long proofs, this still leaves one of the disk's threads for the next batch's sync.
 const READS_AT_ONCE: usize = 1;
 
-/// Pinned proofs wait for the disk, so they have limits of their own and crowd out no others.
+/// Proofs that wait for the disk have limits of their own, and so crowd out no others.
 pub struct PinnedProofs {
     pub pins: Pins,
     requests: Gate,
@@ -32,8 +32,17 @@ pub struct PinnedProofs {
 
 impl PinnedProofs {
     pub fn new(host: &Host, pins: Pins, requests_at_once: usize) -> Self {
-        let requests = Gate::new(requests_at_once, "requests for pinned batches");
+        let requests = Gate::new(requests_at_once, "requests that read the disk");
         Self { pins, requests, reads: Turns::new(host.workers.clone(), Lane::Disk, READS_AT_ONCE) }
+    }
+
+    /// Runs another `job` that reads the disk, within the same limits.
+    pub async fn in_turn<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let _under_way = self.requests.enter()?;
+        Ok(self.reads.run(job).await)
     }
 
     /// The proof of those `tags` that the disk can prove, and for each tag whether it is one.

@@ -87,6 +87,17 @@ impl Running {
         running
     }
 
+    /// With no other proof server in its roster, whose silence could hide a pin.
+    async fn start_alone(ledger: &Ledger) -> Self {
+        let transport = transport(&ledger.network, "prover-1");
+        let mut members = transport.roster().members().to_vec();
+        members.retain(|member| !["prover-2", "prover-3"].contains(&&*member.name));
+        transport.set_roster(rootbook_wire::Roster::new(members).unwrap());
+        let running = Self::spawn_as(ledger, transport, MemoryDisk::new(), patient());
+        eventually(async || running.server.ready().await.ok()).await;
+        running
+    }
+
     async fn stop(self) {
         self.shutdown.cancel();
         self.task.await.unwrap().unwrap();
@@ -122,7 +133,7 @@ fn check(ledger: &Ledger, answer: &ProofAnswer, accounts: impl IntoIterator<Item
 async fn the_latest_hundred_roots_are_provable_and_older_ones_are_refused() {
     let mut ledger = Ledger::start().await;
     ledger.publish(130).await;
-    let Running { server, .. } = Running::start(&ledger, patient()).await;
+    let Running { server, .. } = Running::start_alone(&ledger).await;
     for batch in 31..=130 {
         let answer = server.fetch(&request(Some(batch), 0..4)).await.unwrap();
         assert_eq!((answer.batch, answer.stale), (batch, false));

@@ -64,8 +64,14 @@ async fn any_server_gives_one_proof_for_tags_in_any_ranges() {
                 check(&ledger, &answer, accounts.clone());
             }
         }
-        let too_old = server.fetch(&request(Some(10), 0..20)).await;
-        assert!(matches!(too_old, Err(FetchError::TooOld(_))));
+        let unknown = server.fetch(&request(Some(10), 0..20)).await.unwrap_err().to_string();
+        assert!(unknown.contains("cannot tell whether it is pinned"), "{unknown}");
+    }
+    let _third = start(&ledger, 3, patient()).await;
+    for Running { server, .. } in &servers {
+        let fetch = async || server.fetch(&request(Some(10), 0..20)).await;
+        eventually(async || matches!(fetch().await, Err(FetchError::TooOld(_))).then_some(()))
+            .await;
     }
 }
 

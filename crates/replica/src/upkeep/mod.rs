@@ -104,7 +104,7 @@ impl<R: Kept> Shared<R> {
         {
             tracing::warn!(
                 needed_mib,
-                "a whole window of the largest batches would not fit in memory, and would be cut short"
+                "a whole window of the largest batches would not fit in memory, so its oldest roots may be slow to prove"
             );
         }
 

@@ -2,11 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use rootbook_cluster::Cluster;
 use rootbook_history::Catalog;
 use rootbook_protocol::SliceRange;
+use rootbook_wire::Role;
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -74,7 +75,7 @@ impl Prover {
 /// Servers copy pins only from members, so a removal would end any that `name` alone has. Says
 /// whether it answered: a dead server must be removable.
 async fn require_pins_copied(cluster: &Cluster, name: &str) -> Result<bool> {
-    let answers = Catalog::of_each(&cluster.transport()?).await.into_iter();
+    let answers = Catalog::of_each(&cluster.transport()?, Role::Prover).await.into_iter();
     let answers = answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?)));
     let (own, others): (Vec<_>, Vec<_>) = answers.partition(|(server, _)| server.name() == name);
     for pin in own.iter().flat_map(|(_, catalog)| &catalog.pins) {
@@ -86,6 +87,14 @@ async fn require_pins_copied(cluster: &Cluster, name: &str) -> Result<bool> {
                 "only {name} has all of pinned batch {}: wait until another proof server has copied it. To give the pin up, stop {name} first",
                 pin.batch
             );
+        }
+    }
+    // Another server with an older order would end the pin once it no longer waits for this one.
+    for order in own.iter().flat_map(|(_, catalog)| &catalog.orders) {
+        for (server, _) in others.iter().filter(|(_, catalog)| !catalog.orders.contains(order)) {
+            order.give(server).await.with_context(|| {
+                format!("{} did not take the order for batch {}", server.name(), order.batch)
+            })?;
         }
     }
     Ok(!own.is_empty())

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::shell::{Running, Shell, eventually, own_ports};
 
 /// A window of three roots, so that a batch is old after three more and not a hundred.
-const FORGETFUL: &str = "
+pub const FORGETFUL: &str = "
 [settings.replica.store]
 retained_versions = 3
 fold_cycle_batches = 2
@@ -23,9 +23,8 @@ tend_ms = 20
 leave_free_bytes = 0
 ";
 
-const FOLDS_AT_ONCE: &str =
+pub const FOLDS_AT_ONCE: &str =
     "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
-const SEGMENTS: &str = "c/ledger-1/data/segments";
 
 /// Lays `settings` over the node's `node.toml`.
 pub fn configure(shell: &Shell, node: &str, settings: &str) {
@@ -45,7 +44,7 @@ pub fn configure(shell: &Shell, node: &str, settings: &str) {
     shell.write(&name, table.to_string());
 }
 
-fn cluster(provers: usize, flags: &str) -> Shell {
+pub fn cluster(provers: usize, flags: &str) -> Shell {
     let flags = format!("--ledgers 1 --relays 0 --slice-bits 2 --provers {provers} {flags}");
     let shell = Shell::with_cluster(&flags);
     (1..=provers).for_each(|number| configure(&shell, &format!("prover-{number}"), FORGETFUL));
@@ -59,15 +58,15 @@ pub fn start(shell: &Shell, node: &str) -> Running {
 }
 
 /// Each credits `1001 BTC` with one, so its balance at batch N is N.5.
-fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+pub fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
     ids.for_each(|id| assert_eq!(shell.submit(id, "1001,BTC,1").json(0)["batch"], id));
 }
 
-fn pins(shell: &Shell) -> Vec<Value> {
+pub fn pins(shell: &Shell) -> Vec<Value> {
     shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().clone()
 }
 
-fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
+pub fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
     eventually(&format!("batch {batch} has {copies} copies"), || {
         let is_it = |pin: &Value| pin["batch"] == batch && pin["copies"] == copies;
         pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
@@ -85,9 +84,9 @@ pub fn assert_proves(shell: &Shell, batch: u64, server: &str) {
     assert_eq!(shown["batch"], batch);
 }
 
-fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
+pub fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
     let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
-    eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("too old"));
+    eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("not pinned"));
 }
 
 #[test]
@@ -100,7 +99,8 @@ fn a_pin_outlives_the_window_a_crash_damage_and_every_server_that_saw_it() {
     let pinned = shell.run("pin -c c --id 2 --json").json(0);
     assert_eq!((&pinned["batch"], &pinned["cosigners"]), (&json!(2), &json!(1)));
     submit(&shell, 3..=9);
-    wait_until_old(&shell, 3, "prover-1");
+    shell.wait_for_node("prover-1", "ready", Some(9));
+    shell.run("prove -c c 1001 BTC --batch 3").fails_with("too old for the latest roots");
     assert_proves(&shell, 2, "prover-1");
 
     // The cosignature now exists only in the pin.
@@ -202,28 +202,6 @@ fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
     assert_proves(&shell, 1, "prover-1");
 }
 
-/// A cluster that is upgraded has such batches, and each once raised an alarm for 35 days.
-#[test]
-fn a_scheduled_batch_with_no_base_is_neither_listed_nor_an_alarm() {
-    let shell = cluster(1, "--auditors 0");
-    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
-    let _ledger = start(&shell, "ledger-1");
-    let mut ids = 1..;
-    eventually("every piece has moved on", || {
-        shell.submit(ids.next().unwrap(), "1001,BTC,1").json(0);
-        let read = |name: &String| fs::read(shell.path(&format!("{SEGMENTS}/{name}"))).ok();
-        let segments = shell.list(SEGMENTS).into_iter().filter(|it| it.ends_with(".segment"));
-        segments.filter_map(|name| read(&name)).all(|bytes| bytes[8..16] != [0; 8])
-    });
-    shell.run("rebuild -c c --batch 0").fails_with("to replay from");
-
-    let _server = start(&shell, "prover-1");
-    assert_eq!(shell.run("pin -c c --json").json(0)["copies"], 1);
-    eventually("only that one is listed", || pins(&shell).iter().all(|pin| pin["batch"] != 0));
-    assert!(!shell.run("status -c c").succeeds().contains("cannot pin"));
-    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], ids.start - 1);
-}
-
 #[test]
 fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     let shell = cluster(1, "--auditors 2");
@@ -292,12 +270,12 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     }
 }
 
-fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
+pub fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
     pins(shell).iter().find(|pin| pin["batch"] == batch)?["until_ms"].as_u64()
 }
 
 /// Once it returns, the server has been through its pins at least twice.
-fn pin_next(shell: &Shell, id: u64) {
+pub fn pin_next(shell: &Shell, id: u64) {
     submit(shell, id..=id);
     shell.run(&format!("pin -c c --batch {id}")).succeeds();
 }

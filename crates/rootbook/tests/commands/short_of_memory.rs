@@ -5,45 +5,36 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::past::{assert_proves, configure, start};
-use crate::shell::{Running, Shell, eventually};
+use crate::shell::Shell;
 
 const TINY: &str = "settings.replica.store = { memory_mib = 1, fold_cycle_batches = 2 }";
 
-/// A ledger node and a proof server, after twelve batches that are too large for them.
-fn pressed() -> (Shell, [Running; 2]) {
+/// All but the newest few once got 503, while the server said that it was ready. After a restart,
+/// and on a new server, they were gone for good.
+#[test]
+fn all_of_the_latest_roots_are_provable_also_after_a_restart_and_on_a_new_server() {
     let shell =
-        Shell::with_cluster("--ledgers 1 --relays 0 --slice-bits 2 --provers 1 --auditors 0");
-    let nodes = ["ledger-1", "prover-1"].map(|node| {
-        configure(&shell, node, TINY);
-        start(&shell, node)
-    });
+        Shell::with_cluster("--ledgers 1 --relays 0 --slice-bits 2 --provers 2 --auditors 0");
+    ["ledger-1", "prover-1", "prover-2"].iter().for_each(|node| configure(&shell, node, TINY));
+    let [_ledger, server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
     let crowd: String = (0..2000).map(|it| format!("u{it},BTC,1\n")).collect();
-    (1..=12).for_each(|id| drop(shell.submit(id, &format!("{crowd}1001,BTC,1")).json(0)));
-    shell.wait_for_node("prover-1", "ready", Some(12));
-    (shell, nodes)
-}
-
-#[test]
-fn a_server_proves_fewer_roots_and_calls_none_of_the_latest_too_old() {
-    let (shell, _nodes) = pressed();
-    assert_proves(&shell, 12, "prover-1");
-    assert_proves(&shell, 9, "prover-1");
-    shell.run("prove -c c 1001 BTC --batch 2").fails_with("short of memory");
-    assert!(shell.run("status -c c").succeeds().contains("short of memory"));
-}
-
-/// Its segments were too recent to give 100 roots. It once refused every proof until more batches came.
-#[test]
-fn a_server_that_restarts_on_a_quiet_ledger_proves_the_roots_that_it_has() {
-    let (shell, [_ledger, server]) = pressed();
-    let has_left_genesis = |slice: usize| {
-        let segment = shell.path(&format!("c/prover-1/data/segments/slice-{slice:03}.segment"));
-        fs::read(segment).is_ok_and(|bytes| bytes[8..16] != [0; 8])
+    let has_left_genesis = |node: &&str| {
+        let segment = fs::read(shell.path(&format!("c/{node}/data/segments/slice-000.segment")));
+        segment.is_ok_and(|bytes| bytes[8..16] != [0; 8])
     };
-    eventually("a slice is folded", || (0..4).any(has_left_genesis));
-    server.stop(Signal::TERM);
-    let _server = shell.start("node c/prover-1");
-    eventually("it proves", || shell.run("prove -c c 1001 BTC").code == Some(0));
-    assert_proves(&shell, 12, "prover-1");
-    assert!(shell.run("status -c c").stdout.contains("holds only the latest"));
+    let mut newest = 0;
+    while newest < 100 || !["ledger-1", "prover-1"].iter().all(has_left_genesis) {
+        newest += 1;
+        assert!(newest < 1000, "the segments on disk never move on");
+        shell.submit(newest, &format!("{crowd}1001,BTC,1")).json(0);
+    }
+    shell.wait_for_node("prover-1", "ready", Some(newest));
+    let window = newest - 99..=newest;
+    window.clone().for_each(|batch| assert_proves(&shell, batch, "prover-1"));
+
+    server.stop(Signal::KILL);
+    let _servers = ["prover-1", "prover-2"].map(|node| start(&shell, node));
+    for server in ["prover-1", "prover-2"] {
+        window.clone().step_by(11).for_each(|batch| assert_proves(&shell, batch, server));
+    }
 }

@@ -21,13 +21,19 @@ const WRITE_BYTES: usize = 2 << 20;
 pub enum Purpose {
     Loading,
     Folding,
+    /// A whole segment that the window has yet to reach.
+    Waiting,
+    /// The changes of a [`Stretch`](crate::trail::Stretch), for the moment that they have a name.
+    Trailing,
 }
 
 impl Purpose {
-    fn draft_name(self, slice: usize) -> String {
+    pub fn draft_name(self, slice: usize) -> String {
         match self {
             Self::Loading => format!("{}.loading", file_name(slice)),
             Self::Folding => format!("{}.folding", file_name(slice)),
+            Self::Waiting => format!("{}.waiting", file_name(slice)),
+            Self::Trailing => format!("{}.trailing", file_name(slice)),
         }
     }
 }
@@ -47,7 +53,7 @@ pub struct Draft {
 impl Draft {
     /// Removes the drafts of a slice that a crash left behind.
     pub fn sweep(disk: &dyn Disk, slice: usize) {
-        for purpose in [Purpose::Loading, Purpose::Folding] {
+        for purpose in [Purpose::Loading, Purpose::Folding, Purpose::Waiting, Purpose::Trailing] {
             // Usually there is none, and one that stays only takes space.
             let _ = disk.remove(&purpose.draft_name(slice));
         }
@@ -143,6 +149,14 @@ pub struct Finished {
 }
 
 impl Finished {
+    /// Leaves its name free for the slice's next fold.
+    pub fn set_aside(self) -> io::Result<Self> {
+        let name = DraftName::new(&self.name.disk, Purpose::Waiting, self.slice);
+        self.name.rename(name.as_str())?;
+        // A file is synced under the name that it was opened by.
+        Ok(Self { file: name.disk.open(name.as_str())?, name, slice: self.slice })
+    }
+
     /// Durably makes this the slice's segment.
     pub fn install(self) -> io::Result<()> {
         self.file.sync()?;

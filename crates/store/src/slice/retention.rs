@@ -1,8 +1,7 @@
-//! How many versions of a slice stay readable, and how many of those keep all their nodes.
+//! How many versions of a slice stay in memory, and how many of those keep all their nodes.
 //!
 //! All that the settings ask for stay, unless those that really came would pass the memory even in
-//! outline. Refusing old roots is better than being killed, and a restart would only replay the
-//! same batches into the same memory.
+//! outline. The oldest are then proved from the disk.
 
 use std::collections::VecDeque;
 
@@ -15,8 +14,6 @@ pub struct Retention {
     record_bytes: u64,
     /// How many of the newest still hold the lower nodes that they replaced.
     detailed: usize,
-    /// From the first version that goes early, until the window is whole again.
-    pub is_cut_short: bool,
 }
 
 /// A slice's share of what the window may take.
@@ -29,7 +26,7 @@ pub struct Limits {
 impl Retention {
     pub fn of_one_version() -> Self {
         let added = [VersionBytes::default()].into();
-        Self { added, node_bytes: 0, record_bytes: 0, detailed: 1, is_cut_short: false }
+        Self { added, node_bytes: 0, record_bytes: 0, detailed: 1 }
     }
 
     pub fn add(&mut self, bytes: VersionBytes, most: Limits) {
@@ -45,11 +42,9 @@ impl Retention {
             self.node_bytes -= std::mem::take(&mut self.added[oldest].detail);
             self.detailed -= 1;
         }
-        self.is_cut_short &= self.added.len() < most.versions;
         while self.node_bytes + self.record_bytes > most.bytes && self.added.len() > FEWEST_VERSIONS
         {
             self.drop_oldest();
-            self.is_cut_short = true;
         }
     }
 

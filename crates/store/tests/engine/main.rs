@@ -4,6 +4,7 @@ mod damage;
 mod disk_faults;
 mod folding;
 mod memory;
+mod on_disk;
 mod outlines;
 mod recycling;
 mod rig;

@@ -62,12 +62,12 @@ fn a_window_that_fits_only_in_outline_is_whole_and_stays_within_three_quarters_t
 
 /// Such a store once logged a warning, and took all that it needed.
 #[test]
-fn a_window_that_cannot_fit_is_cut_short_until_batches_are_smaller() {
+fn a_window_that_cannot_fit_is_partly_on_disk_until_batches_are_smaller() {
     let (pressed, relieved) = (loaded(16, 0), loaded(16, 100));
     assert!(peak_mib(&pressed) < 16, "{} MiB", peak_mib(&pressed));
     let oldest = *pressed.readers()[0].retained().start();
-    assert!(pressed.slices[0].is_cut_short() && (302..390).contains(&oldest), "from {oldest}");
-    assert!(!relieved.slices[0].is_cut_short());
+    assert!((302..390).contains(&oldest), "from {oldest}");
+    assert_eq!(pressed.readers()[0].provable(), 301..=400);
     assert_eq!(relieved.readers()[0].retained(), 401..=500);
     assert_eq!(pressed.slices[0].subtree(), loaded(0, 0).slices[0].subtree());
 }

@@ -258,6 +258,21 @@ impl<R: Sample> Rig<R> {
         }
     }
 
+    /// The same for any batch in the window, without the tree in memory.
+    pub fn assert_provable_from_disk(&self, batch: u64, keys: &[[u8; 32]]) {
+        let model = &self.models[batch as usize];
+        for (slice, reader) in self.readers().iter().enumerate() {
+            let paths = keys.iter().map(|&key| R::new(key, 1).leaf().path);
+            let paths = Vec::from_iter(paths.filter(|path| self.slicing.slice_of(path) == slice));
+            let leaves = leaves(self.slicing, slice, model);
+            let expected = paths.iter().map(|path| {
+                (plain_proof(&leaves, path, self.slicing.bits()), model.get(path).copied())
+            });
+            let proved = reader.prove_from_disk(batch, &paths, &ASSETS).unwrap();
+            assert_eq!(proved, Vec::from_iter(expected), "slice {slice} at batch {batch}");
+        }
+    }
+
     pub fn scrub(&self) -> Result<(), (usize, rootbook_store::Error)> {
         let mut scrubber = Scrubber::default();
         while scrubber.rounds() == 0 {

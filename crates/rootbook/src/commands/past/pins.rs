@@ -1,18 +1,18 @@
 //! `pins`, `pin` and `unpin`: which batches stay provable after they leave the latest roots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use indicatif::DecimalBytes;
 use jiff::{Span, Timestamp};
 use rootbook_history::{Catalog, Listed, Order};
 use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::{Root, Slicing};
-use rootbook_wire::{Peer, Roster};
+use rootbook_wire::{Peer, Role, Roster};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
@@ -44,12 +44,16 @@ struct Row {
 struct Survey {
     catalogs: Vec<(Peer, Catalog)>,
     silent: Vec<String>,
+    /// Of the ledger nodes that answer, which keep bases and a copy of the orders.
+    ledgers: Vec<(Peer, Catalog)>,
 }
 
 impl Survey {
     async fn take(asker: &Asker) -> Result<Self> {
         let (mut catalogs, mut silent, mut cause) = (Vec::new(), Vec::new(), String::new());
-        for (server, answer) in Catalog::of_each(&asker.transport).await {
+        let ask = |role| Catalog::of_each(&asker.transport, role);
+        let (provers, ledgers) = join(ask(Role::Prover), ask(Role::Ledger)).await;
+        for (server, answer) in provers {
             match answer {
                 Ok(catalog) => catalogs.push((server, catalog)),
                 Err(error) => {
@@ -59,7 +63,16 @@ impl Survey {
             }
         }
         ensure!(!catalogs.is_empty(), "no proof server answers{cause}");
-        Ok(Self { catalogs, silent })
+        let heard = |(node, answer): (_, Result<_, _>)| Some((node, answer.ok()?));
+        Ok(Self { catalogs, silent, ledgers: ledgers.into_iter().filter_map(heard).collect() })
+    }
+
+    /// The batches of which every slice is on some node's disk, oldest first.
+    fn bases(&self, slicing: Slicing) -> BTreeSet<u64> {
+        let pins = || self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, it)| &it.pins);
+        let has = |batch, slice| pins().any(|pin| pin.batch == batch && pin.holds(slice));
+        let is_whole = |&batch: &u64| slicing.all().slices().all(|slice| has(batch, slice));
+        pins().map(|pin| pin.batch).filter(is_whole).collect()
     }
 
     fn rows(&self, slicing: Slicing) -> Vec<Row> {
@@ -98,11 +111,12 @@ impl Survey {
     }
 
     fn order_for(&self, batch: u64) -> Option<Order> {
-        let orders = self.catalogs.iter().flat_map(|(_, catalog)| &catalog.orders);
+        let orders =
+            self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, catalog)| &catalog.orders);
         orders.filter(|order| order.batch == batch).max().copied()
     }
 
-    /// One server is enough, since the others copy it.
+    /// One server is enough, since the others copy it. The ledger nodes keep it in case that one is lost.
     async fn order(&self, batch: u64, until_ms: u64) -> Result<()> {
         // The clock outranks an earlier order that only a silent server knows.
         let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
@@ -110,8 +124,9 @@ impl Survey {
         let answers = join_all(self.catalogs.iter().map(|(server, _)| order.give(server))).await;
         match answers.into_iter().reduce(Result::or) {
             Some(Err(error)) => bail!("no proof server took the order: {error}"),
-            _ => Ok(()),
+            _ => drop(join_all(self.ledgers.iter().map(|(node, _)| order.give(node))).await),
         }
+        Ok(())
     }
 }
 
@@ -132,11 +147,11 @@ impl Pins {
         let rows = survey.rows(newest.slicing);
         // Deltas go oldest first, so the search stops at the first pin that has lost its own.
         let mut archived_from = None;
-        for row in rows.iter().rev().filter(|row| row.copies > 0) {
-            if !asker.past.replays_from(row.batch).await? {
+        for base in survey.bases(newest.slicing).into_iter().rev() {
+            if !asker.past.replays_from(base).await? {
                 break;
             }
-            archived_from = Some(row.batch);
+            archived_from = Some(base);
         }
 
         let mut text = format!(
@@ -163,6 +178,13 @@ impl Pins {
                 "The archive reaches no pin: only pinned and recent batches can be rebuilt.".into()
             }
         };
+        for (node, catalog) in &survey.ledgers {
+            for Listed { batch, trouble, .. } in &catalog.pins {
+                if let Some(trouble) = trouble.as_deref().map(harmless) {
+                    text += &format!("\n{} cannot pin batch {batch}: {trouble}", node.name());
+                }
+            }
+        }
         if !survey.silent.is_empty() {
             text += &format!("\nNo answer from {}.", survey.silent.join(", "));
         }

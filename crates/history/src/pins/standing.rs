@@ -1,0 +1,133 @@
+//! Whether a batch is still pinned. Deleting a pin and telling a user that there is none both rest
+//! on this.
+//!
+//! An order counts once one proof server has it. So only all of them together can say that there is
+//! none, and only for the time at which they were asked.
+
+use std::collections::BTreeMap;
+
+use rootbook_host::Knowledge;
+use rootbook_wire::Role;
+
+use crate::Order;
+use crate::catalog::Catalogs;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Pinned,
+    /// A proof server that did not answer may have an order for it.
+    Unknown,
+    Unpinned,
+}
+
+/// `promised_ms` is the schedule's end for the batch, or 0. `orders` has what each server knew of it
+/// at `asked_ms` or later, this one included.
+fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> Standing {
+    let mut is_anyone_silent = false;
+    let mut known = Vec::new();
+    for order in orders {
+        match order {
+            Knowledge::Has(order) => known.push(*order),
+            Knowledge::HasNone => {}
+            Knowledge::Unknown => is_anyone_silent = true,
+        }
+    }
+    // Oldest first, so that a withdrawal ends all that came before it, and nothing after.
+    known.sort();
+    let ordered_ms = known.into_iter().reduce(Order::merged).map_or(0, |order| order.until_ms);
+    if promised_ms.max(ordered_ms) > asked_ms {
+        Standing::Pinned
+    } else if is_anyone_silent {
+        Standing::Unknown
+    } else {
+        Standing::Unpinned
+    }
+}
+
+/// The orders that the others had when they were last asked.
+pub struct Round {
+    /// No later than the first question.
+    asked_ms: u64,
+    /// `None` for a proof server that was silent.
+    orders: Vec<Option<BTreeMap<u64, Order>>>,
+}
+
+impl Round {
+    /// Ledger nodes only copy the proof servers' orders, so a silent one hides none.
+    pub fn new(asked_ms: u64, catalogs: &Catalogs) -> Self {
+        let by_batch = |orders: &[Order]| orders.iter().map(|it| (it.batch, *it)).collect();
+        let heard = catalogs.iter().map(|(_, catalog)| Some(by_batch(&catalog.orders)));
+        let silent = catalogs.silent.iter().filter(|(_, role)| *role == Role::Prover);
+        Self { asked_ms, orders: heard.chain(silent.map(|_| None)).collect() }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.orders.iter().all(Option::is_some)
+    }
+
+    pub fn standing(&self, batch: u64, promised_ms: u64, own: Option<Order>) -> Standing {
+        let said = |order: Option<Order>| order.map_or(Knowledge::HasNone, Knowledge::Has);
+        let theirs = self.orders.iter().map(|orders| match orders {
+            Some(orders) => said(orders.get(&batch).copied()),
+            None => Knowledge::Unknown,
+        });
+        decide(promised_ms, &Vec::from_iter(theirs.chain([said(own)])), self.asked_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ASKED_MS: u64 = 10;
+
+    fn order(revision: u64, until_ms: u64) -> Knowledge<Order> {
+        Knowledge::Has(Order { batch: 1, revision, until_ms })
+    }
+
+    /// All that three servers can say: nothing, none, and orders that are withdrawn, over or not.
+    fn every_round() -> Vec<[Knowledge<Order>; 3]> {
+        let mut answers = vec![Knowledge::Unknown, Knowledge::HasNone, order(0, Order::FOR_EVER)];
+        for revision in 1..=3 {
+            answers.extend([0, ASKED_MS, ASKED_MS + 1].map(|until_ms| order(revision, until_ms)));
+        }
+        let count = answers.len();
+        let round = |at: usize| [1, count, count * count].map(|step| answers[at / step % count]);
+        (0..count.pow(3)).map(round).collect()
+    }
+
+    #[test]
+    fn silence_never_unpins_and_nor_does_the_order_of_the_answers() {
+        for promised_ms in [0, ASKED_MS, ASKED_MS + 1] {
+            for answers @ [first, second, third] in every_round() {
+                let decide = |answers: [_; 3]| decide(promised_ms, &answers, ASKED_MS);
+                assert_eq!(decide([second, third, first]), decide(answers), "{answers:?}");
+                assert_ne!(decide([Knowledge::Unknown, second, third]), Standing::Unpinned);
+                assert!(promised_ms <= ASKED_MS || decide(answers) == Standing::Pinned);
+            }
+        }
+    }
+
+    #[test]
+    fn an_order_holds_until_its_time_or_a_later_withdrawal() {
+        for answers in every_round() {
+            let orders = Vec::from_iter(answers.iter().filter_map(|answer| match answer {
+                Knowledge::Has(order) => Some(*order),
+                Knowledge::HasNone | Knowledge::Unknown => None,
+            }));
+            // Any real order replaces the stand-in for a lost one.
+            let ends = |later: &Order, order: &Order| {
+                later.revision > order.revision && (later.until_ms == 0 || order.revision == 0)
+            };
+            let holds = |order: &Order| {
+                order.until_ms > ASKED_MS && !orders.iter().any(|later| ends(later, order))
+            };
+            let expected = match (orders.iter().any(holds), answers.contains(&Knowledge::Unknown)) {
+                (true, _) => Standing::Pinned,
+                (false, true) => Standing::Unknown,
+                (false, false) => Standing::Unpinned,
+            };
+            assert_eq!(decide(0, &answers, ASKED_MS), expected, "{answers:?}");
+        }
+    }
+}
