@@ -1,6 +1,6 @@
 //! What an auditor tells a hub, and what a hub bears witness to. Each call may safely be repeated.
 
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Published, Root, SignedHeader};
+use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
 use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -16,8 +16,6 @@ pub(crate) const MAX_GAPS: usize = 1024;
 
 /// Gives a relay's newest signed header, or nothing if it knows of none.
 pub(crate) const SEEN_PATH: &str = "/v1/seen";
-/// Above a header with the longest slice table.
-const MAX_HEAD_BYTES: usize = 64 << 10;
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
@@ -106,22 +104,8 @@ pub async fn newest_seen(
     relay: &Peer,
     timeout: Duration,
 ) -> Result<Option<SignedHeader>, CallError> {
-    let get = |path| relay.get(path).timeout(timeout).bytes(MAX_HEAD_BYTES);
-    let (head, seen) = futures::future::join(get("/v1/head"), get(SEEN_PATH)).await;
-    let head = head.and_then(|head| Ok(Some(Published::decode(&head).map_err(malformed)?.signed)));
-    let seen =
-        seen.and_then(|seen| Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop()));
-    // An empty relay has no head, and during an upgrade a relay may tell of nothing else.
-    match (head, seen) {
-        (Ok(head), Ok(seen)) => Ok(head.into_iter().chain(seen).max_by_key(|it| it.header.batch)),
-        (head, Err(error))
-            if error.status().is_some_and(|status| status.is_client_error())
-                || matches!(error, CallError::Malformed(_)) =>
-        {
-            head
-        }
-        (_, seen) => seen,
-    }
+    let seen = relay.get(SEEN_PATH).timeout(timeout).bytes(SignedHeader::BYTES).await?;
+    Ok(SignedHeader::decode_joined(&seen).map_err(malformed)?.pop())
 }
 
 async fn deliver(call: Call, timeout: Duration) -> Result<(), CallError> {

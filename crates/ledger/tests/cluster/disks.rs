@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_client::submit::api::{TICKET_PATH, TicketQuery};
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_host::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
-use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_protocol::{Encoded, PROVABLE_ROOTS};
 use rootbook_wire::{NodeStatus, State, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -214,7 +214,7 @@ async fn a_rolled_back_ledger_asks_the_relays_before_it_takes_a_batch() {
 
 /// Has the relay answer with the ledger's present head until the token is cancelled.
 async fn relay_the_head(cluster: &Cluster) -> CancellationToken {
-    let head = cluster.peer(cluster.leader().await).get("/v1/head").bytes(1 << 20).await.unwrap();
+    let head = cluster.headers(cluster.leader().await).await.last().unwrap().encode();
     let (relay, stop) =
         (cluster.transport("relay").listen().await.unwrap(), CancellationToken::new());
     let answer = move |_, _| std::future::ready(Ok(reply::bytes(head.clone())));
