@@ -310,7 +310,7 @@ impl Disk for MemoryDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let inode = self.powered()?.inode(&self.path(name))?;
         let _handle = inode.lock().handles.clone();
-        Ok(Arc::new(MemoryFile { disk: self.clone(), inode, _handle }))
+        Ok(Arc::new(MemoryFile { disk: self.clone(), path: self.path(name), inode, _handle }))
     }
 
     fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
@@ -373,6 +373,7 @@ impl Disk for MemoryDisk {
 
 struct MemoryFile {
     disk: MemoryDisk,
+    path: String,
     inode: Inode,
     _handle: Arc<()>,
 }
@@ -433,7 +434,10 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.call(|_, aftermath| {
+        self.disk.call(|state, aftermath| {
+            if !state.names.get(&self.path).is_some_and(|named| Arc::ptr_eq(named, &self.inode)) {
+                return Err(io::Error::other(format!("{} can no longer be found", self.path)));
+            }
             // Like Linux, a failed sync marks the pages clean: they read back, and are never saved.
             let contents = &mut *self.inode.lock();
             for change in contents.unsynced.drain(..) {

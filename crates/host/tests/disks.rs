@@ -17,6 +17,7 @@ fn behaves_like_a_folder(disk: &dyn Disk) {
     let mapped = file.map().unwrap();
     assert_eq!(disk.create("b").unwrap().size().unwrap(), 0);
     assert_eq!((&mapped[..], file.size().unwrap()), (&b"\0\0xyz"[..], 5));
+    file.sync().unwrap_err();
     disk.remove("b").unwrap();
     assert_eq!(disk.read("b").unwrap(), None);
 }

@@ -94,9 +94,8 @@ impl Machine {
             Event::Appended(Entry { id, command }) => {
                 let record =
                     Record::decode(command).ok_or(Halt::UnreadableEntry { position: id })?;
-                if let Record::Motion(Motion::Submit { request, .. }) = &record {
+                if let Record::Motion(Motion::Submit { .. }) = &record {
                     self.node.timings.reach(id, Stage::Logged);
-                    self.view.request_bytes += request.len() as u64;
                 }
                 self.docket.append(id, record);
             }
@@ -322,16 +321,10 @@ impl Machine {
     ) -> Result<Self, Halt> {
         let Checkpoint { applied, state } = checkpoint;
         let state = State::decode(&state).ok_or(Halt::UnreadableEntry { position: applied })?;
-        let request_bytes = node.hide_view().map_or(0, |view| view.request_bytes);
+        node.hide_view();
         node.fence_ages.note(applied, Instant::now());
         let newest = node.history.restore(&mut *replica.lock().await, state.batch).await?;
-        let view = View {
-            sealed: applied,
-            settled: applied,
-            state: Arc::new(state),
-            newest,
-            request_bytes,
-        };
+        let view = View { sealed: applied, settled: applied, state: Arc::new(state), newest };
         node.show(&view);
         let (reader, docket, drafts) =
             (replica.lock().await.reader(), Docket::default(), VecDeque::new());

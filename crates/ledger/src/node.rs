@@ -33,8 +33,6 @@ pub struct View {
     pub state: Arc<State>,
     /// The tree's newest published batch.
     pub newest: SignedHeader,
-    /// The size of all requests read from the log since the process started.
-    pub request_bytes: u64,
 }
 
 pub struct Node {
