@@ -89,7 +89,8 @@ impl Outbox {
                 (State::Joining, Some(format!("repairing its own damage{step}")))
             }
             Phase::Following if behind > FRESH_WITHIN_BATCHES => {
-                (State::Stale, detail.or_else(|| Some(format!("{behind} batches behind"))))
+                // It reads only a few batches ahead, so only `status` can say by how many.
+                (State::Stale, detail.or_else(|| Some("catching up".into())))
             }
             Phase::Following => (State::Ready, detail),
             Phase::Halted => (State::Halted, detail),

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Auditors report twice a second.
 const SILENT_AFTER_MS: u64 = 3_000;
+/// Nodes answer at slightly different moments, so a smaller lag may be none.
+const READY_WITHIN_BATCHES: u64 = 4;
 
 /// Serializes as `rootbook status --json` prints it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -57,7 +59,7 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
     });
     let (answers, reports) = join(join_all(asked), join_all(heard)).await;
     let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
-    let nodes: Vec<_> = members()
+    let mut nodes: Vec<_> = members()
         .zip(answers)
         .map(|(member, answer)| NodeStatus {
             part: member.part.clone(),
@@ -69,7 +71,26 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
     let newest = sound.max_by_key(|node| (node.batch, node.id));
     let (batch, root, id) =
         newest.map_or((None, None, None), |node| (node.batch, node.root.clone(), node.id));
+    nodes.iter_mut().for_each(|node| note_lag(node, batch));
     ClusterStatus { batch, root, id, nodes }
+}
+
+/// A node knows only of the batches that have reached it, so its own word on its lag falls short.
+fn note_lag(node: &mut NodeStatus, newest: Option<u64>) {
+    let lag = newest.zip(node.batch).map_or(0, |(newest, own)| newest.saturating_sub(own));
+    let is_behind = match node.state {
+        // A proof server asks the ledger whether it is stale, and tells its users the same.
+        State::Ready => lag > READY_WITHIN_BATCHES && node.role != Role::Prover,
+        State::Stale => lag > 0,
+        State::Joining | State::Halted | State::Down => false,
+    };
+    if is_behind {
+        // Auditors of release 0.3.0 give a count of their own.
+        let cause = node.detail.take().filter(|detail| !detail.ends_with(" batches behind"));
+        let cause = cause.map_or(String::new(), |cause| format!("; {cause}"));
+        let batches = if lag == 1 { "batch" } else { "batches" };
+        (node.state, node.detail) = (State::Stale, Some(format!("{lag} {batches} behind{cause}")));
+    }
 }
 
 async fn ask(transport: &Transport, member: &Member) -> NodeStatus {
@@ -110,4 +131,33 @@ fn serialize_nodes<S: serde::Serializer>(nodes: &[NodeStatus], out: S) -> Result
         }
         fields
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nodes_lag_is_counted_from_the_newest_batch_whatever_it_says_itself() {
+        use {Role::*, State::*};
+        for (role, batch, said, shown) in [
+            (
+                BlindAuditor,
+                76,
+                (Stale, Some("5 batches behind")),
+                (Stale, Some("724 batches behind")),
+            ),
+            (OpenAuditor, 76, (Ready, None), (Stale, Some("724 batches behind"))),
+            (Relay, 799, (Stale, Some("cut off")), (Stale, Some("1 batch behind; cut off"))),
+            (Ledger, 795, (Ready, None), (Stale, Some("5 batches behind"))),
+            (Ledger, 796, (Ready, None), (Ready, None)),
+            (Prover, 790, (Ready, None), (Ready, None)),
+            (BlindAuditor, 76, (Halted, Some("a fork")), (Halted, Some("a fork"))),
+        ] {
+            let (batch, detail) = (Some(batch), said.1.map(String::from));
+            let mut node = NodeStatus { batch, detail, ..NodeStatus::new("node", role, said.0) };
+            note_lag(&mut node, Some(800));
+            assert_eq!((node.state, node.detail.as_deref()), shown);
+        }
+    }
 }
