@@ -4,6 +4,7 @@
 //! and in a seeded simulation. Timers are `tokio::time`, which a simulation drives too.
 
 mod damage;
+mod descriptors;
 mod disk;
 mod knowledge;
 #[allow(unsafe_code)]

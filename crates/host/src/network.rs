@@ -26,6 +26,11 @@ pub trait Listener: Send + Sync {
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>>;
     fn port(&self) -> io::Result<u16>;
 
+    /// How many of its streams may be open at once, without starving the rest of the process.
+    fn room(&self) -> usize {
+        usize::MAX
+    }
+
     /// Accepts a stream, and says which runtime should serve it.
     fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
         Box::pin(async move { Ok((self.accept().await?, Handle::current())) })
@@ -64,6 +69,10 @@ impl Listener for TcpListener {
 
     fn port(&self) -> io::Result<u16> {
         Ok(self.local_addr()?.port())
+    }
+
+    fn room(&self) -> usize {
+        crate::descriptors::for_members()
     }
 }
 

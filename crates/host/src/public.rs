@@ -90,6 +90,10 @@ impl Listener for Dealer {
     fn port(&self) -> io::Result<u16> {
         self.listener.port()
     }
+
+    fn room(&self) -> usize {
+        crate::descriptors::for_users()
+    }
 }
 
 #[cfg(test)]
