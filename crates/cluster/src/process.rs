@@ -1,6 +1,8 @@
 //! What a long-running process needs from the operating system.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,8 +16,29 @@ const DESCRIPTORS_RESERVED: u64 = 32_768;
 /// For a node's files, its members, and the callers that it is turning away.
 const DESCRIPTORS_KEPT_BACK: u64 = 2_048;
 
-/// Ends at the first Ctrl-C or SIGTERM after this call.
+/// Far longer than any orderly stop takes.
+const STOP_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Ends at the first Ctrl-C or SIGTERM after this call. Whatever the process is stuck on, such as a
+/// hung disk or a full pipe, it exits a minute after that, as if it had crashed.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+    let signal = next_signal()?;
+    if !IS_WATCHED.swap(true, Ordering::Relaxed) {
+        let own_runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let also_here = own_runtime.enter();
+        let signal = next_signal()?;
+        drop(also_here);
+        std::thread::Builder::new().name("signals".into()).spawn(move || {
+            own_runtime.block_on(signal);
+            std::thread::sleep(STOP_PATIENCE);
+            std::process::exit(1);
+        })?;
+    }
+    Ok(signal)
+}
+
+fn next_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     Ok(async move {

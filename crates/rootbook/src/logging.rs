@@ -8,7 +8,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::fmt::format::debug_fn;
 
-use crate::output::{Output, Stderr, harmless};
+use crate::output::{Output, Stderr, flush_log, harmless};
 
 #[derive(Args)]
 pub struct LogFlag {
@@ -19,6 +19,7 @@ pub struct LogFlag {
 
 impl LogFlag {
     pub fn start(&self, output: Output) -> Result<()> {
+        output.never_wait()?;
         let destination = Stderr::detect();
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log).context("--log")?)
@@ -43,6 +44,7 @@ impl LogFlag {
         std::panic::set_hook(Box::new(|panic| {
             let trace = std::backtrace::Backtrace::capture();
             tracing::error!(%panic, %trace, "a bug stops this process");
+            flush_log();
         }));
         Ok(())
     }

@@ -53,8 +53,8 @@ fn main() -> ExitCode {
     privacy::forbid_core_dumps();
     rootbook_cluster::raise_file_limit();
     let output = Output { json };
-    command.run(output).unwrap_or_else(|error| {
+    output.finish(command.run(output).unwrap_or_else(|error| {
         output.fail(&error);
         ExitCode::FAILURE
-    })
+    }))
 }

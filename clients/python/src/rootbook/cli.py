@@ -16,6 +16,7 @@ from .evidence import verify_evidence
 from .follower import Follower, Settings
 from .headers import SignedHeader
 from .identity import client_context, load_key
+from .outlet import Outlet
 from .proofs import verify_proof
 from .receipts import verify_joint_receipt, verify_receipt
 from .statements import verify_statement
@@ -118,7 +119,8 @@ def _evidence(arguments: argparse.Namespace) -> int:
 
 
 def _audit(arguments: argparse.Namespace) -> int:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    line = "%(asctime)s %(levelname)s %(message)s"
+    logging.basicConfig(level=logging.INFO, format=line, handlers=[Outlet(sys.stderr.fileno())])
     keyring, key = Trust.load(arguments.trust).keyring, load_key(arguments.key)
     relax_cycle_collector()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -11,7 +11,9 @@ import { verifyReceipt } from "../verifier/receipt.js";
 import { summary } from "../verifier/summary.js";
 import { asForm } from "../verifier/trust.js";
 import { Conformance } from "./conform.js";
+import { logTo } from "./log.js";
 
+const LAST_WORDS_MS = 2_000;
 const USAGE = `Usage:
   rootbook-ts verify --trust FILE RECEIPT
       Check a receipt or a joint receipt (- for standard input). Exits 0 if it holds, 1 if not, 2 for any other error.
@@ -64,9 +66,7 @@ async function audit(args: string[]): Promise<void> {
     identity: Identity.fromPem(readOption(values.key, "--key")),
     form: asForm(required(values.form, "--form")),
     dataFolder: required(values.data, "--data"),
-    log: (message: string) => {
-      console.error(`${new Date().toISOString()} ${message}`);
-    },
+    log: logTo(process.stderr),
   };
   const interrupt = new AbortController();
   for (const signal of ["SIGINT", "SIGTERM"]) {
@@ -74,7 +74,10 @@ async function audit(args: string[]): Promise<void> {
       interrupt.abort();
     });
   }
-  await runAuditor(options, interrupt.signal);
+  await runAuditor(options, interrupt.signal).finally(() => {
+    // Lines that nobody reads would keep the process alive.
+    setTimeout(() => process.exit(), LAST_WORDS_MS).unref();
+  });
 }
 
 async function conform(): Promise<void> {

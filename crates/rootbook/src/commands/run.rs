@@ -24,6 +24,7 @@ pub struct Up {
 
 impl Up {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
+        output.never_wait()?;
         let signal = stop_signal()?;
         let cluster = Cluster::open(&self.path)?;
         let mut supervisor = Supervisor::start(&std::env::current_exe()?, &cluster)?;
@@ -52,9 +53,7 @@ async fn watch_over(
     let proofs =
         if urls.is_empty() { String::new() } else { format!(", proofs at {}", urls.join(" ")) };
     let text = format!("ready: {} at batch {batch}{proofs}", counted(nodes, "node", "nodes"));
-    // A cluster that works is not stopped for want of a reader.
-    let _unread =
-        output.print(json!({ "ready": true, "batch": batch, "nodes": nodes, "urls": urls }), text);
+    output.print(json!({ "ready": true, "batch": batch, "nodes": nodes, "urls": urls }), text)?;
     loop {
         tokio::time::sleep(Duration::from_millis(100)).await;
         let _tried_again_next_time = supervisor.rotate_logs();

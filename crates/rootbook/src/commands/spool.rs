@@ -93,6 +93,7 @@ pub struct Submitter {
 
 impl Submitter {
     async fn run(self, until: Until, output: Output) -> Result<ExitCode> {
+        output.never_wait()?;
         note_exchange_warnings();
         let drain = Drain {
             cluster: self.cluster.open()?,
@@ -133,6 +134,14 @@ impl Submitter {
         let fields =
             json!({ "saved": saved, "id": id, "batch": batch, "root": root, "stopped": stop });
         output.print(fields, format!("Saved {}.", counted(saved, "batch", "batches")))?;
+        if stop.is_none() && until == Until::Empty {
+            // The work is done, so a slow reader holds up nothing now.
+            let signal = stop_signal()?;
+            tokio::select! {
+                () = output.until_read() => {}
+                () = signal => {}
+            }
+        }
         Ok(if stop.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 }

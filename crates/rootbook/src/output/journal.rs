@@ -54,11 +54,20 @@ pub struct Lines {
     prefix: &'static str,
 }
 
+impl Lines {
+    pub fn marked(&self, text: &[u8]) -> Vec<u8> {
+        let lines = text.split_inclusive(|&byte| byte == b'\n');
+        Vec::from_iter(lines.flat_map(|line| [self.prefix.as_bytes(), line])).concat()
+    }
+}
+
 impl Write for Lines {
     fn write(&mut self, text: &[u8]) -> io::Result<usize> {
-        let lines = text.split_inclusive(|&byte| byte == b'\n');
-        let marked = Vec::from_iter(lines.flat_map(|line| [self.prefix.as_bytes(), line]));
-        io::stderr().write_all(&marked.concat()).map(|()| text.len())
+        match super::OUTLETS.get() {
+            Some(outlets) => outlets.log.send(&self.marked(text)),
+            None => io::stderr().write_all(&self.marked(text))?,
+        }
+        Ok(text.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

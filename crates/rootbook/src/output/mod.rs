@@ -1,10 +1,13 @@
 //! Results go to standard output, as JSON or for people. All else goes to standard error.
 
 mod journal;
+mod outlet;
 
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -12,6 +15,18 @@ use serde::Serialize;
 use tracing::Level;
 
 pub use journal::Stderr;
+use outlet::Outlet;
+
+/// For how long a command that is ending waits for the reader of each stream.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// Set by [`Output::never_wait`].
+static OUTLETS: OnceLock<Outlets> = OnceLock::new();
+
+struct Outlets {
+    results: Outlet,
+    log: Outlet,
+}
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -22,8 +37,50 @@ impl Output {
     /// Prints a result in one form or the other. A result that cannot be written is a failure.
     pub fn print(self, fields: impl Serialize, text: impl Display) -> Result<ExitCode> {
         let line = if self.json { serde_json::to_string(&fields)? } else { text.to_string() };
-        writeln!(io::stdout(), "{line}").context("cannot write the result")?;
+        match OUTLETS.get() {
+            Some(outlets) => outlets.results.send(format!("{line}\n").as_bytes()),
+            None => writeln!(io::stdout(), "{line}").context("cannot write the result")?,
+        }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// For a command that keeps running: from now on no reader can hold it up. Results that go
+    /// unread then fail it, in [`Self::finish`].
+    pub fn never_wait(self) -> Result<()> {
+        let notice = move |dropped: u64| {
+            let text = format!(
+                "{} dropped, since nobody was reading",
+                counted(dropped, "line was", "lines were")
+            );
+            let fields = serde_json::json!({ "level": "WARN", "fields": { "message": text, "dropped": dropped } });
+            if self.json { format!("{fields}\n") } else { text + "\n" }.into_bytes()
+        };
+        let warning = Stderr::detect().at(Level::WARN);
+        let results = Outlet::start(io::stdout(), notice)?;
+        let log = Outlet::start(io::stderr(), move |dropped| warning.marked(&notice(dropped)))?;
+        let _already_so = OUTLETS.set(Outlets { results, log });
+        Ok(())
+    }
+
+    /// Ends once every result so far has been taken by its reader.
+    pub async fn until_read(self) {
+        while OUTLETS.get().is_some_and(|outlets| !outlets.results.is_empty()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// The last call before a command exits with `code`.
+    pub fn finish(self, code: ExitCode) -> ExitCode {
+        let lost = OUTLETS.get().map_or(0, |outlets| outlets.results.flush(LAST_WORDS));
+        if lost > 0 {
+            let lines = counted(lost, "line", "lines");
+            note_at(
+                Level::ERROR,
+                format_args!("error: cannot write the result: {lines} went unread"),
+            );
+        }
+        flush_log();
+        if lost > 0 { ExitCode::FAILURE } else { code }
     }
 
     /// Reports the error that ends a command.
@@ -39,6 +96,10 @@ impl Output {
                 self.print(serde_json::json!({ "error": message }), "");
         }
     }
+}
+
+pub fn flush_log() {
+    OUTLETS.get().map(|outlets| outlets.log.flush(LAST_WORDS));
 }
 
 pub fn note(text: impl Display) {
