@@ -98,6 +98,13 @@ impl RetentionClock {
         Ok(hands.now_ms)
     }
 
+    /// For a new clock that takes its time from another node's.
+    pub(crate) async fn set(&self, now_ms: u64) {
+        let (hands, now) = (Hands::at(now_ms), Instant::now());
+        *self.running.lock() = Some(Running { hands, moved: now, saved: Some(now) });
+        self.save(hands).await;
+    }
+
     async fn load(&self, reading_ms: u64) -> io::Result<Hands> {
         let (disk, file) = (self.disk.clone(), self.file);
         let Some(saved) = self.workers.run(Lane::Disk, move || disk.read(file)).await? else {

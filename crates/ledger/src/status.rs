@@ -44,7 +44,10 @@ pub fn status(node: &Node) -> Status {
             (State::Joining, Some(format!("waiting for {waiting_for}")))
         }
         (Phase::Halted { reason }, _) => (State::Stale, Some(format!("stopping: {reason}"))),
-        (Phase::DiskFull, _) => (State::Stale, Some("its disk is full".into())),
+        (Phase::DiskFull, _) => (
+            State::Stale,
+            node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
+        ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(view) => {

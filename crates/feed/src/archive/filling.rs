@@ -62,11 +62,12 @@ impl Archive {
         signed: &SignedHeader,
         bytes: Option<u64>,
     ) -> std::io::Result<bool> {
+        if signed.header.time_ms < self.oldest_kept_ms().await {
+            return Ok(false);
+        }
         let (stored, more) = {
             let state = self.0.state.lock();
-            if signed.header.time_ms < state.oldest_kept_ms(&self.0.settings) {
-                return Ok(false);
-            } else if state.oldest().is_some_and(|oldest| oldest <= signed.header.batch) {
+            if state.oldest().is_some_and(|oldest| oldest <= signed.header.batch) {
                 // Older ones make way for it.
                 return Ok(true);
             }

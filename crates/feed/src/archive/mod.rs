@@ -28,7 +28,7 @@ pub(crate) use held::Held;
 pub(crate) use offline::check;
 use state::State;
 
-use crate::{ArchiveSettings, Batch, Damage};
+use crate::{ArchiveSettings, Batch, Damage, RetentionClock};
 
 const FOLDER: &str = "archive";
 
@@ -68,6 +68,7 @@ struct Shared {
     workers: Arc<dyn Workers>,
     settings: ArchiveSettings,
     state: Mutex<State>,
+    clock: tokio::sync::Mutex<RetentionClock>,
     /// Wakes readers when a batch appears, and appenders when the backlog shrinks.
     changed: Notify,
     to_write: Notify,
@@ -107,6 +108,7 @@ impl Archive {
             workers: host.workers.clone(),
             settings,
             state: Mutex::new(state),
+            clock: RetentionClock::new(host, "archive.clock", settings.keep_ms).into(),
             changed: Notify::new(),
             to_write: Notify::new(),
             to_mend: Notify::new(),

@@ -2,8 +2,9 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_host::{Disk, reached};
 
+use super::Archive;
 use crate::ArchiveSettings;
 
 /// A disk can run out of either first.
@@ -44,4 +45,52 @@ pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> 
         .max(stored.bytes.saturating_sub(settings.keep_bytes))
         .max(settings.leave_free_bytes.saturating_sub(free.bytes));
     Space { bytes, files: past_half.files.div_ceil(2) }
+}
+
+/// Where the retention's clock gets its first time. The newest header's will not do for an archive
+/// that joins late: that time may have leapt, and the other hubs still keep what came before.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Start {
+    /// From its own past, or from the other hubs.
+    #[default]
+    Known,
+    Joined,
+    /// It runs from 1970, so that nothing expires, even after a restart.
+    AwaitsPeers,
+}
+
+impl Archive {
+    /// The time that ages are counted back from, once there is a head and a floor.
+    async fn retention_ms(&self) -> Option<u64> {
+        let clock = self.0.clock.lock().await;
+        if self.0.state.lock().start == Start::Joined {
+            clock.set(0).await;
+            self.0.state.lock().start = Start::AwaitsPeers;
+        }
+        let floor = self.0.state.lock().floor;
+        let reading_ms = floor.and(self.head())?.header().time_ms;
+        let unread = |error: &_| tracing::debug!(%error, "no delta expires by age for now");
+        clock.now_ms(reading_ms).await.inspect_err(unread).ok()
+    }
+
+    /// The time of the oldest batch that is not too old to keep.
+    pub(super) async fn oldest_kept_ms(&self) -> u64 {
+        self.retention_ms().await.map_or(0, |now_ms| now_ms.saturating_sub(self.0.settings.keep_ms))
+    }
+
+    /// The retention's time, if another hub may take it for its own.
+    pub(crate) async fn known_time_ms(&self) -> Option<u64> {
+        let is_known = self.0.state.lock().start == Start::Known;
+        self.retention_ms().await.filter(|_| is_known)
+    }
+
+    /// Changes nothing unless the archive joined late, and has yet to learn the time.
+    pub(crate) async fn learn_time(&self, now_ms: u64) {
+        let clock = self.0.clock.lock().await;
+        if self.0.state.lock().start != Start::Known {
+            reached!("archive: took the retention's time from other hubs");
+            clock.set(now_ms).await;
+            self.0.state.lock().start = Start::Known;
+        }
+    }
 }

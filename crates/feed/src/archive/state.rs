@@ -8,9 +8,9 @@ use rootbook_host::{Disk, Workers};
 use rootbook_protocol::{AssetList, SignedHeader};
 
 use super::batch_file::{self, Wanted};
-use super::retention::Space;
+use super::retention::{Space, Start};
 use super::{Held, WriteError, asset_file, same_header};
-use crate::{ArchiveSettings, Batch};
+use crate::Batch;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -37,6 +37,7 @@ pub(super) struct State {
     /// Whether one of those files is damaged or behind.
     pub(super) must_refile_assets: bool,
     pub(super) floor: Option<u64>,
+    pub(super) start: Start,
 
     /// Batches whose files failed a read, or are missing above the floor.
     pub(super) suspects: BTreeSet<u64>,
@@ -98,11 +99,6 @@ impl State {
         self.stored.keys().copied().take(1).chain(unwritten).min()
     }
 
-    /// The time of the oldest batch that is not too old to keep.
-    pub(super) fn oldest_kept_ms(&self, settings: &ArchiveSettings) -> u64 {
-        self.head.as_ref().map_or(0, |head| head.header().time_ms.saturating_sub(settings.keep_ms))
-    }
-
     pub(super) fn is_damaged(&self, batch: u64) -> bool {
         self.suspects.contains(&batch) || self.unmended.contains(&batch)
     }
@@ -147,6 +143,9 @@ impl State {
         let newest = self.newest();
         if newest >= Some(number) {
             return false;
+        }
+        if newest.is_none() && number > 0 {
+            self.start = Start::Joined;
         }
         if newest != number.checked_sub(1) {
             self.absent_headers.insert(number - 1);

@@ -191,17 +191,15 @@ impl Archive {
     /// allows. Says whether it removed any.
     async fn prune(&self, wanted_bytes: u64) -> bool {
         let settings = self.0.settings;
-        let (candidates, stored, oldest_ms) = {
+        // First, so that the clock sees every head from the first on.
+        let oldest_ms = self.oldest_kept_ms().await;
+        let (candidates, stored) = {
             let state = self.0.state.lock();
             let (Some(floor), Some(durable)) = (state.floor, *self.0.durable.borrow()) else {
                 return false;
             };
             let below = state.stored.range(..floor.min(durable)).take(PRUNE_BATCHES);
-            (
-                below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(),
-                state.space(),
-                state.oldest_kept_ms(&settings),
-            )
+            (below.map(|(&batch, &size)| (batch, size)).collect::<Vec<_>>(), state.space())
         };
         if candidates.is_empty() {
             return false;

@@ -28,6 +28,8 @@ pub(super) struct Stopwatch {
 
 struct Laps {
     ages: Ages,
+    /// On a hub that auditors do not call, cosignatures come only with the backfill's rounds.
+    is_second_hand: bool,
     by_auditor: Labelled<Histogram>,
     intervals: Histogram,
     batches: BTreeMap<u64, Lap>,
@@ -50,6 +52,7 @@ impl Stopwatch {
         let between = "From one batch's arrival here to the next one's";
         let laps = Arc::new(Mutex::new(Laps {
             ages: Ages::new(host),
+            is_second_hand: false,
             by_auditor: host.metrics.histograms("auditor_latency_seconds", help, ["auditor"]),
             intervals: host.metrics.histogram("batch_interval_seconds", between),
             batches: BTreeMap::new(),
@@ -58,6 +61,10 @@ impl Stopwatch {
         let held = archive.head().map_or(0, |head| head.batch());
         let task = tokio::spawn(watch(archive, held, board.clone(), laps.clone()));
         Self { board, laps, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub(super) fn set_second_hand(&self, is_second_hand: bool) {
+        self.laps.lock().is_second_hand = is_second_hand;
     }
 
     pub(super) fn recent(&self) -> Recent {
@@ -109,7 +116,7 @@ async fn watch(archive: Archive, held: u64, board: Board, laps: Arc<Mutex<Laps>>
         let (mut laps, trust) = (laps.lock(), board.trust());
         untimed.retain(|one: &Cosignature| {
             let is_early = one.batch >= next_batch;
-            if !is_early {
+            if !is_early && !laps.is_second_hand {
                 laps.time(one, &trust);
             }
             is_early

@@ -146,6 +146,7 @@ async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
     for (archive, counts) in [(by_age, 5..=5), (by_size, 7..=11)] {
         let (mut cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
         let ledger = cluster.hub("ledger-1", &chain, 0..=40).await;
+        ledger.kept.archive.set_floor(0);
         cluster.settings.archive = archive;
         let _relay = cluster.relay("relay-1", &disk);
         pass_seconds(3).await;
@@ -177,4 +178,22 @@ async fn a_delta_from_another_branch_or_with_a_wrong_slice_is_not_copied() {
         7,
         &cluster.client("auditor-1", Sources::Hubs).batch(7, Form::Open, None).await.unwrap(),
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_relay_keeps_what_the_others_keep_after_the_time_in_headers_has_leapt() {
+    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+    let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
+    let chain = Chain::new(5).branch(5, |header| header.time_ms = YEAR_MS);
+    let ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    ledger.kept.archive.set_floor(u64::MAX);
+    pass_seconds(1).await;
+    ledger.kept.add(&chain, 6..=6).await;
+    let relay = cluster.relay("relay-1", &disk);
+    pass_seconds(20).await;
+    stop(relay).await;
+    ledger.stop.cancel();
+    let _relay = cluster.relay("relay-1", &disk);
+    pass_seconds(20).await;
+    assert_eq!(deltas(&disk), Vec::from_iter(0..=6));
 }

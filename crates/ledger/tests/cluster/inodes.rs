@@ -5,7 +5,7 @@ use std::time::Duration;
 use rootbook_host::MemoryDisk;
 use tokio::time::sleep;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 
 async fn keeping_all_deltas() -> Cluster {
     let mut cluster = Cluster::found(3);
@@ -44,5 +44,21 @@ async fn a_node_that_starts_with_no_inode_left_makes_room_and_rejoins() {
     use_up_inodes(&cluster.machines[node].disk);
     cluster.boot(node);
     cluster.trade(3).await;
+    cluster.expect_level(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_nothing_to_give_up_names_the_inodes_and_waits_for_some() {
+    let mut cluster = keeping_all_deltas().await;
+    let node = cluster.others(cluster.leader().await)[0];
+    cluster.kill(node);
+    cluster.machines[node].disk.set_file_capacity(Some(1));
+    cluster.boot(node);
+    cluster.trade(3).await;
+    sleep(Duration::from_secs(2)).await;
+    let names_them =
+        async || cluster.status(node).await?.node.detail.filter(|detail| detail.contains("inodes"));
+    assert!(eventually(names_them).await.is_some());
+    cluster.machines[node].disk.set_file_capacity(None);
     cluster.expect_level(node).await;
 }

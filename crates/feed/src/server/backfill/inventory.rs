@@ -13,6 +13,8 @@ pub(in crate::server) struct Inventory {
     /// By the first batch of each group, a number that changes with the group's cosignatures.
     pub(super) cosignatures: BTreeMap<u64, u64>,
     pub(super) evidence: Vec<String>,
+    /// The time from which it counts the ages of its deltas.
+    pub(super) retention_ms: Option<u64>,
 }
 
 /// Batches that we lack, and the peers that have them all, by their places among the answers.

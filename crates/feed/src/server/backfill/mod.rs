@@ -98,6 +98,7 @@ impl FeedServer {
             deltas: self.0.shelf.archive.stretches().await,
             cosignatures: self.0.board.group_sums().await.map_err(unreadable)?,
             evidence: self.0.desk.evidence_names().await?,
+            retention_ms: self.0.shelf.archive.known_time_ms().await,
         })
     }
 }

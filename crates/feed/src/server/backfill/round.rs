@@ -82,6 +82,9 @@ impl<'a> Copier<'a> {
         let unheard: Vec<_> =
             others.iter().filter(is_silent).map(|other| other.peer.name().to_owned()).collect();
 
+        if let Some(now_ms) = listing(&others).iter().filter_map(|(_, it)| it.retention_ms).min() {
+            self.archive.learn_time(now_ms).await;
+        }
         let evidence = self.copy_evidence(&others).await;
         let headers = self.copy_headers().await;
         let deltas = self.copy_deltas(&others, &unheard).await;
@@ -207,7 +210,9 @@ impl<'a> Copier<'a> {
     }
 
     async fn copy_cosignatures(&mut self, others: &[Other]) -> Result<(), Lack> {
-        let board = &self.hub.board;
+        let (board, roster) = (&self.hub.board, self.transport.roster());
+        let is_called = roster.hubs().any(|hub| hub.name == self.transport.name());
+        self.hub.stopwatch.set_second_hand(!is_called);
         let (trust, mut earlier) = (board.trust(), std::mem::take(&mut self.merged.1));
         if !Arc::ptr_eq(&trust, &std::mem::replace(&mut self.merged.0, trust.clone())) {
             earlier.clear();
