@@ -54,7 +54,7 @@ class Cluster:
             self.running[name] = subprocess.Popen(command)
 
     def start_all(self) -> None:
-        self.start(*self.members.keys() - {"exchange"})
+        self.start(*(name for name, one in self.members.items() if one["role"] != "exchange"))
         eventually(lambda: call(self.public, "getReadiness").finish()[0] == 200)
 
     def stop(self) -> None:

@@ -185,7 +185,7 @@ def test_only_the_exchange_may_monitor(cluster: Cluster) -> None:
 
 def test_a_key_issued_by_the_manual_is_the_commands(unstarted: Cluster) -> None:
     ledger = bytes.fromhex(json.loads((unstarted.path / "trust.json").read_text())["ledger"])
-    key = load_pem_private_key((unstarted.path / "exchange/signing-key-1.pem").read_bytes(), None)
+    key = load_pem_private_key((unstarted.path / "issuer/certifying-key-1.pem").read_bytes(), None)
     assert isinstance(key, Ed25519PrivateKey)
     issued = credential(ledger, SECRET, key, "Zoë")
     assert issued.hex() == rootbook("key", "-c", unstarted.path, "Zoë")

@@ -37,7 +37,21 @@ def test_a_running_issuer_takes_up_a_new_signing_key(running: Cluster) -> None:
         for id in (last + 1, last + 2):
             assert isinstance(exchange.submit(Changes(), id=id, after=id - 1), Saved)
     rootbook("signing-key", "retire", "-c", folder)
+    assert old == issuer.key("1001")
+    rootbook("signing-key", "retire", "-c", folder, "--stolen")
     assert old != issuer.key("1001") == rootbook("key", "-c", folder, "1001")
+
+
+def test_the_issuers_folder_is_enough_and_so_is_one_of_the_release(tmp_path: Path) -> None:
+    folder, url = init(tmp_path), "https://proofs.example"
+    expected = rootbook("link", "-c", folder, "--url", url, "1001")
+    web = (folder / "issuer").rename(tmp_path / "web")
+    assert Issuer(web, url).link("1001") == expected
+    with pytest.raises(Refused, match="give the Issuer a url"):
+        Issuer(web).link("1001")
+    (folder / "offline/signing-key-1.pem").rename(folder / "exchange/signing-key-1.pem")
+    assert Issuer(web).key("1001") != Issuer(folder).key("1001")
+    assert Issuer(folder).key("1001") == rootbook("key", "-c", folder, "1001")
 
 
 def test_it_refuses_what_would_not_work(tmp_path: Path) -> None:
@@ -49,7 +63,7 @@ def test_it_refuses_what_would_not_work(tmp_path: Path) -> None:
     with pytest.raises(Refused, match="no # or"):
         Issuer(folder, "https://proofs.example/#")
     trust = json.loads((folder / "trust.json").read_text())
-    trust["ledger_keys"][0] |= {"last_batch": 0, "certifies": False}
+    trust["ledger_keys"][1] |= {"certifies": False}
     (folder / "trust.json").write_text(json.dumps(trust))
     with pytest.raises(Refused, match="no signing key"):
         issuer.key("1001")
@@ -68,7 +82,7 @@ def test_a_link_is_plain_http_only_on_loopback(tmp_path: Path) -> None:
 def test_the_folders_files_may_have_a_byte_order_mark_and_crlf(tmp_path: Path) -> None:
     folder = init(tmp_path)
     expected = Issuer(folder).link("1001")
-    for path in [folder / "trust.json", *(folder / "exchange").iterdir()]:
+    for path in [folder / "trust.json", *folder.glob("exchange/*"), *folder.glob("issuer/*")]:
         path.write_text(path.read_text(), "utf-8-sig", newline="\r\n")
     assert Issuer(folder).link("1001") == expected == rootbook("link", "-c", folder, "1001")
     Exchange(folder).close()

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_client::prove::ProofServer;
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_ledger::MAX_ROWS;
-use rootbook_protocol::{Account, Credential, Secret, SigningKey, Slicing, Trust};
+use rootbook_protocol::{Secret, Slicing, Trust};
 use rootbook_wire::{Role, Roster, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -158,23 +158,6 @@ impl Cluster {
             ))
         };
         self.proof_urls()?.into_iter().map(server).collect()
-    }
-
-    /// An account's proof key and certificate.
-    pub fn issue_key(&self, account: Account) -> Result<Credential> {
-        let (ledger, key) = (self.trust()?.ledger, self.certifying_key()?);
-        Ok(Credential::issue(ledger, &self.secret()?, account, &key))
-    }
-
-    /// The newest signing key whose certificates users trust.
-    pub fn certifying_key(&self) -> Result<SigningKey> {
-        let (trust, keys) = (self.trust()?, self.folder(EXCHANGE).signing_keys()?);
-        let is_trusted = |key: &SigningKey| {
-            trust.ledger_keys.iter().any(|known| known.key == key.public() && known.certifies)
-        };
-        keys.into_iter().rfind(is_trusted).context(
-            "trust.json lets none of the signing keys in exchange/ certify: copy the newest there",
-        )
     }
 
     /// The members that have a folder here.

@@ -1,5 +1,6 @@
 //! One member's folder: a node's, or the exchange's.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -20,8 +21,29 @@ pub const KEY: &str = "key.pem";
 pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
 pub const DATA: &str = "data";
-const SIGNING_KEY_PREFIX: &str = "signing-key-";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
+
+/// What one of the ledger's own keys is for. Each kind is numbered from 1.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// Headers.
+    Signing,
+    /// Users' proof keys.
+    Certifying,
+}
+
+impl Purpose {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Signing => "signing-key-",
+            Self::Certifying => "certifying-key-",
+        }
+    }
+
+    pub fn file(self, number: usize) -> String {
+        format!("{}{number}.pem", self.prefix())
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Folder(pub PathBuf);
@@ -65,35 +87,43 @@ impl Folder {
 
     /// Oldest first. There is at least one, but old ones may have been destroyed.
     pub fn signing_keys(&self) -> Result<Vec<SigningKey>> {
-        self.signing_key_numbers()?.into_iter().map(|number| self.signing_key(number)).collect()
+        let keys = Vec::from_iter(self.keys(Purpose::Signing)?.into_values());
+        ensure!(!keys.is_empty(), "{} is missing", self.file(&Purpose::Signing.file(1)).display());
+        Ok(keys)
     }
 
-    pub fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
-        let number = self.signing_key_numbers()?.pop().expect("there is at least one");
-        Ok((number, self.signing_key(number)?))
-    }
-
-    /// A folder with none gives 1, so that reading that key says what is missing.
-    pub fn signing_key_numbers(&self) -> Result<Vec<usize>> {
-        let entries = std::fs::read_dir(&self.0)
-            .with_context(|| format!("cannot list {}", self.0.display()))?;
-        let number = |entry: std::fs::DirEntry| {
-            let name = entry.file_name();
-            name.to_str()?.strip_prefix(SIGNING_KEY_PREFIX)?.strip_suffix(".pem")?.parse().ok()
+    /// By their numbers. A folder that is not there has none.
+    pub fn keys(&self, purpose: Purpose) -> Result<BTreeMap<usize, SigningKey>> {
+        let entries = match std::fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
+            listing => listing.and_then(Iterator::collect::<io::Result<Vec<_>>>),
         };
-        let mut numbers: Vec<usize> = entries.flatten().filter_map(number).collect();
-        numbers.sort_unstable();
-        Ok(if numbers.is_empty() { vec![1] } else { numbers })
-    }
-
-    fn signing_key(&self, number: usize) -> Result<SigningKey> {
-        Ok(SigningKey::from_seed(self.key(&signing_key_name(number))?.seed()))
+        let entries = entries.with_context(|| format!("cannot list {}", self.0.display()))?;
+        let numbers = entries.iter().filter_map(|entry| {
+            let name = entry.file_name();
+            name.to_str()?.strip_prefix(purpose.prefix())?.strip_suffix(".pem")?.parse().ok()
+        });
+        let read = |number| Ok(SigningKey::from_seed(self.key(&purpose.file(number))?.seed()));
+        numbers.map(|number| read(number).map(|key| (number, key))).collect()
     }
 
     /// Returns the file's name.
-    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<String> {
-        let (name, pem) = (signing_key_name(number), NodeKey::from_seed(key.seed()).to_pem());
+    pub fn write_key(&self, purpose: Purpose, number: usize, key: &SigningKey) -> Result<String> {
+        let (name, pem) = (purpose.file(number), NodeKey::from_seed(key.seed()).to_pem());
         self.write(&name, pem, Readers::Owner).map(|()| name)
+    }
+
+    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<String> {
+        self.write_key(Purpose::Signing, number, key)
+    }
+
+    /// Makes the folder, for its owner alone, unless it is there.
+    pub fn made(self) -> Result<Self> {
+        if !self.0.try_exists()? {
+            files::make_private_folder(&self.0)?;
+            std::fs::File::open(self.0.join(".."))?.sync_all()?;
+        }
+        Ok(self)
     }
 
     pub fn credentials(&self) -> Result<Credentials> {
@@ -138,10 +168,6 @@ impl Folder {
 
 fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {
     chain::first(certificate_pem).is_ok_and(|certificate| certificate.key == key.public())
-}
-
-fn signing_key_name(number: usize) -> String {
-    format!("{SIGNING_KEY_PREFIX}{number}.pem")
 }
 
 pub fn read_trust(path: &Path) -> Result<Trust> {

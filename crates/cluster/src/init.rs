@@ -16,7 +16,7 @@ use crate::genesis::{self, Charter};
 use crate::identity::{dialling_member, trusted_auditor};
 use crate::plan::Plan;
 use crate::seat::Seat;
-use crate::{Platform, RealPlatform, vitals};
+use crate::{Cluster, Platform, RealPlatform, vitals};
 
 /// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
 const FOLDERS_AT_ONCE: usize = 64;
@@ -49,8 +49,9 @@ pub fn init_on(
 ) -> Result<Founded> {
     let seats = plan.seats()?;
     let draft = Draft::of(path)?;
-    let founding = Founding::new(platform, plan, &seats, draft.path())?;
+    let mut founding = Founding::new(platform, plan, &seats, draft.path())?;
     founding.write_exchange()?;
+    founding.split_keys()?;
     let write_node = |(seat, key)| founding.write_node(seat, key);
     let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
     writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
@@ -133,6 +134,14 @@ impl<'a> Founding<'a> {
             public_authority,
         };
         folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
+    }
+
+    /// Before the nodes' folders are there, so that each is written only once.
+    fn split_keys(&mut self) -> Result<()> {
+        let cluster = Cluster::open(self.path)?.on(self.platform.clone());
+        cluster.split_keys()?;
+        (self.roster, self.trust) = (cluster.roster()?, cluster.trust()?);
+        Ok(())
     }
 
     fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {

@@ -2,7 +2,11 @@
 //!
 //! ```text
 //! DIR/trust.json    the public keys that a user needs
-//! DIR/exchange/     the exchange's own keys: submitting, the secret, signing, the authority
+//! DIR/exchange/     the exchange's own keys: submitting, the secret, the authority
+//! DIR/monitor/      a key that can only ask how the nodes are
+//! DIR/backup/       a key that can only read the feed
+//! DIR/issuer/       the secret, and a key that can only certify users' proof keys
+//! DIR/offline/      a spare of the keys that sign headers
 //! DIR/NAME/         one node, with all that it needs and nothing else
 //! ```
 //!
@@ -30,9 +34,11 @@ mod seat;
 
 // Changing who is in it, and their keys.
 mod certificates;
+mod issuing;
 mod members;
 mod provers;
 mod signing;
+mod split_keys;
 
 // Running one node.
 mod node;

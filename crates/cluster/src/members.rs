@@ -15,6 +15,8 @@ use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{dialling_member, role_of};
+use crate::issuing::ISSUER;
+use crate::split_keys::RESERVED;
 use crate::{Cluster, reload};
 
 /// Whom [`Cluster::revoke`] shuts out.
@@ -96,6 +98,7 @@ impl Cluster {
         let (mut roster, name) = (self.roster()?, &new.name);
         let Some(known) = roster.named(name) else {
             let mut members = roster.members().to_vec();
+            ensure!(!RESERVED.contains(&name.as_str()), "{name} is the name of a folder of keys");
             let is_taken = members.iter().any(|known| known.auditor_name() == name);
             ensure!(!is_taken, "{name} is an auditor's name already");
             add_member(&mut members, new);
@@ -194,14 +197,17 @@ impl Cluster {
 
     /// The exchange's own copies go last, so an unfinished change shows as not made.
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        let others = roster.members().iter().filter(|member| member.role != Role::Exchange);
+        let others = roster.members().iter().filter(|member| member.name != EXCHANGE);
         let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
         for folder in others.map(|member| self.folder(&member.name)) {
-            if folder.0.is_dir() {
+            if folder.0.try_exists()? {
                 folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
                 folder.write_trust(trust)?;
                 folder.write_roster(roster)?;
             }
+        }
+        if self.folder(ISSUER).0.try_exists()? {
+            self.folder(ISSUER).write_trust(trust)?;
         }
         self.top().write_trust(trust)?;
         self.folder(EXCHANGE).write_roster(roster)
@@ -218,7 +224,7 @@ impl Cluster {
 /// The exchange stays last, which [shows a roster to be whole](reload::require_whole).
 pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
     members.push(member);
-    members.sort_by_key(|member| member.role == Role::Exchange);
+    members.sort_by_key(|member| member.name == EXCHANGE);
 }
 
 /// With half or fewer, two sets of honest auditors could each cosign a history of its own.

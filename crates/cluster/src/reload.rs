@@ -1,6 +1,5 @@
 //! Takes up changes to a running member's files. A faulty file leaves the last good one in force.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,25 +19,10 @@ pub const PERIOD: Duration = Duration::from_millis(500);
 const MEMBERSHIP: [&str; 4] = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
 
 impl Cluster {
-    /// Keeps a long-lived [transport](Self::transport) in step with the exchange's roster and
-    /// certificates. It never ends.
+    /// Keeps a long-lived [transport](Self::transport) in step with the roster and the
+    /// certificates in its own folder. It never ends.
     pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
-        membership(self.platform().clone(), self.folder(EXCHANGE), transport)
-    }
-
-    /// A file that a sandbox mounts by itself never shows its replacement. This ends with the first
-    /// such file that [`Self::keep_current`] is blind to, so that the process can be started again.
-    pub async fn outdated_mount(&self) -> PathBuf {
-        let paths = MEMBERSHIP.map(|name| self.folder(EXCHANGE).file(name));
-        let is_unlinked = |path: &&PathBuf| path.metadata().is_ok_and(|about| about.nlink() == 0);
-        loop {
-            // Any file can look so at the instant of its replacement.
-            let suspect = paths.iter().find(is_unlinked);
-            tokio::time::sleep(PERIOD).await;
-            if let Some(path) = suspect.filter(is_unlinked) {
-                return path.clone();
-            }
-        }
+        membership(self.platform().clone(), self.folder(transport.name()), transport)
     }
 }
 

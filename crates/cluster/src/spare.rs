@@ -1,13 +1,20 @@
 //! Whether the cluster can do without one node, as during an upgrade.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_client::status::status;
 use rootbook_feed::hub::{Backfilled, backfilled};
+use rootbook_feed::newest::newest;
 use rootbook_wire::{CallError, Member, Role, Roster, State};
 
 use crate::Cluster;
 use crate::members::set_requirement;
+
+const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
+/// How many batches behind a node may be that is to do another's job.
+const ALLOWED_LAG: u64 = 2;
 
 impl Cluster {
     /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
@@ -17,11 +24,15 @@ impl Cluster {
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
+        let newest = newest(&transport, NEWEST_PATIENCE).await;
         let states = status(&transport).await.nodes;
 
         let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
         let is_ready = |member: &&Member| {
-            states.iter().any(|one| one.name == member.name && one.state == State::Ready)
+            // One that follows a ledger node that is cut off calls itself ready too.
+            let least = newest.as_ref().map_or(0, |batch| batch.saturating_sub(ALLOWED_LAG));
+            let mut own = states.iter().filter(|one| one.name == member.name);
+            own.any(|one| one.state == State::Ready && one.batch >= Some(least))
         };
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
@@ -65,7 +76,8 @@ impl Cluster {
             }
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
-        Ok(judge().map_err(|reason| match unready.is_empty() {
+        let verdict = judge().and_then(|()| Ok(newest.map(drop)?));
+        Ok(verdict.map_err(|reason| match unready.is_empty() {
             true => reason,
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
         }))

@@ -13,23 +13,23 @@ use rootbook_protocol::{Account, Asset, Credential, Digest, LedgerId, Secret, Si
 pub struct Issuer {
     ledger: LedgerId,
     secret: Secret,
-    signing_key: SigningKey,
+    certifying_key: SigningKey,
 }
 
 impl Issuer {
-    /// `folder` needs only `trust.json`, `exchange/secret` and `exchange/signing-key-N.pem`.
+    /// `folder` is a cluster folder, or a copy of its `issuer/`, which can neither sign a header nor submit.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
         Self::of(&Cluster::open(folder.as_ref())?)
     }
 
     pub(crate) fn of(cluster: &Cluster) -> Result<Self> {
-        let (ledger, signing_key) = (cluster.trust()?.ledger, cluster.certifying_key()?);
-        Ok(Self { ledger, secret: cluster.secret()?, signing_key })
+        let (secret, certifying_key) = cluster.issuing_keys()?;
+        Ok(Self { ledger: cluster.trust()?.ledger, secret, certifying_key })
     }
 
     /// The account's proof key with its certificate. Its holder can see all of the account's balances.
     pub fn key(&self, account: &Account) -> Credential {
-        Credential::issue(self.ledger, &self.secret, account.clone(), &self.signing_key)
+        Credential::issue(self.ledger, &self.secret, account.clone(), &self.certifying_key)
     }
 
     /// The address at which the proof server at `server_url` shows the account these assets.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rootbook_cluster::{Cluster, plain_port};
 use rootbook_host::Metrics;
 use rootbook_wire::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
-use rootbook_wire::{Transport, header, reply, segments};
+use rootbook_wire::{MONITOR, Transport, header, reply, segments};
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
@@ -35,7 +35,7 @@ struct Routes {
 
 impl Monitor {
     pub async fn listen(cluster: Cluster, address: &str) -> Result<Self> {
-        let (transport, port) = (cluster.transport()?, plain_port(address).await?);
+        let (transport, port) = (cluster.transport_of(MONITOR)?, plain_port(address).await?);
         let survey = watch::Sender::new(Arc::new(Survey::take(&transport).await));
         Ok(Self { port, routes: Arc::new(Routes { cluster, transport, survey }) })
     }

@@ -8,7 +8,7 @@ use crate::{Header, KeyId, LedgerId, PublicKey, SignedHeader, TrustError};
 #[serde(deny_unknown_fields)]
 pub struct LedgerKey {
     pub key: PublicKey,
-    /// Set once the key is retired.
+    /// Set once the key is retired. With 0 it never signed a header, and only certifies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_batch: Option<u64>,
     /// False once a retired key is known to be stolen. Nothing dates a certificate, so the thief's
@@ -25,6 +25,15 @@ impl LedgerKey {
     /// A key in use.
     pub fn new(key: PublicKey) -> Self {
         Self { key, last_batch: None, certifies: true }
+    }
+
+    /// A key for users' certificates. To a verifier of 0.3.0 it is one that was retired at genesis.
+    pub fn certifying(key: PublicKey) -> Self {
+        Self { key, last_batch: Some(0), certifies: true }
+    }
+
+    pub fn only_certifies(&self) -> bool {
+        self.last_batch == Some(0)
     }
 }
 
@@ -102,7 +111,8 @@ impl Keyring {
             return Err(TrustError::OtherLedger);
         }
         let signed_it = |known: &LedgerKey| {
-            known.last_batch.is_none_or(|last| header.batch <= last)
+            !known.only_certifies()
+                && known.last_batch.is_none_or(|last| header.batch <= last)
                 && signed.is_signed_by(&known.key)
         };
         let is_signed = self.with_id(header.key_id).any(signed_it);

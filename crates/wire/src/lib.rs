@@ -30,6 +30,7 @@ mod public;
 mod refusal;
 pub mod reply;
 mod request;
+mod rights;
 mod roster;
 mod server;
 mod status;
@@ -48,6 +49,7 @@ pub use refusal::Refusal;
 pub use request::{
     declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,
 };
+pub use rights::{BACKUP, MONITOR};
 pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};

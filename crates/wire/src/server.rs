@@ -89,6 +89,7 @@ where
     }
 
     async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+        crate::rights::require(caller, request.method(), request.uri())?;
         let Some(probe) = Probe::of(&request) else {
             return (self.handler)(caller.clone(), request).await;
         };

@@ -15,6 +15,10 @@ class LedgerKey:
     last_batch: int | None = None
     certifies: bool = True
 
+    def signs(self, batch: int) -> bool:
+        """A `last_batch` of 0 marks a key that only certifies."""
+        return self.last_batch != 0 and (self.last_batch is None or batch <= self.last_batch)
+
 
 @dataclass(frozen=True, slots=True)
 class Keyring:
@@ -56,7 +60,7 @@ class Keyring:
         require(header.ledger == self.ledger, "the header is of another ledger")
         require(
             any(
-                (known.last_batch is None or header.batch <= known.last_batch)
+                known.signs(header.batch)
                 and signature_holds(known.key, header.message, header.signature)
                 for known in self._with_id(header.key_id)
             ),

@@ -44,7 +44,9 @@ export class LedgerKeys {
   }
 
   *trustsHeader(header: Header): Steps<boolean> {
-    const keys = (yield* this.keysWithId(header.keyId)).filter((key) => coversBatch(key, header.batch));
+    // A last batch of 0 marks a key that only certifies.
+    const signs = (key: LedgerKey) => key.lastBatch !== 0n && coversBatch(key, header.batch);
+    const keys = (yield* this.keysWithId(header.keyId)).filter(signs);
     return yield* this.isSignedBy(keys, header);
   }
 

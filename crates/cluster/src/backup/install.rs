@@ -104,9 +104,7 @@ impl NewLedger<'_> {
             Config { listen, ..Config::new(&member.name, Role::Ledger, host) }.write(&folder)?;
         }
         folder.write_secret(&exchange.secret()?)?;
-        for (number, key) in
-            exchange.signing_key_numbers()?.into_iter().zip(exchange.signing_keys()?)
-        {
+        for (number, key) in self.cluster.signing_keys()? {
             folder.write_signing_key(number, &key)?;
         }
         Ok(folder)

@@ -1,5 +1,6 @@
 //! A tree and an archive in a folder, held to the ledger's signed headers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -181,12 +182,12 @@ impl Mirror {
         &mut self,
         secret: &Secret,
         sealed: &Sealed,
-        keys: &[SigningKey],
+        keys: &BTreeMap<usize, SigningKey>,
     ) -> Result<()> {
         let reenactor = self.reenactor(secret)?;
         let wanted = reenactor.previous.next_key;
-        let key = keys.iter().find(|key| key.public() == wanted);
-        let key = key.with_context(|| format!("exchange/ lacks the signing key {wanted}"))?;
+        let key = keys.values().find(|key| key.public() == wanted);
+        let key = key.with_context(|| format!("offline/ lacks the signing key {wanted}"))?;
         let batch = reenactor.sealed(sealed, key);
         self.append(batch.context("its rows do not give the header that was sealed")?).await
     }

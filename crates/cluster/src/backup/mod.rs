@@ -17,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_feed::Sources;
 use rootbook_feed::newest::newest;
 use rootbook_protocol::{Published, Root, Trust};
+use rootbook_wire::BACKUP;
 use serde::Serialize;
 
 use self::mirror::Mirror;
@@ -47,8 +48,10 @@ impl Cluster {
     /// short leaves an earlier backup whole, and the next run keeps what it fetched.
     pub async fn back_up(&self, path: &Path, patience: Duration) -> Result<Backup> {
         let (folder, trust) = (Folder(path.to_owned()), self.trust()?);
-        if folder.file(folder::TRUST).exists() && folder.file(folder::DATA).exists() {
-            ensure!(!folder.file(folder::CONFIG).exists(), "{} is a node's folder", path.display());
+        let transport = self.transport_of(BACKUP)?;
+        let has = |name| files::is_there(&folder.file(name));
+        if has(folder::TRUST)? && has(folder::DATA)? {
+            ensure!(!has(folder::CONFIG)?, "{} is a node's folder", path.display());
             let is_ours = folder.trust()?.ledger == trust.ledger;
             ensure!(is_ours, "{} is a backup of another ledger", path.display());
         } else {
@@ -60,9 +63,9 @@ impl Cluster {
         let mut mirror = Mirror::open(&folder, trust.clone()).await?;
         folder.write_trust(&trust)?;
 
-        let batch = newest(&self.transport()?, patience).await?;
-        let signed = mirror.feed(self.transport()?, Sources::Ledgers).headers(batch, 1).await?[0];
-        let feed = mirror.feed(self.transport()?, Sources::RelaysThenLedgers);
+        let batch = newest(&transport, patience).await?;
+        let signed = mirror.feed(transport.clone(), Sources::Ledgers).headers(batch, 1).await?[0];
+        let feed = mirror.feed(transport, Sources::RelaysThenLedgers);
         let reached = mirror.advance(&feed, batch, patience).await;
         let reached =
             reached.with_context(|| format!("cannot bring {} up to date", path.display()))?;

@@ -28,7 +28,6 @@ use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
 use crate::Cluster;
 use crate::certificates::is_listening;
-use crate::cluster::EXCHANGE;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 
@@ -220,9 +219,9 @@ impl Restore<'_> {
         }
 
         self.require_old_ledger_stopped(newest.batch()).await?;
-        let keys = self.cluster.folder(EXCHANGE).signing_keys()?;
-        let has_key = keys.iter().any(|key| key.public() == newest.header().next_key);
-        ensure!(has_key, "exchange/ lacks the signing key {}", newest.header().next_key);
+        let keys = self.cluster.signing_keys()?;
+        let has_key = keys.values().any(|key| key.public() == newest.header().next_key);
+        ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
         if self.bench.file(UNCHECKED).try_exists()? {
             fs::remove_file(self.bench.file(UNCHECKED))?;
             fs::File::open(&self.bench.0)?.sync_all()?;
@@ -329,8 +328,7 @@ impl Restore<'_> {
         reached!("restore: replays an old log");
         mirror.advance(feed, first.batch - 1, self.restoring.patience).await?;
         self.bench.write(UNCHECKED, "", Readers::Owner)?;
-        let (secret, keys) =
-            (self.cluster.secret()?, self.cluster.folder(EXCHANGE).signing_keys()?);
+        let (secret, keys) = (self.cluster.secret()?, self.cluster.signing_keys()?);
         for one in sealed {
             let replayed = mirror.reenact_sealed(&secret, one, &keys).await;
             replayed

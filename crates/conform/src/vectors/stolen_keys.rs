@@ -39,6 +39,13 @@ fn receipts() -> Vec<Case> {
         ("/receipt/header", json!(header.sign(&key(THIEF))))
     };
 
+    let certifier = || ("/trust/ledger_keys", json!([{"key": old}, LedgerKey::certifying(key(THIEF).public())]));
+    let certifiers_header = |batch| {
+        let header = Header { batch, key_id: key(THIEF).public().id(), ..scene.head.header };
+        let edits = [certifier(), ("/receipt/header", json!(header.sign(&key(THIEF)))), ("/receipt/batch", json!(batch))];
+        [edits.as_slice(), &no_auditors()].concat()
+    };
+
     let present = &scene.receipt(&credential("1001", SECRET, RETIRED), "BTC");
     let absent = &scene.receipt(&credential("1001", SECRET, RETIRED), "ETH");
     let renewed = &scene.receipt(&credential("1001", SECRET, CURRENT), "ETH");
@@ -59,6 +66,7 @@ fn receipts() -> Vec<Case> {
     holds("a balance, once it is stolen", present, &[stolen()]);
     holds("the same proof key certified again, once it is stolen", renewed, &[stolen()]);
     holds("its handover to the signer of a cosigned header", renewed, &[no_successor()]);
+    holds("one that only certifies", &scene.receipt(&credential("1001", SECRET, THIEF), "ETH"), &[certifier()]);
     holds("a thief's handover changes nothing", present, &[retired(), handovers(&[to_thief(0), scene.handover])]);
 
     let mut fails = |name: &str, receipt: &Value, edits: &[(&str, Value)]| {
@@ -72,6 +80,8 @@ fn receipts() -> Vec<Case> {
     fails("the thief's own header, where no auditor is required", present, &[[retired(), handovers(&[to_thief(1)]), thiefs_header()].as_slice(), &no_auditors()].concat());
     fails("its handover to the signer of a header with no cosigner", present, &[[no_successor()].as_slice(), &no_auditors()].concat());
     fails("a header past its last batch, though a key in use hands over to it", present, &[("/trust/ledger_keys", json!([{"key": old}, {"key": key(CURRENT).public(), "last_batch": 1}]))]);
+    fails("a header by a key that only certifies", present, &certifiers_header(2));
+    fails("a genesis by a key that only certifies", present, &certifiers_header(0));
     fails("certifies is false with no last batch", present, &[with_old_key(json!({"key": old, "certifies": false}))]);
     fails("certifies is null", present, &[with_old_key(json!({"key": old, "last_batch": 1, "certifies": null}))]);
     cases

@@ -49,7 +49,8 @@ impl FeedClient {
         let mut keyring = trust.keyring();
         // A signer was trusted when its header was accepted. Once a key is retired, that may have
         // been on a thief's word, so the trust file must lead to the signer afresh.
-        let is_none_retired = trust.ledger_keys.iter().all(|key| key.last_batch.is_none());
+        let mut signers = trust.ledger_keys.iter().filter(|key| !key.only_certifies());
+        let is_none_retired = signers.all(|key| key.last_batch.is_none());
         let mut named = Vec::from_iter(self.0.seen.lock().keys.iter().copied());
         while let Some(at) = named.iter().position(|it| is_none_retired || keyring.knows(it.0)) {
             let (signer, key) = named.swap_remove(at);

@@ -97,20 +97,21 @@ fn each_slice_needs_its_own_quorum() {
 fn the_chain_carries_a_change_of_key() {
     let mut ledger = Ledger::example(1);
     let (old_trust, old_credential) = (ledger.trust(), ledger.credential("1002"));
+    ledger.commit(&[]);
     ledger.forge(|header, _| header.next_key = key(0x33).public());
     let (handover, old_receipt) = (ledger.head.signed, ledger.receipt("1001", "BTC"));
     (ledger.signer, ledger.next_signer) = (0x33, 0x33);
     ledger.commit(&[]);
 
     let mut receipt = ledger.receipt_with(&old_credential, "ETH");
-    assert_eq!(receipt.verify(&old_trust), Err(TrustError::Unsigned { batch: 1 }.into()));
+    assert_eq!(receipt.verify(&old_trust), Err(TrustError::Unsigned { batch: 2 }.into()));
     receipt.handovers.push(handover);
     assert_eq!(receipt.verify(&old_trust).unwrap().asset, asset("ETH"));
 
     let mut new_trust = old_trust;
-    new_trust.ledger_keys[0].last_batch = Some(0);
+    new_trust.ledger_keys[0].last_batch = Some(1);
     assert!(receipt.verify(&new_trust).is_ok() && old_receipt.verify(&new_trust).is_ok());
-    let by_retired_key = Header { batch: 1, ..handover.header }.sign(&key(0x22));
+    let by_retired_key = Header { batch: 2, ..handover.header }.sign(&key(0x22));
     assert!(new_trust.keyring().check(&by_retired_key).is_err());
 }
 

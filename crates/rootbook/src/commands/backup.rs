@@ -131,7 +131,7 @@ impl Restore {
         let mut text = format!(
             "Restored to batch {} (id {}, root {}) from a backup of batch {}.\nStart {}, after \
              copying each folder to its machine. They and the exchange have new keys, so copy \
-             exchange/ to wherever it is used, and destroy the old copies.",
+             exchange/, monitor/ and backup/ to wherever they are used, and destroy the old copies.",
             restored.at.batch,
             restored.at.id,
             restored.at.root,

@@ -77,7 +77,8 @@ impl Link {
         let url = match self.url {
             Some(url) => url,
             None => {
-                let first = self.cluster.open()?.proof_urls()?.into_iter().next();
+                let urls = self.cluster.open()?.proof_urls().context("give --url")?;
+                let first = urls.into_iter().next();
                 first.context("the cluster has no proof server, so give --url")?.1
             }
         };

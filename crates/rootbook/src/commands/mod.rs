@@ -17,6 +17,7 @@ mod prover;
 mod reconcile;
 mod run;
 mod signing_key;
+mod split_keys;
 mod spool;
 mod status;
 mod submit;

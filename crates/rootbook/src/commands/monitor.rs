@@ -48,7 +48,7 @@ impl Monitor {
         self.log.start(output)?;
         let signal = stop_signal()?;
         let cluster = Cluster::open(&self.cluster.context("-c DIR is missing")?)?;
-        let monitor = rootbook_monitor::Monitor::listen(cluster.clone(), &self.listen).await?;
+        let monitor = rootbook_monitor::Monitor::listen(cluster, &self.listen).await?;
         let host = self.listen.rsplit_once(':').map_or("", |(host, _)| host);
         let url = format!("http://{host}:{}", monitor.port()?);
         output.print(
@@ -58,9 +58,6 @@ impl Monitor {
         tokio::select! {
             () = signal => {}
             () = monitor.serve() => {}
-            file = cluster.outdated_mount() => {
-                tracing::info!(?file, "stopping, because only a new start shows a replaced file");
-            }
         }
         Ok(ExitCode::SUCCESS)
     }

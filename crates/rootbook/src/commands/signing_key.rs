@@ -23,8 +23,8 @@ pub enum SigningKey {
 pub struct Retire {
     #[command(flatten)]
     cluster: ClusterFlag,
-    /// An old key may be in other hands: withdraw the certificates of every old key. Users then
-    /// need their proof key issued again to prove an absence
+    /// An old signing key or issuer/ may be in other hands: withdraw every certificate, and give
+    /// issuer/ a new key. Users then need their proof key issued again to prove an absence
     #[arg(long)]
     stolen: bool,
 }
@@ -61,10 +61,11 @@ impl SigningKey {
             Self::Retire(Retire { cluster, stolen }) => {
                 let last_batch = cluster.open()?.retire_signing_keys(stolen).await?;
                 let certificates = match stolen {
-                    true => "Its certificates are withdrawn: give users their proof keys again",
-                    false => {
-                        "Its certificates still hold: destroy it, or repeat this with --stolen"
+                    true => {
+                        "All certificates are withdrawn: copy issuer/ to the web tier, and give users \
+                        their proof keys again"
                     }
+                    false => "Destroy it, since it can still certify, or repeat this with --stolen",
                 };
                 let text = format!(
                     "The old key counts up to batch {last_batch}. {certificates}.\nCopy trust.json \

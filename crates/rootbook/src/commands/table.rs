@@ -11,7 +11,9 @@ use tokio::runtime::Builder;
 use super::{
     auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, monitor, past,
 };
-use super::{prove, prover, reconcile, run, signing_key, spool, status, submit, verify};
+use super::{
+    prove, prover, reconcile, run, signing_key, split_keys, spool, status, submit, verify,
+};
 use crate::help::Group;
 use crate::output::Output;
 
@@ -195,6 +197,8 @@ pub enum Operate {
     /// Change members' TLS keys, or the cluster's authority. No node restarts
     #[command(subcommand)]
     Certificates(certificates::Certificates),
+    /// In a folder that 0.3.0 made, give the monitor, the backup and the web tier keys of their own
+    SplitKeys(split_keys::SplitKeys),
 }
 
 impl Operate {
@@ -212,6 +216,7 @@ impl Operate {
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),
+            Self::SplitKeys(separate) => separate.run(output),
         }
     }
 }

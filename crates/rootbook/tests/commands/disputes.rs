@@ -143,7 +143,7 @@ fn auditors_compare_heads_and_a_fork_in_a_receipt_halts_one() {
 
     let fields: Value = serde_json::from_str(&receipt).unwrap();
     let honest: SignedHeader = fields["header"].as_str().unwrap().parse().unwrap();
-    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let key = NodeKey::from_pem(&shell.read("c/ledger-1/signing-key-1.pem")).unwrap();
     let with = |header: Header, seed| {
         let key = SigningKey::from_seed(seed);
         let forged = Header { key_id: key.public().id(), ..header }.sign(&key);
@@ -175,7 +175,7 @@ fn a_true_later_header_beside_a_forked_one_does_not_make_it_agree() {
     // The auditor then holds only every 64th of the first few.
     let honest = Vec::from_iter((1..=131).map(header_after));
     shell.wait_for_node("auditor-1", "ready", Some(131));
-    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let key = NodeKey::from_pem(&shell.read("c/ledger-1/signing-key-1.pem")).unwrap();
     let twin = Header { id: 99, ..honest[0].header }.sign(&SigningKey::from_seed(key.seed()));
     let compare = |text: &str| {
         shell.write("shown", text);

@@ -134,7 +134,9 @@ fn faults_show_in_readiness_metrics_and_a_watched_status() {
     }
 
     // Neither watcher gives up on a roster that somebody is in the middle of editing.
-    watched.shell.write("c/exchange/roster.toml", "[[members");
+    for folder in ["exchange", "monitor"] {
+        watched.shell.write(&format!("c/{folder}/roster.toml"), "[[members");
+    }
     watched.stop("ledger-1");
     watched.stop("ledger-2");
     watched.wait_for("/metrics", &state("ledger-1", "down"));
@@ -175,24 +177,4 @@ fn a_segment_that_was_damaged_while_its_node_was_down_is_counted() {
     watched.shell.wait_for_node("prover-1", "ready", Some(0));
     let metrics = watched.own("prover-1", "/metrics").1;
     assert_eq!(value(&metrics, "rootbook_damaged_slices_total"), Some(1.0));
-}
-
-/// Its unit mounts single files, to hide the keys beside them. A link to an open file stands in for
-/// such a mount, since it too stays with the old file.
-#[cfg(target_os = "linux")]
-#[test]
-fn a_monitor_that_cannot_see_a_replaced_roster_exits_to_be_started_again() {
-    use std::fs::{File, remove_file, rename};
-    use std::os::{fd::AsRawFd, unix::fs::symlink};
-
-    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
-    let (inside, outside) = (shell.path("c/exchange/roster.toml"), shell.path("roster.toml"));
-    rename(&inside, &outside).unwrap();
-    let held = File::open(&outside).unwrap();
-    symlink(format!("/proc/{}/fd/{}", std::process::id(), held.as_raw_fd()), inside).unwrap();
-    let mut monitor = shell.start(&format!("monitor -c c --listen 127.0.0.1:{}", own_ports()));
-    assert!(monitor.next_line().starts_with("ready"));
-    assert!(monitor.is_running());
-    remove_file(outside).unwrap();
-    eventually("the monitor exits", || !monitor.is_running());
 }

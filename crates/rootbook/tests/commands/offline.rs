@@ -51,10 +51,14 @@ fn init_is_all_or_nothing() {
     let nodes = [
         "auditor-1",
         "auditor-2",
+        "backup",
         "exchange",
+        "issuer",
         "ledger-1",
         "ledger-2",
         "ledger-3",
+        "monitor",
+        "offline",
         "prover-1",
         "relay-1",
         "trust.json",
@@ -77,15 +81,17 @@ fn each_folder_holds_its_own_keys_and_no_others() {
         if text.contains("PRIVATE KEY") || text.contains(SECRET) {
             assert_eq!(about.permissions().mode() & 0o077, 0, "{name} is private");
         }
-        if text.contains(SECRET) || name.contains("signing") || name.contains("/data/") {
-            assert!(name.starts_with("ledger-") || name.starts_with("exchange/"), "{name}");
-        }
+        let is_in = |folders: &[&str]| folders.iter().any(|folder| name.starts_with(folder));
+        assert!(!text.contains(SECRET) || is_in(&["ledger-", "exchange/", "issuer/"]), "{name}");
+        assert!(!name.contains("signing") || is_in(&["ledger-", "offline/"]), "{name}");
+        assert!(!name.contains("certifying") || is_in(&["issuer/"]), "{name}");
+        assert!(!name.contains("/data/") || is_in(&["ledger-"]), "{name}");
         if name.ends_with("/key.pem") {
             assert!(!node_keys.contains(&text), "{name} is its own");
             node_keys.push(text);
         }
     }
-    assert_eq!(node_keys.len(), 8);
+    assert_eq!(node_keys.len(), 10);
 }
 
 #[test]
@@ -158,7 +164,7 @@ fn check_names_the_damaged_file() {
 fn explain_says_who_is_wrong() {
     let shell = Shell::with_cluster(SMALL);
     let trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
-    let key = NodeKey::from_pem(&shell.read("c/exchange/signing-key-1.pem")).unwrap();
+    let key = NodeKey::from_pem(&shell.read("c/ledger-1/signing-key-1.pem")).unwrap();
     let key = SigningKey::from_seed(key.seed());
     let certificate = |secret| {
         Credential::issue(trust.ledger, &Secret([secret; 32]), "kim".parse().unwrap(), &key)

@@ -63,7 +63,7 @@ fn followers_and_receipts_cross_a_change_of_key() {
     for _ in 0..2 {
         assert_eq!(shell.run("signing-key retire -c c --json").json(0)["last_batch"], 2);
     }
-    for name in ledgers.iter().chain(&["exchange"]) {
+    for name in ledgers.iter().chain(&["offline"]) {
         fs::remove_file(shell.path(&format!("c/{name}/signing-key-1.pem"))).unwrap();
     }
     restart_ledgers(3);
@@ -85,11 +85,13 @@ fn followers_and_receipts_cross_a_change_of_key() {
     shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
     shell.run("prove -c c kim BTC --proof-key old-key").succeeds();
     shell.run("prove -c c kim ETH --proof-key old-key").fails_with("withdrawn");
-    shell.run("prove -c c kim ETH").succeeds();
+    shell.write("new-key", shell.run("key -c c/issuer kim").succeeds());
+    shell.run("signing-key retire -c c --stolen").succeeds();
+    shell.run("prove -c c kim ETH --proof-key new-key").succeeds();
     assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
 }
 
-/// As after `exchange/` is put back from a backup, or on a machine that missed the new key's file.
+/// As after the folder is put back from a backup, or on a machine that missed the new key's file.
 #[test]
 fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_the_new() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
@@ -99,18 +101,24 @@ fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_th
     shell.run("signing-key use -c c").succeeds();
     shell.submit(1, "kim,BTC,1").json(0);
     shell.run("signing-key retire -c c --stolen").succeeds();
-    let steps_are_refused = || {
-        for step in ["add", "use", "retire"] {
-            shell.run(&format!("signing-key {step} -c c")).fails_with("copy the newest");
-        }
-    };
-    fs::remove_file(shell.path("c/exchange/signing-key-2.pem")).unwrap();
+    fs::remove_file(shell.path("c/issuer/certifying-key-2.pem")).unwrap();
     shell.run("key -c c kim").fails_with("copy the newest");
 
-    // The trust file alone shows it, and so does a ledger node's folder.
-    fs::rename(shell.path("c/ledger-1/signing-key-2.pem"), shell.path("key")).unwrap();
-    steps_are_refused();
-    fs::rename(shell.path("key"), shell.path("c/ledger-1/signing-key-2.pem")).unwrap();
+    let in_force = shell.read("c/ledger-1/signing-key-2.pem");
+    for folder in ["offline", "ledger-1"] {
+        fs::remove_file(shell.path(&format!("c/{folder}/signing-key-2.pem"))).unwrap();
+    }
+    for step in ["add", "use", "retire"] {
+        shell.run(&format!("signing-key {step} -c c")).fails_with("copy the newest");
+    }
+
+    // With an old trust file too, only a ledger node's folder shows it.
+    shell.write("c/ledger-1/signing-key-2.pem", &in_force);
     shell.write("c/trust.json", old_trust);
-    steps_are_refused();
+    shell.run("signing-key add -c c").succeeds();
+    for folder in ["offline", "ledger-1"] {
+        assert_eq!(shell.read(&format!("c/{folder}/signing-key-2.pem")), in_force);
+    }
+    shell.write("c/offline/signing-key-2.pem", shell.read("c/offline/signing-key-1.pem"));
+    shell.run("signing-key add -c c").fails_with("is not the key");
 }

@@ -10,6 +10,7 @@ mod dates;
 mod newest;
 mod released;
 mod replacing;
+mod rights;
 mod rollback;
 mod rotation;
 mod site;

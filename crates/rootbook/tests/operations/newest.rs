@@ -1,8 +1,9 @@
 //! Commands that act on "the newest batch" get it from a majority of ledger nodes, or fail.
 
+use rootbook_cluster::Cluster;
 use rustix::process::Signal;
 
-use crate::shell::{Shell, own_ports};
+use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
 /// Has `folder` look for `others` where nothing listens.
@@ -58,6 +59,34 @@ fn a_ledger_node_that_is_cut_off_does_not_decide_which_batch_is_the_newest() {
     assert_eq!(shell.read("c/trust.json"), trust);
     // What a signed header settles needs no majority.
     assert!(!shell.run("totals -c c --id 1").stderr.contains("newest"));
+}
+
+/// A relay that hears only such a node has nothing to make it doubt that it is level.
+#[test]
+fn a_relay_that_follows_a_ledger_node_that_is_cut_off_is_no_spare() {
+    let site = Site::running("--provers 0 --relays 2 --auditors 0 --slice-bits 2");
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_level();
+    shell.run("can-stop -c c relay-2 --wait 60").succeeds();
+    // With other keys in the roster, open connections close too.
+    let roster = Cluster::open(&shell.path("c")).unwrap().roster().unwrap();
+    let estrange = |folder: &str, others: &[&str]| {
+        let path = format!("c/{folder}/roster.toml");
+        let text = others.iter().zip(1..).fold(shell.read(&path), |text, (name, byte)| {
+            text.replace(&hex::encode(roster.named(name).unwrap().key), &hex::encode([byte; 32]))
+        });
+        shell.write(&path, text);
+    };
+    estrange("ledger-1", &["ledger-2", "ledger-3", "relay-2"]);
+    estrange("relay-1", &["ledger-2", "ledger-3"]);
+    eventually("relay-1 is ready, and far behind", || {
+        site.pay(1);
+        let relay = site.status().into_iter().find(|node| node["name"] == "relay-1").unwrap();
+        relay["state"] == "ready" && relay["batch"].as_u64().unwrap() + 5 < site.saved()
+    });
+    let refusal = shell.run("can-stop -c c relay-2 --json").json(1);
+    assert_eq!(refusal["reason"], "auditors need another relay; not ready: relay-1");
 }
 
 #[test]

@@ -3,8 +3,9 @@
 import os
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from ipaddress import ip_address
+from pathlib import Path
 from urllib.parse import quote_plus, urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -19,7 +20,6 @@ from ..wire import digest, preamble
 from .folder import Folder
 
 _MAX_ASSETS = 1000
-_SIGNING_KEY = re.compile(r"signing-key-([0-9]+)\.pem")
 _URL = re.compile(r"https?://[^/#?\s][^#?\s]*")
 
 
@@ -27,6 +27,7 @@ _URL = re.compile(r"https?://[^/#?\s][^#?\s]*")
 class _Certifier:
     trust_version: tuple[int, int, int]
     ledger: bytes
+    secret: bytes = field(repr=False)
     key: Ed25519PrivateKey
     key_id: bytes
 
@@ -34,30 +35,27 @@ class _Certifier:
 class Issuer:
     """Needs no server, and threads may share it. Keep what it gives out of logs.
 
-    `url` is where users reach a proof server, and by default the first in the roster.
+    `cluster` is a cluster folder, or a copy of its `issuer/`, which can neither sign a header nor
+    submit. `url` is where users reach a proof server, and by default the first in the roster.
     """
 
     def __init__(self, cluster: str | os.PathLike[str], url: str | None = None) -> None:
-        self._folder = Folder(cluster)
-        self._trust_path = self._folder.path.parent / "trust.json"
-        self._url = url or self._folder.public_url()
+        self._path = Path(cluster).absolute()
+        self._trust_path = self._path / "trust.json"
+        self._url = url or _first_proof_server(self._path)
         require(
             self._url is None or _URL.fullmatch(self._url),
             "give an address such as https://proofs.example, with no # or ?",
         )
-        try:
-            self._secret = hex_bytes(self._folder.read("secret").strip(), 32)
-        except (Refused, UnicodeDecodeError):
-            raise Refused(f"{self._folder.path / 'secret'} is not 64 hex digits") from None
         self._certifier = self._load_certifier()
 
     def key(self, account: str) -> str:
         """What `rootbook key` prints. Whoever has it can see all of the account's balances."""
-        # A process that outlives `signing-key retire` must stop using a key that may be stolen.
+        # A process that outlives `retire --stolen` must stop using a key that may be stolen.
         if self._certifier.trust_version != self._trust_version():
             self._certifier = self._load_certifier()
         by, name = self._certifier, parse_account(account)
-        proof_key = proof_key_of(self._secret, name)
+        proof_key = proof_key_of(by.secret, name)
         signed = (
             preamble("K") + by.ledger + digest(proof_key) + by.key_id + bytes([len(name)]) + name
         )
@@ -66,7 +64,7 @@ class Issuer:
     def link(self, account: str, *assets: str, batch: int | None = None) -> str:
         """What `rootbook link` prints. Name every asset that the account holds."""
         if self._url is None:
-            raise Refused("the roster has no proof server, so give the Issuer a url")
+            raise Refused("the folder names no proof server, so give the Issuer a url")
         require(
             _is_private(self._url),
             f"{self._url} is plain HTTP, which would show balances to others on the network: "
@@ -90,16 +88,39 @@ class Issuer:
     def _load_certifier(self) -> _Certifier:
         version, keyring = self._trust_version(), Trust.load(self._trust_path).keyring
         trusted = {known.key for known in keyring.keys if known.certifies}
-        numbered = [
-            (int(found[1]), path)
-            for path in self._folder.path.iterdir()
-            if (found := _SIGNING_KEY.fullmatch(path.name))
-        ]
-        for _, path in sorted(numbered, reverse=True):
-            key = load_key(path)
-            if (public := key.public_key().public_bytes_raw()) in trusted:
-                return _Certifier(version, keyring.ledger, key, key_id(public))
-        raise Refused(f"{self._folder.path} has no signing key that trust.json lets certify")
+        for folder, prefix in (
+            (self._path / "issuer", "certifying"),
+            (self._path, "certifying"),
+            # Until `rootbook split-keys`, in a folder of 0.3.0.
+            (self._path / "exchange", "signing"),
+        ):
+            for key in map(load_key, _newest_first(folder, prefix)):
+                if (public := key.public_key().public_bytes_raw()) in trusted:
+                    return _Certifier(version, keyring.ledger, _secret(folder), key, key_id(public))
+        raise Refused(f"{self._path} has no signing key that trust.json lets certify")
+
+
+def _first_proof_server(cluster: Path) -> str | None:
+    try:
+        return Folder(cluster).public_url()
+    except FileNotFoundError:
+        return None
+
+
+def _newest_first(folder: Path, prefix: str) -> list[Path]:
+    try:
+        names = (re.fullmatch(rf"{prefix}-key-([0-9]+)\.pem", name) for name in os.listdir(folder))
+    except FileNotFoundError:
+        return []
+    numbered = sorted(((int(found[1]), found[0]) for found in names if found), reverse=True)
+    return [folder / name for _, name in numbered]
+
+
+def _secret(folder: Path) -> bytes:
+    try:
+        return hex_bytes((folder / "secret").read_text("utf-8-sig").strip(), 32)
+    except (Refused, UnicodeDecodeError):
+        raise Refused(f"{folder / 'secret'} is not 64 hex digits") from None
 
 
 def _is_private(url: str) -> bool:

@@ -1,0 +1,27 @@
+//! `split-keys`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+
+use super::ClusterFlag;
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct SplitKeys {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+}
+
+impl SplitKeys {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        self.cluster.open()?.split_keys()?;
+        let text = "The monitor's key is in monitor/, the backup's in backup/, the web tier's in \
+            issuer/, and the signing keys in offline/.\nCopy roster.toml and trust.json to nodes on \
+            other machines, and publish trust.json. Then hand out those folders, and change the \
+            keys that were in other copies of exchange/.";
+        output.print(json!({ "folders": ["monitor", "backup", "issuer", "offline"] }), text)
+    }
+}
