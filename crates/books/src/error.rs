@@ -24,6 +24,12 @@ pub enum Cause {
     Empty,
     #[error("this is not UTF-8 text; save the file as CSV in UTF-8")]
     NotUtf8,
+    #[error("this is {0}; {1}")]
+    OtherFormat(&'static str, &'static str),
+    #[error(
+        "this row starts with a byte-order mark, as where two files were joined; remove the mark"
+    )]
+    ByteOrderMark,
     #[error("there are zero bytes in place of text, as a power cut leaves; write the file again")]
     Zeros,
     #[error(
@@ -31,6 +37,11 @@ pub enum Cause {
          end the last row with one, or give the file itself"
     )]
     PipeCutShort,
+    #[error(
+        "the file ends with no line break, and nothing shows whether its writer has finished, as \
+         with another user's file or a network drive; end the last row with one"
+    )]
+    MaybeCutShort,
     #[error("this row has no end within 1 MiB; is a quote left open?")]
     EndlessRow,
     #[error(
@@ -42,6 +53,13 @@ pub enum Cause {
          or JSON Lines with nothing above the first object"
     )]
     NoHeader,
+    #[error(
+        "the header has other names for its columns; rename them `account`, `asset`, and either \
+         `balance` for balances or `change` for credits and debits"
+    )]
+    OtherColumnNames,
+    #[error("the header is here again, as where two files were joined; remove this line")]
+    RepeatedHeader,
     #[error("the header has no `{0}` column")]
     MissingColumn(&'static str),
     #[error("the header has more than one `{0}` column")]
@@ -67,6 +85,12 @@ pub enum Cause {
     NotAString(&'static str),
     #[error("the account has spaces around it; quote it if they belong to it, or else remove them")]
     UnquotedSpaces,
+    #[error("the account has {0}; quote the account if that belongs to it, or else remove it")]
+    UnquotedMark(String),
+    #[error(
+        r"the account is \N, which a database writes for no value; quote it if that is its name"
+    )]
+    UnquotedNull,
     #[error("the account is {0} bytes long, but {rule}", rule = NameError::Account)]
     Account(usize),
     #[error("{} is not an asset: {}", shown(.0), NameError::Asset)]

@@ -8,11 +8,14 @@ mod batch;
 mod bulk;
 mod error;
 mod find;
+mod gather;
 mod read;
+mod sort;
 
 pub use accounts::{Accounts, Holder};
 pub use batch::{BatchFile, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
 pub use find::{account_on_line, scan};
-pub use read::{DecimalMark, Input, is_pipe};
+pub use gather::Gathered;
+pub use read::{DecimalMark, Ending, Input, Source};

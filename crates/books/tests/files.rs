@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use rootbook_books::{Accounts, DecimalMark, Input, read_batch};
+use rootbook_books::{Accounts, DecimalMark, Ending, Input, read_batch};
 use rootbook_client::submit::{Reason, Sign};
 use rootbook_protocol::Amount;
 
@@ -64,7 +64,46 @@ fn accounts_are_taken_exactly() {
             format!("{account}|A|-1")
         );
     }
-    assert_eq!(read("account,asset,change\n\u{feff}#a b,A,1"), "\u{feff}#a b|A|1");
+    assert_eq!(read("account,asset,change\n#a b,A,1"), "#a b|A|1");
+}
+
+/// Each of these once credited an account that only looked like the one that was meant.
+#[test]
+fn what_an_export_leaves_in_an_account_is_refused_unless_it_is_quoted() {
+    let cases = [
+        ("\u{feff}kim", "byte-order mark"),
+        ("ki\u{feff}m", "byte-order mark"),
+        ("ï»¿kim", "byte-order mark"),
+        ("\\N", "no value"),
+        ("kim\0", "zero byte"),
+        ("k\0i\0m", "zero byte"),
+        ("kim\u{1a}", "U+001A"),
+        ("\u{1b}[0mkim", "U+001B"),
+        ("kim\u{200b}", "U+200B"),
+        ("\u{202a}1001\u{202c}", "U+202A"),
+        ("Jos\u{fffd}", "U+FFFD"),
+        ("kim\u{a0}", "spaces around"),
+        ("\u{3000}kim", "spaces around"),
+    ];
+    for (account, cause) in cases {
+        let files = |account: &str| {
+            [
+                format!("account,asset,change\na,A,1\n{account},A,1\n"),
+                format!("asset,change,account\nA,1,a\nA,1,{account}\n"),
+            ]
+        };
+        for message in files(account).map(read) {
+            assert!(message.starts_with("line 3: ") && message.contains(cause), "{message:?}");
+        }
+        for rows in files(&format!("\"{account}\"")).map(read) {
+            assert_eq!(rows, format!("a|A|1 {account}|A|1"));
+        }
+    }
+    // Joiners spell Persian words and emoji.
+    for account in ["NULL", "\\n", "a\\N", "a\tb", "می\u{200c}رود", "👩\u{200d}💻", "account"]
+    {
+        assert_eq!(read(format!("account,asset,change\n{account},A,1")), format!("{account}|A|1"));
+    }
 }
 
 #[test]
@@ -78,6 +117,7 @@ fn a_list_of_accounts_needs_only_that_column() {
     assert_eq!(listed("Our users\n\nAccount\n07\nkim").unwrap(), "07[]kim[]");
     assert_eq!(listed("account,balance\n07,1\n").unwrap(), "07[]");
     assert_eq!(listed("account,asset\n07,btc\n07,X\nkim,\n").unwrap(), "07[BTC, X]kim[]");
+    assert!(listed("account\n07\nAccount\nkim").unwrap_err().starts_with("line 3: the header is"));
     assert!(listed("07\naccount\nkim").unwrap_err().starts_with("line 1: this looks like a row"));
     assert!(listed("account,asset,balance\n07,X,1\nTotal,,1").unwrap_err().starts_with("line 3"));
 }
@@ -148,6 +188,14 @@ fn every_fault_names_its_line_and_cause() {
         (b"\xef\xbb\xbf\n \n", 1, "empty"),
         (b"a,A,1\n", 1, "no header"),
         (b"\xff\xfea\0c\0", 1, "UTF-8"),
+        (b"a\0c\0c\0\n\0", 1, "UTF-16"),
+        (b"\x1f\x8b\x08\0\0\0\0\0", 1, "gzip"),
+        (b"PK\x03\x04\x14\0", 1, "workbook"),
+        (b"user_id,currency,amount\n7,BTC,1\n", 1, "other names"),
+        (b"Books\n\nuser;coin;sum\n", 3, "other names"),
+        (b"account,asset,change\na,A,1\naccount,asset,change\n", 3, "here again"),
+        (b"account,asset,change\na,A,1\n\xef\xbb\xbf\"b\",A,1\n", 3, "byte-order mark"),
+        (b"{\"account\":\"a\",\"asset\":\"A\",\"change\":\"1\"}\n\xef\xbb\xbf{}", 2, "byte-order"),
         (b"account,asset,balance\ra,A,1\r\nJos\xe9,A,1\n", 3, "UTF-8"),
         (b"title\naccount,balance\n", 2, "no `asset` column"),
         (b"account,asset,amount\n", 1, "neither"),
@@ -222,18 +270,21 @@ fn a_pipe_that_is_cut_anywhere_gives_only_whole_rows() {
     let whole = ["", "07|BTC|125", "07|BTC|125 kim|USDT|0.00000001"];
     for file in [csv, by_account, json] {
         for length in 0..file.len() {
-            let got = read_input(input(&file[..length]).piped(true));
+            let got = read_input(input(&file[..length]).with_ending(Ending::Piped));
             assert!(got.starts_with("line ") || whole.contains(&&*got), "{length}: {got}");
         }
-        assert!(whole[1..].contains(&&*read_input(input(file).piped(true))));
+        assert!(whole[1..].contains(&&*read_input(input(file).with_ending(Ending::Piped))));
     }
-    assert_eq!(read_input(input(json.trim_end()).piped(true)), whole[1]);
+    assert_eq!(read_input(input(json.trim_end()).with_ending(Ending::Piped)), whole[1]);
+
+    let unseen = read_input(input(csv.trim_end()).with_ending(Ending::Unknown));
+    assert!(unseen.starts_with("line 3: the file ends with no line break"), "{unseen}");
 
     // A buffered writer dies at a round length, such as that of a block.
     let long = format!("account,asset,balance\n{}", "1,BTC,1234567890\n".repeat(130_000));
     for length in [(1 << 20) - 8, 1 << 20, (2 << 20) - 8, 2 << 20] {
         let line = long[..length].lines().count();
-        let got = read_input(input(&long[..length]).piped(true));
+        let got = read_input(input(&long[..length]).with_ending(Ending::Piped));
         assert!(got.starts_with(&format!("line {line}: the pipe ended")), "{length}: {got:.99}");
     }
 }

@@ -2,16 +2,22 @@
 //!
 //! Safety: no call keeps a pointer, and the only one passed is to a local of the size given with it.
 
-pub use system::{ask_for_turns_of, is_open_only_here, keep_to_own_core, start_writeback};
+pub use system::{
+    ask_for_turns_of, is_open_only_here, keep_to_own_core, start_writeback, writer_of,
+};
 
 #[cfg(target_os = "linux")]
 mod system {
     use std::fs::File;
+    use std::io;
     use std::os::fd::AsRawFd;
     use std::time::Duration;
 
     use libc::{SYS_sched_getattr, SYS_sched_setattr, c_long, sched_attr, syscall};
+    use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    use crate::Knowledge;
 
     const THIS_THREAD: c_long = 0;
     const NO_FLAGS: c_long = 0;
@@ -24,17 +30,38 @@ mod system {
 
     /// The kernel grants a write lease only if no other descriptor or mapping has the file open.
     pub fn is_open_only_here(file: &File) -> bool {
+        try_lease(file, libc::F_WRLCK).is_ok()
+    }
+
+    /// Whether any process has `file` open for writing, which is when the kernel denies a read lease.
+    /// It tells only the file's owner, or a process with `CAP_LEASE`.
+    pub fn writer_of(file: &File) -> Knowledge<()> {
+        /// NFS and the two names of SMB, which also deny a lease when their server has given none.
+        const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+        let is_local = || fstatfs(file).is_ok_and(|about| !REMOTE.contains(&(about.f_type as u32)));
+        // An inherited descriptor may itself be the one that can write.
+        let only_reads = || fcntl_getfl(file).is_ok_and(|mode| !mode.intersects(OFlags::ACCMODE));
+        match try_lease(file, libc::F_RDLCK).map_err(|error| error.kind()) {
+            Ok(()) => Knowledge::HasNone,
+            Err(io::ErrorKind::WouldBlock) if is_local() && only_reads() => Knowledge::Has(()),
+            Err(_) => Knowledge::Unknown,
+        }
+    }
+
+    /// Takes a lease and gives it back.
+    fn try_lease(file: &File, kind: libc::c_int) -> io::Result<()> {
         /// `libc` has it for few targets, though only PA-RISC gives it another number.
         const F_SETSIG: libc::c_int = 10;
-        // SAFETY: these three commands take an integer, and the descriptor is open.
-        let succeeds = |command, value: libc::c_int| unsafe {
-            libc::fcntl(file.as_raw_fd(), command, value) == 0
+        let run = |command, value: libc::c_int| {
+            // SAFETY: these commands take an integer, and the descriptor is open.
+            let code = unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+            if code == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
         };
         // Whoever opens the file during the lease has us sent a signal. The usual one would end
         // the process, and this one is ignored.
-        succeeds(F_SETSIG, libc::SIGURG)
-            && succeeds(libc::F_SETLEASE, libc::F_WRLCK)
-            && succeeds(libc::F_SETLEASE, libc::F_UNLCK)
+        run(F_SETSIG, libc::SIGURG)?;
+        run(libc::F_SETLEASE, kind)?;
+        run(libc::F_SETLEASE, libc::F_UNLCK)
     }
 
     pub fn keep_to_own_core(place: usize, threads: usize) {
@@ -88,6 +115,10 @@ mod system {
 
     pub fn is_open_only_here(_file: &std::fs::File) -> bool {
         false
+    }
+
+    pub fn writer_of(_file: &std::fs::File) -> crate::Knowledge<()> {
+        crate::Knowledge::Unknown
     }
 
     pub fn keep_to_own_core(_place: usize, _threads: usize) {}

@@ -1,9 +1,11 @@
 //! Reading the files that a command is given. `-` is standard input.
 
-use std::io::Read;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rootbook_books::{Ending, Source};
 use rootbook_protocol::{Encoded, SignedHeader};
 
 /// Room for a statement of totals with two days of headers.
@@ -16,13 +18,23 @@ pub fn name_of(path: &Path) -> String {
 
 /// The whole of a file, or of standard input for `-`.
 pub fn read_whole(path: &Path, most_mib: u64) -> Result<Vec<u8>> {
+    match path == Path::new("-") {
+        true => read_all(Ok(io::stdin()), path, most_mib),
+        false => read_all(File::open(path), path, most_mib),
+    }
+}
+
+/// The same for rows, which unlike signed bytes may be cut short and still make sense.
+pub fn read_whole_rows(path: &Path, most_mib: u64) -> Result<(Vec<u8>, Ending)> {
+    let source = Source::open(path);
+    let ending = source.as_ref().map_or(Ending::Unknown, Source::ending);
+    Ok((read_all(source, path, most_mib)?, ending))
+}
+
+fn read_all(opened: io::Result<impl Read>, path: &Path, most_mib: u64) -> Result<Vec<u8>> {
     let read = || {
-        let source: Box<dyn Read> = match path == Path::new("-") {
-            true => Box::new(std::io::stdin()),
-            false => Box::new(std::fs::File::open(path)?),
-        };
         let mut bytes = Vec::new();
-        source.take((most_mib << 20) + 1).read_to_end(&mut bytes)?;
+        opened?.take((most_mib << 20) + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= most_mib << 20, "it is larger than {most_mib} MiB");
         Ok(bytes)
     };

@@ -4,6 +4,7 @@ use std::io::Read;
 
 use memchr::{memchr_iter, memchr2_iter, memmem};
 
+use super::foreign;
 use crate::{Cause, Error};
 
 /// Also the longest row: a block without the end of a row in it is refused.
@@ -34,8 +35,8 @@ pub struct Blocks {
     next_line: u64,
     ended: bool,
     is_mid_line: bool,
-    /// Whether a last line with no line break is a fault.
-    pub needs_last_break: bool,
+    /// The fault, if a last line with no line break is one.
+    pub if_no_last_break: Option<Cause>,
     /// Whether a line break between quotes is part of a value, as it is in CSV.
     pub quotes_join_lines: bool,
 }
@@ -48,7 +49,7 @@ impl Blocks {
             next_line: 1,
             ended: false,
             is_mid_line: false,
-            needs_last_break: false,
+            if_no_last_break: None,
             quotes_join_lines: false,
         }
     }
@@ -62,8 +63,12 @@ impl Blocks {
             self.ended = read.map_err(Error::Read)? < wanted;
             self.is_mid_line = !matches!(self.pending.last(), None | Some(b'\n' | b'\r'));
         }
-        if self.ended && self.is_mid_line && self.needs_last_break {
-            return Err(Cause::PipeCutShort.at(self.next_line + line_breaks(&self.pending)));
+        if let Some(kind) = foreign::kind_of(&self.pending).filter(|_| self.next_line == 1) {
+            return Err(kind.at(1));
+        }
+        if let Some(cut) = self.if_no_last_break.clone().filter(|_| self.ended && self.is_mid_line)
+        {
+            return Err(cut.at(self.next_line + line_breaks(&self.pending)));
         }
         if self.pending.is_empty() {
             return Ok(None);

@@ -5,6 +5,7 @@
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
+use super::BYTE_ORDER_MARK;
 use super::blocks::{line_breaks, split_line};
 use crate::Cause;
 
@@ -44,6 +45,9 @@ impl<'a> Cells<'a> {
             return None;
         }
         let line = self.next_line;
+        if self.rest.starts_with(BYTE_ORDER_MARK) {
+            return Some((line, Err(Cause::ByteOrderMark)));
+        }
         self.row.clear();
         loop {
             match self.next_cell() {

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::blocks::split_line;
-use super::{Kind, RawRow, Wanted, amount_column};
+use super::{BYTE_ORDER_MARK, Kind, RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
 /// Values stay raw, so that one of the wrong type is reported by its key and never by its contents.
@@ -27,7 +27,9 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl<'a> Object<'a> {
     fn parse(line: &'a str, wanted: Wanted) -> Result<(Self, Kind), Cause> {
-        if !line.trim_start().starts_with('{') {
+        if line.starts_with(BYTE_ORDER_MARK) {
+            return Err(Cause::ByteOrderMark);
+        } else if !line.trim_start().starts_with('{') {
             return Err(Cause::NotJson("it does not start with `{`".to_owned()));
         }
         let object: Self = serde_json::from_str(line).map_err(|error| {

@@ -2,15 +2,16 @@
 //!
 //! The first block settles the file's [`Layout`]. After that each block stands alone.
 
+mod account;
 mod blocks;
 mod cells;
+mod foreign;
 mod json_lines;
 mod number;
+mod source;
 mod table;
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::os::fd::AsFd;
+use std::io::Read;
 use std::path::Path;
 
 use rootbook_client::submit::{Kind, Row, Sign};
@@ -20,47 +21,33 @@ use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};
 pub use number::DecimalMark;
 use number::Notation;
+pub use source::{Ending, Source};
 use table::Table;
+
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// A file or stream that has not been read yet.
 pub struct Input {
     stream: Box<dyn Read + Send>,
     pub(crate) size: Option<u64>,
     decimal_mark: Option<DecimalMark>,
-    is_piped: bool,
-}
-
-/// Whether `path`, or standard input for `-`, is fed by another program and is not a file.
-pub fn is_pipe(path: &Path) -> bool {
-    let about = match path == Path::new("-") {
-        true => io::stdin().as_fd().try_clone_to_owned().and_then(|own| File::from(own).metadata()),
-        false => path.metadata(),
-    };
-    about.is_ok_and(|about| !about.is_file())
+    ending: Ending,
 }
 
 impl Input {
     /// `-` is standard input.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        if path == Path::new("-") {
-            return Ok(Self::from_stream(io::stdin()).piped(is_pipe(path)));
-        }
-        File::open(path).map(Self::from_file).map_err(Error::Read)
+        Source::open(path).map(Self::from).map_err(Error::Read)
     }
 
-    pub fn from_file(file: File) -> Self {
-        let size = file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
-        Self { size, is_piped: size.is_none(), ..Self::from_stream(file) }
-    }
-
+    /// For bytes that are known to be whole.
     pub fn from_stream(stream: impl Read + Send + 'static) -> Self {
-        Self { stream: Box::new(stream), size: None, decimal_mark: None, is_piped: false }
+        Self { stream: Box::new(stream), size: None, decimal_mark: None, ending: Ending::Closed }
     }
 
-    /// Says whether the bytes came through [a pipe](is_pipe), which ends alike whether its writer
-    /// finished or died. CSV must then end in a line break, or its last amount may lack digits.
-    pub fn piped(self, is_piped: bool) -> Self {
-        Self { is_piped, ..self }
+    /// For a copy: how the [`Source`] that it was made from ended.
+    pub fn with_ending(self, ending: Ending) -> Self {
+        Self { ending, ..self }
     }
 
     /// Settles amounts such as `1,234`, which are otherwise refused as ambiguous.
@@ -76,7 +63,7 @@ impl Input {
     pub(crate) fn start_for(self, wanted: Wanted) -> Result<(Layout, Blocks), Error> {
         let mut blocks = Blocks::new(self.stream);
         let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
-        let text = first.text()?.trim_start_matches('\u{feff}');
+        let text = first.text()?.trim_start_matches(BYTE_ORDER_MARK);
         let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text, wanted)?
         {
             Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
@@ -86,8 +73,10 @@ impl Input {
                 (Format::Table(table), kind, line, below, line + 1)
             }
         };
-        let is_table = matches!(format, Format::Table(_));
-        (blocks.quotes_join_lines, blocks.needs_last_break) = (is_table, is_table && self.is_piped);
+        // A row of JSON that is cut short lacks its brace.
+        if let Format::Table(_) = format {
+            (blocks.quotes_join_lines, blocks.if_no_last_break) = (true, self.ending.doubt());
+        }
         blocks.put_back(first_line, rows.as_bytes());
         let mut layout = Layout { format, wanted, kind, kind_line, notation: Notation::Unknown };
         layout.notation = match self.decimal_mark {
@@ -95,6 +84,12 @@ impl Input {
             None => layout.notation_of(rows),
         };
         Ok((layout, blocks))
+    }
+}
+
+impl From<Source> for Input {
+    fn from(source: Source) -> Self {
+        Self { size: source.size(), ending: source.ending(), ..Self::from_stream(source) }
     }
 }
 

@@ -3,7 +3,7 @@
 use super::blocks::split_line;
 use super::cells::{Cell, Cells};
 use super::number::DecimalMark;
-use super::{Kind, RawRow, Wanted, amount_column};
+use super::{Kind, RawRow, Wanted, account, amount_column};
 use crate::{Cause, Error};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -42,8 +42,8 @@ impl Table {
             }
             rest = below;
         }
-        Err(nearest_miss.unwrap_or(match wanted {
-            Wanted::Amounts => Cause::NoHeader.at(1),
+        Err(nearest_miss.unwrap_or_else(|| match wanted {
+            Wanted::Amounts => other_header(text).unwrap_or(Cause::NoHeader.at(1)),
             Wanted::Accounts => Cause::MissingColumn("account").at(1),
         }))
     }
@@ -157,12 +157,32 @@ impl Table {
         if row.len() < needed || spills || shifted {
             return Err(Cause::CellCount { found: row.len(), expected: self.named_columns });
         }
-        let account = &row[self.account];
-        if !account.quoted && !account.is_blank() && account.text.trim_ascii() != account.text {
-            return Err(Cause::UnquotedSpaces);
-        }
-        let account = if account.quoted { &account.text } else { account.text.trim_ascii() };
+        let cell = &row[self.account];
+        let account = if cell.quoted { &cell.text } else { account::unquoted(&cell.text)? };
         let text = |column: Option<usize>| column.map_or("", |column| &row[column].text);
+        let is = |text: &str, name| text.trim().eq_ignore_ascii_case(name);
+        if is(account, "account")
+            && self.asset.map_or(!cell.quoted, |_| is(text(self.asset), "asset"))
+            && !DecimalMark::reads(text(self.amount).trim())
+        {
+            return Err(Cause::RepeatedHeader);
+        }
         Ok(RawRow { line, account, asset: text(self.asset), amount: text(self.amount) })
     }
+}
+
+/// The fault of a file whose header has other names for our columns: three or more cells with no
+/// number among them, above the first row that has one.
+fn other_header(text: &str) -> Option<Error> {
+    SEPARATORS.into_iter().find_map(|separator| {
+        let (mut cells, mut names_line) = (Cells::new(text, 1, separator, false), None);
+        while let Some((line @ ..=MOST_TITLE_LINES, Ok(row))) = cells.next_row() {
+            if row.iter().any(|cell| DecimalMark::reads(cell.text.trim())) {
+                break;
+            } else if row.iter().filter(|cell| !cell.is_blank()).count() >= 3 {
+                names_line = Some(line);
+            }
+        }
+        names_line.map(|line| Cause::OtherColumnNames.at(line))
+    })
 }

@@ -1,18 +1,16 @@
 //! A dump that can be read more than once.
 
-use std::fs::File;
-use std::io::{self, Seek};
+use std::io;
 use std::path::Path;
-use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
-use rootbook_books::{DecimalMark, Error, Input, is_pipe};
+use anyhow::Result;
+use rootbook_books::{DecimalMark, Ending, Error, Input, Source};
 
 pub struct DumpFile {
-    file: File,
+    source: Source,
     decimal_mark: Option<DecimalMark>,
-    is_piped: bool,
-    as_opened: (u64, SystemTime),
+    /// The original's, where `source` is a copy.
+    ending: Ending,
 }
 
 impl DumpFile {
@@ -22,36 +20,24 @@ impl DumpFile {
         decimal_mark: Option<DecimalMark>,
         scratch: &Path,
     ) -> Result<Self, Error> {
-        let keep = |stream: &mut dyn io::Read| {
-            let mut copy = tempfile::tempfile_in(scratch)?;
-            io::copy(stream, &mut copy).map(|_| copy)
-        };
-        let file = if path == Path::new("-") {
-            keep(&mut io::stdin()).map_err(Error::Write)?
-        } else {
-            let mut file = File::open(path).map_err(Error::Read)?;
-            let kind = file.metadata().map_err(Error::Read)?.file_type();
-            let is_stream = !kind.is_file() && !kind.is_dir();
-            if is_stream { keep(&mut file).map_err(Error::Write)? } else { file }
-        };
-        let as_opened = size_and_time(&file).map_err(Error::Read)?;
-        Ok(Self { file, decimal_mark, is_piped: is_pipe(path), as_opened })
+        let mut source = Source::open(path).map_err(Error::Read)?;
+        let ending = source.ending();
+        if ending == Ending::Piped || path == Path::new("-") {
+            let mut copy = tempfile::tempfile_in(scratch).map_err(Error::Write)?;
+            io::copy(&mut source, &mut copy).map_err(Error::Write)?;
+            source = Source::new(copy).map_err(Error::Read)?;
+        }
+        Ok(Self { source, decimal_mark, ending })
     }
 
     /// From the start. Readers share one position, so there must be one at a time.
     pub(super) fn read(&self) -> Result<Input, Error> {
-        let file = (&self.file).rewind().and_then(|()| self.file.try_clone());
-        let input = Input::from_file(file.map_err(Error::Read)?).piped(self.is_piped);
-        Ok(input.with_decimal_mark(self.decimal_mark))
+        let input = Input::from(self.source.reread().map_err(Error::Read)?);
+        Ok(input.with_ending(self.ending).with_decimal_mark(self.decimal_mark))
     }
 
     /// Lines tie the readings together, so a change between them would blame the wrong accounts.
     pub(super) fn check_unchanged(&self) -> Result<()> {
-        ensure!(size_and_time(&self.file)? == self.as_opened, "the dump changed as it was read");
-        Ok(())
+        Ok(self.source.check_unchanged().map_err(Error::Read)?)
     }
-}
-
-fn size_and_time(file: &File) -> io::Result<(u64, SystemTime)> {
-    file.metadata().and_then(|about| Ok((about.len(), about.modified()?)))
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_books::Source;
 use rootbook_host::{Clock, SystemClock, inherit_owner};
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
@@ -88,11 +89,13 @@ impl Spool {
         let earlier = if adding.replace {
             namesakes.extend(self.list()?.batches.into_iter().filter(|other| other.id == name.id));
             namesakes.iter().find_map(|other| self.times(other).ok())
-        } else if let Ok((spooled, times)) = self.read(name) {
-            ensure!(spooled == contents, "{name} has been spooled already, with other contents");
-            Some(times)
         } else {
-            None
+            match self.read(name) {
+                Ok((spooled, times)) if spooled == contents => Some(times),
+                Ok(_) => bail!("{name} has been spooled already, with other contents"),
+                Err(Stop::Unfinished { .. }) => None,
+                Err(stop) => return Err(stop.into()),
+            }
         };
         let fresh = Times { spooled_ms: SystemClock.unix_ms(), closed_ms: adding.closed_ms };
         let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
@@ -234,7 +237,8 @@ impl Spool {
     ) -> Result<Option<Contents>, Stop> {
         let read = |path| -> io::Result<Contents> {
             let (file, mut bytes) = (File::open(path)?, Vec::new());
-            (&file).take(most_bytes).read_to_end(&mut bytes)?;
+            // A checksum that was taken too early fits half of a file.
+            Source::new(file.try_clone()?)?.take(most_bytes).read_to_end(&mut bytes)?;
             let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH);
             Ok(Contents { bytes, written_ms: written.map_or(0, |since| since.as_millis() as u64) })
         };
@@ -243,8 +247,8 @@ impl Spool {
                 Ok(contents) => return Ok(Some(contents)),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => {
-                    let reason = format!("cannot read {file}: {error}");
-                    return Err(Stop::Rejected { file: name.clone(), reason });
+                    let cause = format!("{file}: {error}");
+                    return Err(Stop::Unreadable { file: name.clone(), cause });
                 }
             }
         }

@@ -17,7 +17,10 @@ pub enum Stop {
     Overtaken { file: Name, last_id: u64 },
     #[error("{file} and {other} have the same id. Remove one")]
     SameId { file: Name, other: Name },
-    /// The file cannot be read as a batch, or the ledger rejected it.
+    /// Nothing is known of its rows, nor whether they are saved.
+    #[error("{file} cannot be read: {cause}")]
+    Unreadable { file: Name, cause: String },
+    /// Its rows are faulty, or the ledger rejected them.
     #[error("{file}: {reason}")]
     Rejected { file: Name, reason: String },
 }
@@ -30,6 +33,7 @@ impl Stop {
             | Self::Missing { file, .. }
             | Self::Overtaken { file, .. }
             | Self::SameId { file, .. }
+            | Self::Unreadable { file, .. }
             | Self::Rejected { file, .. } => file,
         }
     }

@@ -6,22 +6,24 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_books::{Input, is_pipe, read_batch};
+use rootbook_books::{Input, read_batch};
 use rootbook_cluster::stop_signal;
-use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Until};
+use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
 use serde_json::json;
 use tracing::Level;
 
 use super::past::ClosedAtFlag;
+use super::submit::UNKNOWN;
 use super::{ClusterFlag, NotationFlag};
-use crate::input::{name_of, read_whole};
+use crate::input::{name_of, read_whole_rows};
 use crate::output::{Output, counted, harmless, note_at, note_exchange_warnings};
 
 #[derive(Subcommand)]
 pub enum Spool {
     /// Check a batch file, and put it in a spool folder with its checksum. Needs no cluster
     Add(Add),
-    /// Submit a spool's batches in order, until it is empty. Exits 1 if one cannot be saved
+    /// Submit a spool's batches in order, until it is empty. Exits 1 if one cannot be saved, 2 if that is
+    /// not known
     Drain(Submitter),
     /// Submit a spool's batches in order, and each new one as it comes, until Ctrl-C
     Follow(Submitter),
@@ -31,8 +33,8 @@ impl Spool {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(add) => add.run(output),
-            Self::Drain(submitter) => submitter.run(Until::Empty, output).await,
-            Self::Follow(submitter) => submitter.run(Until::Forever, output).await,
+            Self::Drain(submitter) => Ok(submitter.run(Until::Empty, output).await),
+            Self::Follow(submitter) => Ok(submitter.run(Until::Forever, output).await),
         }
     }
 }
@@ -60,8 +62,8 @@ pub struct Add {
 
 impl Add {
     fn run(self, output: Output) -> Result<ExitCode> {
-        let contents = read_whole(&self.file, spool::MOST_BATCH_MIB)?;
-        let input = Input::from_stream(Cursor::new(contents.clone())).piped(is_pipe(&self.file));
+        let (contents, ending) = read_whole_rows(&self.file, spool::MOST_BATCH_MIB)?;
+        let input = Input::from_stream(Cursor::new(contents.clone())).with_ending(ending);
         let batch = read_batch(input.with_decimal_mark(self.notation.mark()), u32::MAX);
         let batch = batch.with_context(|| name_of(&self.file))?;
 
@@ -92,7 +94,14 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    async fn run(self, until: Until, output: Output) -> Result<ExitCode> {
+    async fn run(self, until: Until, output: Output) -> ExitCode {
+        self.submit(until, output).await.unwrap_or_else(|error| {
+            output.fail(&error);
+            ExitCode::from(UNKNOWN)
+        })
+    }
+
+    async fn submit(self, until: Until, output: Output) -> Result<ExitCode> {
         output.never_wait()?;
         note_exchange_warnings();
         let drain = Drain {
@@ -122,9 +131,16 @@ impl Submitter {
             ),
         };
         let signal = stop_signal()?;
-        let stop = tokio::select! {
-            stop = drain.run(tell) => stop?.map(|stop| stop.to_string()),
-            () = signal => (until == Until::Empty).then(|| "interrupted".to_owned()),
+        let (stop, code) = tokio::select! {
+            stop = drain.run(tell) => match stop? {
+                None => (None, ExitCode::SUCCESS),
+                Some(stop @ Stop::Unreadable { .. }) => (Some(stop.to_string()), UNKNOWN.into()),
+                Some(stop) => (Some(stop.to_string()), ExitCode::FAILURE),
+            },
+            () = signal => match until {
+                Until::Empty => (Some("interrupted".to_owned()), UNKNOWN.into()),
+                Until::Forever => (None, ExitCode::SUCCESS),
+            },
         };
         if let Some(stop) = &stop {
             note_at(Level::ERROR, format_args!("STOPPED: {stop}"));
@@ -142,6 +158,6 @@ impl Submitter {
                 () = signal => {}
             }
         }
-        Ok(if stop.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+        Ok(code)
     }
 }

@@ -20,6 +20,8 @@ use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings, with_causes};
 
+/// The exit code that says nothing of a batch.
+pub(super) const UNKNOWN: u8 = 2;
 /// Long enough for an election, and short enough for a refusal.
 const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
 
@@ -147,7 +149,7 @@ impl Verdict {
             }
             Self::Rejected(reason) => (1, "rejected", reason.clone()),
             Self::Unknown(cause) => (
-                2,
+                UNKNOWN,
                 "unknown",
                 format!(
                     "{cause}\nSubmit the same rows again, or ask `rootbook outcome --id {id}`."

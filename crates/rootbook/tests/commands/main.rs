@@ -6,6 +6,7 @@ mod configuration;
 mod conform;
 mod disputes;
 mod forgery;
+mod inputs;
 mod issuing;
 mod lost_folders;
 mod members;

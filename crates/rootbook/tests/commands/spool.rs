@@ -79,7 +79,9 @@ fn every_batch_applies_once_and_in_order_through_kills_of_the_submitter_and_the_
 
     let legs = ROUNDS * LEGS_IN_ROUND;
     eventually("the spool is empty", || shell.list("s") == [".lock", "saved"]);
-    shell.run("spool drain -c c s").fails_with("another submitter is draining s");
+    let second = shell.run("spool drain -c c s");
+    assert_eq!(second.code, Some(2));
+    assert!(second.stderr.contains("another submitter is draining s"), "{second:?}");
     assert_eq!(submitter.stop(Signal::TERM), Some(0));
     let books = format!(
         "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\nleg-{legs},BTC,2\ncounter,X,{legs}\n"

@@ -99,7 +99,9 @@ impl Sink for Rows {
             let mut tag = [0; 64];
             hex::encode_to_slice(record.tag.0, &mut tag).expect("there are two digits for a byte");
             self.text.extend(tag);
-            writeln!(self.text, ",{asset},{}", record.amount)?;
+            // A spreadsheet would run `-A1`. No asset has an apostrophe, so dropping it is exact.
+            let as_text = if asset.as_str().starts_with('-') { "'" } else { "" };
+            writeln!(self.text, ",{as_text}{asset},{}", record.amount)?;
         }
         Ok(())
     }

@@ -1,0 +1,45 @@
+//! What exports, editors and joins leave in an unquoted account.
+//!
+//! Accounts are taken exactly, so any of it would credit another account that looks the same. It is
+//! refused and never removed, since it may be somebody's real name. Quotes say that it is.
+
+use super::BYTE_ORDER_MARK;
+use crate::Cause;
+
+/// A byte-order mark that was read as Latin-1 and saved again.
+const GARBLED_MARK: &str = "ï»¿";
+
+/// The account in a cell with no quotes. It is empty if the cell is blank.
+pub fn unquoted(text: &str) -> Result<&str, Cause> {
+    let mark = |what: &str| Err(Cause::UnquotedMark(what.to_owned()));
+    if text == r"\N" {
+        Err(Cause::UnquotedNull)
+    } else if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+        Ok(text)
+    } else if text.trim().is_empty() {
+        Ok("")
+    } else if text.trim() != text {
+        Err(Cause::UnquotedSpaces)
+    } else if text.contains(BYTE_ORDER_MARK) || text.starts_with(GARBLED_MARK) {
+        mark("a byte-order mark")
+    } else if text.contains('\0') {
+        mark("a zero byte")
+    } else if text.contains(char::REPLACEMENT_CHARACTER) {
+        mark("U+FFFD, which stands for a letter that was lost")
+    } else if let Some(hidden) = hidden_in(text) {
+        mark(&format!("the invisible character U+{:04X}", u32::from(hidden)))
+    } else {
+        Ok(text)
+    }
+}
+
+/// Between letters, joiners and marks of direction are spelling. At an end they come from pasting.
+fn hidden_in(text: &str) -> Option<char> {
+    let has_no_width = |char: &char| {
+        matches!(char, '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
+            || matches!(char, '\u{2060}'..='\u{206f}')
+    };
+    let ends = [text.chars().next(), text.chars().next_back()];
+    let control = text.chars().find(|&char| char.is_control() && char != '\t');
+    control.or(ends.into_iter().flatten().find(has_no_width))
+}
