@@ -9,8 +9,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rootbook_host::{Disk, Host, Lane, Workers, reached};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 /// A restart loses this much progress at most, which only keeps history longer.
@@ -77,8 +77,8 @@ impl RetentionClock {
 
     /// Never later than `reading_ms`. After an error the time is not known, and nothing may expire.
     pub async fn now_ms(&self, reading_ms: u64) -> io::Result<u64> {
-        let running = *self.running.lock();
-        let Running { hands, moved, saved } = match running {
+        let mut running = self.running.lock().await;
+        let Running { hands, moved, saved } = match *running {
             Some(running) => running,
             None => {
                 Running { hands: self.load(reading_ms).await?, moved: Instant::now(), saved: None }
@@ -87,7 +87,7 @@ impl RetentionClock {
         let elapsed_ms = moved.elapsed().as_millis() as u64;
         let hands = hands.after(elapsed_ms, reading_ms, self.period_ms);
         let is_due = saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
-        *self.running.lock() = Some(Running {
+        *running = Some(Running {
             hands,
             moved: moved + Duration::from_millis(elapsed_ms),
             saved: if is_due { Some(Instant::now()) } else { saved },

@@ -1,6 +1,7 @@
 //! Deciding which batches are pinned, and keeping all of each but its slices.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootbook_feed::hub::cosignatures_of;
-use rootbook_feed::{Board, ClientSettings, Sources};
+use rootbook_feed::{Board, ClientSettings, RetentionClock, Sources};
 use rootbook_host::{Clock, Disk, Gauge, Host, reached};
 use rootbook_protocol::{Cosignature, Header, SliceRange};
 use rootbook_replica::Reader;
@@ -52,6 +53,10 @@ pub struct Keeper {
     reader: Reader,
     board: Board,
     clock: Arc<dyn Clock>,
+    /// Follows the headers, since scheduled pins are dated by them.
+    schedule_clock: RetentionClock,
+    /// Follows this machine's clock, since an order's end is a date, whatever backlog there is.
+    orders_clock: RetentionClock,
     failing: Gauge,
     /// The batches that should be pinned, each with the schedule's promise for it.
     wanted: Mutex<BTreeMap<u64, u64>>,
@@ -77,6 +82,8 @@ impl Keeper {
         let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
         let (needs_sweep, (wanted, genesis)) = (AtomicBool::new(true), Default::default());
         let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
+        let schedule_clock = RetentionClock::new(&host, "pins.clock", settings.keep_ms);
+        let orders_clock = RetentionClock::new(&host, "orders.clock", settings.keep_ms);
         let (clock, to_scrub) = (host.clock, Notify::new());
         Self {
             pins,
@@ -89,6 +96,8 @@ impl Keeper {
             reader,
             board,
             clock,
+            schedule_clock,
+            orders_clock,
             failing,
             wanted,
             genesis,
@@ -107,9 +116,10 @@ impl Keeper {
     async fn tend(&self) {
         let mut schedule = Schedule::default();
         loop {
-            if let Some((newest, now_ms)) = self.now() {
+            if let Some((newest, orders_ms)) = self.now().await {
+                let now_ms = or_never(self.schedule_clock.now_ms(orders_ms).await);
                 let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
-                self.want(&schedule, now_ms).await;
+                self.want(&schedule, orders_ms).await;
                 match advanced {
                     Ok(()) => {
                         let is_whole = |pin: Arc<Pin>| pin.missing(self.range).is_empty();
@@ -134,10 +144,11 @@ impl Keeper {
         }
     }
 
-    /// The newest header, and the time. Either clock may jump ahead, and it takes both to end a pin.
-    fn now(&self) -> Option<(Header, u64)> {
+    /// The newest header, and the time for orders. It takes the exchange's clock and ours to end a pin.
+    async fn now(&self) -> Option<(Header, u64)> {
         let newest = *self.reader.newest()?.published().header();
-        Some((newest, newest.time_ms.min(self.clock.unix_ms())))
+        let own_ms = or_never(self.orders_clock.now_ms(self.clock.unix_ms()).await);
+        Some((newest, newest.time_ms.min(own_ms)))
     }
 
     async fn want(&self, schedule: &Schedule, now_ms: u64) {
@@ -228,7 +239,7 @@ impl Keeper {
     async fn sync(&self) {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
         loop {
-            let asked_ms = self.now().map_or(0, |(_, now_ms)| now_ms);
+            let asked_ms = self.now().await.map_or(0, |(_, now_ms)| now_ms);
             let catalogs = self.past.catalogs().await;
             let round = Round::new(asked_ms, &catalogs);
             let is_in_doubt = self.duty != Duty::Bases && !round.is_whole();
@@ -312,4 +323,9 @@ impl Keeper {
         };
         self.pins.in_background(check).await;
     }
+}
+
+/// While the time is not known, no pin's end has come.
+fn or_never(now_ms: io::Result<u64>) -> u64 {
+    now_ms.inspect_err(|error| tracing::debug!(%error, "cannot read a pin clock")).unwrap_or(0)
 }

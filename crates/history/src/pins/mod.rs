@@ -101,7 +101,8 @@ impl Pins {
         let Outlook { marks: Some(marks), round: Some(round) } = &*self.0.outlook.borrow() else {
             return Standing::Unknown;
         };
-        round.standing(batch, marks.get(&batch).map_or(promised_ms, |&it| it.max(promised_ms)), own)
+        // The schedule ends its own marks, by a clock that may be behind the round's.
+        round.standing(batch, if marks.contains_key(&batch) { u64::MAX } else { promised_ms }, own)
     }
 
     /// Returns once the keeper knows the schedule, and has asked the others.

@@ -1,7 +1,11 @@
 //! A header's time is when the exchange closed its batch. It was once when the batch arrived, so
 //! after an outage `--at` and the daily pins gave books that lacked the backlog.
 
+use std::fs::File;
+use std::time::{Duration, UNIX_EPOCH};
+
 use jiff::{SignedDuration, Timestamp};
+use rootbook_protocol::Digest;
 use serde_json::Value;
 
 use crate::shell::{Shell, eventually};
@@ -26,6 +30,15 @@ fn add(shell: &Shell, id: u64, flags: &str) {
     shell.pipe(CREDIT, format!("spool add s - --id {id} {flags}").trim()).succeeds();
 }
 
+/// As a program of the exchange's own would, at the time `written`.
+fn fill(shell: &Shell, id: u64, comment: &str, written: Timestamp) {
+    let checksum = format!("s/{id}.csv.sha256");
+    shell.write(&format!("s/{id}.csv"), CREDIT);
+    shell.write(&checksum, format!("{comment}{}  -\n", Digest::of(CREDIT.as_bytes())));
+    let file = File::options().write(true).open(shell.path(&checksum)).unwrap();
+    file.set_modified(UNIX_EPOCH + Duration::from_millis(written.as_millisecond() as u64)).unwrap();
+}
+
 #[test]
 fn a_credit_that_was_spooled_before_a_time_is_in_the_books_at_that_time() {
     let shell = Shell::with_cluster(SMALL);
@@ -39,6 +52,44 @@ fn a_credit_that_was_spooled_before_a_time_is_in_the_books_at_that_time() {
     let _up = shell.up();
     shell.run("spool drain -c c s").succeeds();
     assert_eq!(rebuilt(&shell, &format!("--at {noted}"))["batch"], 1);
+}
+
+#[test]
+fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T09:00+09:00"));
+    add(&shell, 1, "--closed-at 2020-03-01T12:00:00Z");
+    add(&shell, 2, "--closed-at 2020-03-01T23:59:59.5Z");
+    fill(&shell, 3, "", time("2020-03-02T08:00:00Z"));
+    fill(&shell, 4, "# closed-at 2020-03-02T09:00:00Z\n", time("2020-03-02T10:00:00Z"));
+    // One that was mistyped and one that was mended just now must not redate those behind them.
+    fill(&shell, 5, "# closed-at 2200-03-03T01:00:00Z\n", time("2020-03-03T01:00:01Z"));
+    fill(&shell, 6, "", Timestamp::now());
+    fill(&shell, 7, "", time("2020-03-03T03:00:00Z"));
+    add(&shell, 8, "");
+    let _up = shell.up();
+    eventually("genesis is pinned", || pinned(&shell) == [0]);
+    shell.run("spool drain -c c s").succeeds();
+
+    let closes = [
+        "01T00:00:00",
+        "01T12:00:00",
+        "01T23:59:59.5",
+        "02T08:00:00",
+        "02T09:00:00",
+        "03T01:00:01",
+        "03T03:00:00",
+        "03T03:00:00",
+    ];
+    eventually("each day's last batch is pinned", || pinned(&shell) == [0, 2, 4, 7]);
+    for (id, close) in (0..).zip(closes) {
+        assert_eq!(time_of(&shell, id), time(&format!("2020-03-{close}Z")), "id {id}");
+    }
+    assert_eq!(rebuilt(&shell, "--at 2020-03-02T00:00:00Z")["batch"], 2);
+}
+
+fn pinned(shell: &Shell) -> Vec<u64> {
+    let listed = shell.run("pins -c c --json").json(0);
+    listed["pins"].as_array().unwrap().iter().map(|pin| pin["batch"].as_u64().unwrap()).collect()
 }
 
 #[test]
