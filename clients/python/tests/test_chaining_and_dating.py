@@ -36,7 +36,9 @@ def test_a_batch_closed_when_it_was_given_unless_it_says_when(running: Cluster) 
     with Exchange(running.folder) as exchange:
         with pytest.raises(ValueError, match="time zone"):
             exchange.submit(Changes(), id=id + 1, after=id, closed_at=datetime(2027, 1, 1))
-        assert isinstance(exchange.submit(Changes(), id=id + 1, after=id, closed_at=closed_at), Saved)
+        assert isinstance(
+            exchange.submit(Changes(), id=id + 1, after=id, closed_at=closed_at), Saved
+        )
     assert newest_time_ms(running) == given_ms + 7
 
 
@@ -52,5 +54,6 @@ def test_a_queued_batch_does_not_follow_another_writers(running: Cluster) -> Non
             return await asyncio.gather(first, exchange.submit(Changes(), id=id + 1, after=id))
 
     first, second = asyncio.run(both())
-    assert isinstance(first, Rejected) and first.code == "saved_with_other_rows"
+    assert isinstance(first, Rejected)
+    assert first.code == "saved_with_other_rows"
     assert second == Rejected("after_rejected", {"after": id})

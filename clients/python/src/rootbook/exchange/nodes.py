@@ -116,7 +116,9 @@ class Nodes:
                     return Ticket(node, number, term, max_rows, fenced and u64(fenced))
             await asyncio.sleep(next(waits))
 
-    async def _post(self, node: Node, path: str, body: bytes, headers: Mapping[str, str]) -> dict[str, Any]:
+    async def _post(
+        self, node: Node, path: str, body: bytes, headers: Mapping[str, str]
+    ) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
                 timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS)
