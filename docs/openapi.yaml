@@ -87,7 +87,7 @@ paths:
         nothing about earlier ones. With 200 comes the header `rootbook-next-ticket`, which lets the next
         upload start before its ticket is known, as `docs/ledger-api.md` says.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/AfterRows"]
       requestBody:
         required: true
         description: The request of `docs/ledger-api.md`.
@@ -383,8 +383,13 @@ components:
     Time:
       name: rootbook-time
       in: header
-      description: Your clock, in milliseconds since 1970. It dates the batch if the ledger's clocks are over 5 s ahead of it.
+      description: When you closed the batch, in milliseconds since 1970. By default, when it arrives.
       schema: {type: integer, minimum: 0}
+    AfterRows:
+      name: rootbook-after-rows
+      in: header
+      description: The SHA-256 of the table of the request that `after` names. If that id is saved with others, the answer is `after_rejected`.
+      schema: {$ref: "#/components/schemas/Bytes32"}
 
   responses:
     Answer:
@@ -564,9 +569,10 @@ components:
               id: {$ref: "#/components/schemas/Id"}
               root: {$ref: "#/components/schemas/Bytes32"}
               time_ms: {$ref: "#/components/schemas/Time"}
+              age_ms: {type: [integer, "null"], description: "How long this node has had the batch, if this process saw it arrive."}
               cosigners: {$ref: "#/components/schemas/Count"}
               is_cosigned: {type: boolean, description: Whether they meet the trust file's demands.}
-              cosigned_ms: {type: [integer, "null"], description: "How long that took, if this process saw it."}
+              cosigned_ms: {type: [integer, "null"], description: "How long that took from its arrival, if this process saw it."}
         auditors:
           type: array
           description: The newest cosignature that was timed under each key.

@@ -71,3 +71,13 @@ until the caller has taken the outcome, which no timing can change.
 
 So one case is left: another writer saves two ids in a burst, the first with other rows and the second with the very rows of ours. Our third
 then follows the batch that it names.
+
+## Measured
+
+One run each on real processes, on a busy machine with ext4.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Another writer takes id 2 during a burst of files of 100,000 rows: the last saved id | 6 | 2 |
+| 100 batches, each added four times beside `follow --delete` | stopped at the 45th, on a lone checksum | no stop |
+| An idle `follow`, in a folder that had held 200,000 files: share of a core | 27% | 2% |
