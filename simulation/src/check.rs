@@ -55,7 +55,7 @@ impl<'a> History<'a> {
             let may_apply = |submit: &&Submit| {
                 // A rejection is only as durable as the disks that hold it.
                 let is_rejected = submit.answers().any(|it| matches!(it, Outcome::Rejected(_)));
-                !(is_rejected && record.was_sound(*sent_at))
+                !(is_rejected && record.was_sound(submit.answered_at.max(*sent_at)))
                     && submit.after.is_none_or(|id| id == before.id)
                     && submit.began_at <= *sent_at
             };

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -19,6 +20,8 @@ use crate::world::{CLUSTER, World};
 
 /// A node that halts on a header needs this long to tell the others.
 const WARNING: Duration = Duration::from_millis(600);
+/// Processes that are due together start within this.
+const SAME_START: Duration = Duration::from_millis(10);
 
 /// To be called as soon as `second` has been sent. Fails unless it is excused.
 pub fn judge(world: &World, second: &SignedHeader) -> Result<()> {
@@ -27,16 +30,21 @@ pub fn judge(world: &World, second: &SignedHeader) -> Result<()> {
     let loss = record.losses.iter().find(|loss| loss.at >= signed_at).or(record.losses.last());
     let Some(loss) = loss else { bail!("two headers were signed for batch {batch}") };
     let fork = Fork { record: &record, batch, loss };
-    let holder = nodes.iter().find(|node| fork.had_to_be_heard(node)).map(|node| node.name.clone());
-    let holder =
-        holder.or_else(|| fork.exchange_knew(second.header.id).then(|| "the exchange".into()));
-    let holder = holder.or_else(|| fork.has_receipts(&nodes).then(|| "enough auditors".into()));
-    match holder {
-        Some(holder) => {
-            bail!("two headers were signed for batch {batch}, though {holder} held the first")
+    let node = nodes.iter().find(|node| fork.had_to_be_heard(node));
+    let holder = match node {
+        Some(node) if record.contradicted.contains_key(&node.name) => {
+            format!("{}, halted,", node.name)
         }
-        None => Ok(()),
-    }
+        Some(node) => node.name.clone(),
+        None if fork.exchange_knew(second.header.id) => "the exchange".into(),
+        None if fork.has_receipts(&nodes) => "enough auditors".into(),
+        None => return Ok(()),
+    };
+    let is_rekeyed = record.headers[&record.head()].0.header.key_id != second.header.key_id;
+    let key = if is_rekeyed { "a later" } else { "the same" };
+    bail!(
+        "two headers were signed for batch {batch}, though {holder} held the first history, which ends under {key} key"
+    )
 }
 
 struct Fork<'a> {
@@ -48,7 +56,7 @@ struct Fork<'a> {
 impl Fork<'_> {
     fn had_to_be_heard(&self, node: &Process) -> bool {
         let calm_since = self.record.disturbed.get(&node.name).copied().unwrap_or_default();
-        let was_in_reach = calm_since <= self.loss.restarted_at.min(now());
+        let was_in_reach = calm_since <= (self.loss.restarted_at + SAME_START).min(now());
         let shown = self.record.shown.get(&node.name).is_some_and(|&shown| shown >= self.batch);
         let stores = |wanted: &dyn Fn(&str) -> bool| self.is_stored(node, wanted);
         match node.role {
@@ -81,7 +89,7 @@ impl Fork<'_> {
     }
 
     /// Whether a user's receipt could rest on auditors that have not been put back themselves.
-    fn has_receipts(&self, nodes: &[std::sync::Arc<Process>]) -> bool {
+    fn has_receipts(&self, nodes: &[Arc<Process>]) -> bool {
         let cluster = rootbook_cluster::Cluster::open(Path::new(CLUSTER));
         let Ok((roster, trust)) = cluster.and_then(|it| Ok((it.roster()?, it.trust()?))) else {
             return false;

@@ -82,7 +82,7 @@ fn main() -> Result<ExitCode> {
                 fs::create_dir_all(folder)?;
                 env::set_current_dir(folder)?;
             }
-            println!("{}", serde_json::to_string(&run::run(seed, mode.ranges)?)?);
+            run::run(seed, mode.ranges)?.print();
             Ok(ExitCode::SUCCESS)
         }
     }

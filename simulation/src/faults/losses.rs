@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rootbook_host::DiskImage;
 use rootbook_wire::Role;
 
-use super::{Faults, LONGEST};
+use super::{Fault, Faults, LONGEST};
 use crate::exchange::seen_path;
 use crate::folders::{self, Tree};
 use crate::machine::now;
@@ -41,9 +41,14 @@ enum Fate {
 
 use Fate::*;
 
-const LEDGER_FATES: &[Fate] = &[Killed, Wiped, RolledBack, RolledBack, RolledBack, RolledBack];
-const FATES: &[Fate] =
-    &[Spared, Killed, Paused, Damaged, Wiped, RolledBack, RolledBack, RolledBack];
+const LEDGER_FATES: &[Fate] =
+    &[Killed, Wiped, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack];
+const FATES: &[Fate] = &[Spared, Spared, Killed, Paused, Damaged, Wiped, RolledBack];
+/// What may strike the nodes as they start again.
+const AFTERSHOCKS: &[Fault] = {
+    use Fault::*;
+    &[ShowHeader, ShowHeader, ShowHeader, Kill, Pause, Partition]
+};
 
 impl Faults {
     pub(super) fn take_snapshot(&mut self) {
@@ -62,18 +67,25 @@ impl Faults {
         Copy { files, state }
     }
 
-    /// Each role has a fate, which some runs vary from process to process.
+    /// Each role has a fate. Some disasters give most roles the ledger's, as when one snapshot of
+    /// all machines is restored, and some vary it from process to process.
     pub(super) fn strike_many(&mut self, until: Duration) {
-        let (variety, mut fates) =
-            ([0.0, 0.0, 0.3][self.random.random_range(0..3)], BTreeMap::new());
+        let mut pick = |choices: [f64; 3]| choices[self.random.random_range(0..3)];
+        let (sameness, variety) = (pick([0.0, 0.5, 0.8]), pick([0.0, 0.0, 0.3]));
         let shared = self.random.random_bool(0.7).then(|| self.some_snapshot());
         let is_whole = self.random.random_bool(0.5);
+        let ledgers_fate = self.some_fate(LEDGER_FATES);
+        let mut fates = BTreeMap::from([(Role::Ledger.kind(), ledgers_fate)]);
+        for _ in 0..self.random.random_range(0..4) {
+            let fault = *AFTERSHOCKS.choose(&mut self.random).expect("there is a kind");
+            let at = until + self.some_time(1200);
+            self.extra.extend(self.may_lose_most.then_some((at, fault)));
+        }
         for process in self.world.members() {
-            let is_odd = self.random.random_bool(variety);
-            let choices =
-                if process.role == Role::Ledger && !is_odd { LEDGER_FATES } else { FATES };
-            let own = *choices.choose(&mut self.random).expect("there is a fate");
-            let fate = if is_odd { own } else { *fates.entry(process.role.kind()).or_insert(own) };
+            let own = self.some_fate(FATES);
+            let roles = if self.random.random_bool(sameness) { ledgers_fate } else { own };
+            let roles = *fates.entry(process.role.kind()).or_insert(roles);
+            let fate = if self.random.random_bool(variety) { own } else { roles };
             tracing::warn!("{}: {fate:?}", process.name);
             // Long enough to last over the others' start.
             let later = (until + self.some_time(4000)).min(self.world.shape.storm + LONGEST);
@@ -92,6 +104,10 @@ impl Faults {
                 Wiped => self.wipe(&process, until),
             }
         }
+    }
+
+    fn some_fate(&mut self, choices: &[Fate]) -> Fate {
+        *choices.choose(&mut self.random).expect("there is a fate")
     }
 
     pub(super) fn some_snapshot(&mut self) -> usize {

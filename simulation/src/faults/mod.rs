@@ -92,6 +92,8 @@ pub struct Faults {
     kinds: Vec<Fault>,
     mean_gap_ms: u64,
     next_at: Duration,
+    /// Faults that come on top of those at random gaps.
+    extra: Vec<(Duration, Fault)>,
     /// By when they are due, then by when they were planned.
     planned: BTreeMap<(Duration, u64), Action>,
     actions: u64,
@@ -109,10 +111,8 @@ pub struct Faults {
 impl Faults {
     pub fn new(world: Arc<World>, mut random: SmallRng) -> Self {
         let may_lose_most = random.random_bool(0.6) && !world.shape.is_operated;
-        // Fewer kinds, or hardly a holder of a lost header would be left in reach.
-        let kind_count = random.random_range(1..=if may_lose_most { 6 } else { FAULTS.len() });
+        let kind_count = random.random_range(1..=FAULTS.len());
         let mut kinds: Vec<_> = FAULTS.choose_multiple(&mut random, kind_count).copied().collect();
-        kinds.extend(may_lose_most.then_some(Disaster));
         if world.shape.is_operated {
             let is_against_runbook =
                 |kind| matches!(kind, RollBack | DamageFile | ShowHeader | Disaster);
@@ -121,12 +121,16 @@ impl Faults {
                 .filter(|kind| is_against_runbook(**kind))
                 .for_each(|kind| *kind = Kill);
         }
-        let quiet_ms = if may_lose_most { 6000 } else { 1500 };
+        // With many faults around a disaster, nobody who holds a lost header would be in reach.
+        let gaps_ms = if may_lose_most { [1000, 3000, 8000] } else { [150, 400, 1000] };
+        let mean_gap_ms = gaps_ms[random.random_range(0..3)];
+        let disaster_at = world.shape.storm.mul_f64(random.random_range(0.2..0.9));
         Self {
             world,
             kinds,
-            mean_gap_ms: [150, 400, 1000][random.random_range(0..3)],
-            next_at: Duration::from_millis(random.random_range(0..quiet_ms)),
+            mean_gap_ms,
+            extra: Vec::from_iter(may_lose_most.then_some((disaster_at, Disaster))),
+            next_at: Duration::from_millis(random.random_range(0..mean_gap_ms.max(1500))),
             aim: Aim { salt: random.random(), one_in: [6, 20, 1000][random.random_range(0..3)] },
             random,
             planned: BTreeMap::new(),
@@ -151,6 +155,12 @@ impl Faults {
             self.next_at = now + self.some_time(2 * self.mean_gap_ms);
             let (fault, node) =
                 (*self.kinds.choose(&mut self.random).expect("there is a kind"), self.victim());
+            self.strike(fault, &node, 0..20);
+        }
+        self.extra.retain(|(at, _)| *at < self.world.shape.storm);
+        let extra: Vec<_> = self.extra.extract_if(.., |(at, _)| *at <= now).collect();
+        for (_, fault) in extra {
+            let node = self.victim();
             self.strike(fault, &node, 0..20);
         }
         while let Some(due) = self.planned.first_entry().filter(|first| first.key().0 <= now) {
