@@ -94,10 +94,13 @@ impl Fork<'_> {
         let Ok((roster, trust)) = cluster.and_then(|it| Ok((it.roster()?, it.trust()?))) else {
             return false;
         };
+        let was_audited = self.record.losses.iter().all(|loss| loss.was_audited);
         let mut auditors = BTreeMap::new();
         for member in nodes.iter().filter_map(|node| roster.named(&node.name)) {
             let has_cosigned = self.record.cosigners.get(&member.name) >= Some(&self.batch);
-            *auditors.entry(member.auditor_name()).or_insert(true) &= has_cosigned;
+            let passes_for_new = !was_audited && self.record.wiped.contains(&member.name);
+            *auditors.entry(member.auditor_name()).or_insert(true) &=
+                has_cosigned && !passes_for_new;
         }
         let cosigners = auditors.values().filter(|has_cosigned| **has_cosigned).count();
         self.was_followed() && trust.require.iter().all(|needed| cosigners >= needed.at_least)

@@ -36,6 +36,8 @@ pub struct Record {
     /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
     /// made up for it. Every promise holds while these are a minority.
     pub forgetful: BTreeMap<String, Duration>,
+    /// Nodes whose disk was ever emptied.
+    pub wiped: BTreeSet<String>,
     pub losses: Vec<Loss>,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
@@ -61,6 +63,8 @@ pub struct Loss {
     pub restarted_at: Duration,
     /// No disk has gone back to before the ledger knew that it had followers.
     pub was_followed: bool,
+    /// The same for a full set of cosigners.
+    pub was_audited: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -12,8 +12,8 @@ use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_client::status::status;
 use rootbook_client::submit::{Kind, Outcome};
 use rootbook_protocol::{Encoded, ProofRequest, SignedHeader};
-use rootbook_wire::{NodeStatus, Role, State};
-use serde_json::json;
+use rootbook_wire::{NodeStatus, Peer, Role, State};
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::books::{Batch, ENTRIES};
@@ -47,8 +47,14 @@ impl Users {
         let servers = self.process.cluster()?.proof_servers()?;
         let users =
             servers.iter().map(|(_, server)| self.user(server, self.process.machine.random()));
-        let background =
-            async { futures::join!(join_all(users), self.monitor(), self.show_headers()) };
+        let background = async {
+            futures::join!(
+                join_all(users),
+                self.monitor(),
+                self.show_headers(),
+                self.dismiss_the_emptied()
+            )
+        };
         tokio::select! {
             biased;
             finished = timeout(self.world.shape.storm + RECOVERY, self.recover()) => match finished {
@@ -86,6 +92,33 @@ impl Users {
                 tokio::spawn(call.header("rootbook-seen", newest.clone()).send());
             }
         }
+    }
+
+    /// After a cold start the ledger may wait for followers with empty disks, until an operator
+    /// says that it need not. Here that is said only of disks that a fault has really emptied.
+    async fn dismiss_the_emptied(&self) {
+        sleep(self.world.shape.storm).await;
+        loop {
+            let _tried_again = self.dismiss_once().await;
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    async fn dismiss_once(&self) -> Result<()> {
+        let cluster = self.process.cluster()?;
+        let ask = |ledger: &Peer| {
+            ledger.get("/v1/status").timeout(Duration::from_secs(1)).json::<Value>()
+        };
+        let statuses = join_all(cluster.transport()?.peers(Role::Ledger).iter().map(ask)).await;
+        let is_empty =
+            |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "empty");
+        let mut names = self.world.record.lock().harmed.clone();
+        names.retain(is_empty);
+        if !names.is_empty() {
+            self.world.record.lock().cosigners.retain(|name, _| !names.contains(name));
+            cluster.dismiss(&names).await?;
+        }
+        Ok(())
     }
 
     async fn user(&self, server: &ProofServer, mut random: SmallRng) {

@@ -116,6 +116,7 @@ impl Faults {
 
     pub(super) fn wipe(&mut self, process: &Process, until: Duration) {
         if self.may_forget(process, until) {
+            self.world.record.lock().wiped.insert(process.name.clone());
             self.replace_state(process, Tree::new(), until);
         }
     }
@@ -153,10 +154,11 @@ impl Faults {
         if process.name == EXCHANGE {
             return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
         }
-        let was_followed = state.is_empty() || state.contains_key("relayed");
+        self.world.record.lock().harmed.insert(process.name.clone());
         if process.role == Role::Ledger {
             self.world.read_ledger_disks();
-            self.was_followed &= was_followed;
+            self.was_followed &= state.is_empty() || state.contains_key("relayed");
+            self.was_audited &= state.is_empty() || state.contains_key("audited");
             self.note_loss(until);
         }
         process.disk(|disk| *disk = disk.restore(DiskImage(state)));
@@ -173,7 +175,8 @@ impl Faults {
     pub(super) fn note_loss(&mut self, restarted_at: Duration) {
         let record = &mut self.world.record.lock();
         if record.forgetful.len() > self.world.shape.ledgers / 2 {
-            let loss = Loss { at: now(), restarted_at, was_followed: self.was_followed };
+            let Self { was_followed, was_audited, .. } = *self;
+            let loss = Loss { at: now(), restarted_at, was_followed, was_audited };
             record.losses.push(loss);
         }
     }

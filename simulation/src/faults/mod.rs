@@ -102,6 +102,7 @@ pub struct Faults {
     may_lose_most: bool,
     /// See [`crate::record::Loss`].
     was_followed: bool,
+    was_audited: bool,
     aim: Aim,
     /// Each named point that was reached, and how often a fault struck there.
     pub strikes: BTreeMap<String, u64>,
@@ -139,6 +140,7 @@ impl Faults {
             next_snapshot_at: Duration::ZERO,
             may_lose_most,
             was_followed: true,
+            was_audited: true,
             strikes: BTreeMap::new(),
             count: 0,
         }
