@@ -5,7 +5,7 @@ use rootbook_protocol::{Account, Asset};
 use crate::read::{Blocks, Layout, Wanted};
 use crate::{Error, Input};
 
-/// Neighbouring rows that name one account.
+/// Rows that name one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
     pub account: Account,
@@ -13,25 +13,22 @@ pub struct Holder {
     pub assets: Vec<Asset>,
 }
 
-/// Yields the holders of about a MiB of the file at a time.
+/// Yields the holders of about a MiB of the file at a time. An account may come again, until
+/// [`Self::gather`].
 pub struct Accounts {
     layout: Layout,
     blocks: Blocks,
-    /// The last holder so far, whose rows may go on in the next block.
-    unfinished: Option<Holder>,
 }
 
 impl Accounts {
     pub fn read(input: Input) -> Result<Self, Error> {
         let (layout, blocks) = input.start_for(Wanted::Accounts)?;
-        Ok(Self { layout, blocks, unfinished: None })
+        Ok(Self { layout, blocks })
     }
 
     fn next_holders(&mut self) -> Result<Option<Vec<Holder>>, Error> {
-        let mut holders = Vec::from_iter(self.unfinished.take());
-        let Some(block) = self.blocks.next()? else {
-            return Ok((!holders.is_empty()).then_some(holders));
-        };
+        let Some(block) = self.blocks.next()? else { return Ok(None) };
+        let mut holders = Vec::<Holder>::new();
         self.layout.accounts(&block, |account, asset| match holders.last_mut() {
             Some(last) if last.account.as_str() == account => last.assets.extend(asset),
             _ => holders.push(Holder {
@@ -39,7 +36,6 @@ impl Accounts {
                 assets: Vec::from_iter(asset),
             }),
         })?;
-        self.unfinished = holders.pop();
         Ok(Some(holders))
     }
 }

@@ -1,5 +1,6 @@
 //! `key` and `link`: what the exchange hands to one user, or to all of them.
 
+use std::env;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -13,13 +14,14 @@ use rootbook_protocol::{Account, Asset};
 use serde_json::json;
 
 use super::ClusterFlag;
-use crate::input::name_of;
+use crate::input::in_file;
 use crate::listing::{Cell, ListingFlags, Row};
 use crate::output::{Output, counted};
 
 /// The most that one proof covers.
 const MOST_ASSETS: usize = rootbook_protocol::ProofRequest::MAX_TAGS;
-const ACCOUNTS_IN_TASK: usize = 256;
+const ACCOUNTS_IN_TASK: usize = 64;
+const SORTING_BYTES: usize = 128 << 20;
 
 #[derive(Args)]
 pub struct Key {
@@ -119,13 +121,16 @@ impl Issuing<'_> {
         self.output.print(json!({ "account": holder.account, self.column: issued }), &issued)
     }
 
-    /// Signs on every core, and writes in the file's order.
+    /// Signs on every core, and writes in the order in which the file first names each account.
     fn all(&self, file: &Path, flags: &ListingFlags) -> Result<ExitCode> {
         ensure!(
             flags.out.is_some() || !self.output.json,
             "--json prints one object, so give --out for the list, or use --format jsonl instead"
         );
-        let accounts = Input::open(file).and_then(Accounts::read).with_context(|| name_of(file))?;
+        // One asset more than a link takes, so that too many are refused and not left out.
+        let gather = |all: Accounts| all.gather(MOST_ASSETS + 1, &env::temp_dir(), SORTING_BYTES);
+        let accounts = Input::open(file).and_then(Accounts::read).and_then(gather);
+        let accounts = accounts.map_err(|error| in_file(error.into(), file))?;
         let columns = ["account", self.column];
         let (mut listing, mut count) = (flags.start(&columns)?, 0);
         let format = listing.format;
@@ -140,7 +145,7 @@ impl Issuing<'_> {
         };
         let mut unwritten: Vec<Vec<u8>> = Vec::new();
         for holders in accounts.chain([Ok(Vec::new())]) {
-            let holders = holders.with_context(|| name_of(file))?;
+            let holders = holders?;
             let (written, encoded) = rayon::join(
                 || unwritten.iter().try_for_each(|lines| listing.write(lines)),
                 || holders.par_chunks(ACCOUNTS_IN_TASK).map(encode).collect::<Result<_>>(),

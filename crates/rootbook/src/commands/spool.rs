@@ -14,6 +14,7 @@ use tracing::Level;
 
 use super::past::ClosedAtFlag;
 use super::submit::UNKNOWN;
+use super::table::on_this_thread;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_whole_rows};
 use crate::output::{Output, counted, harmless, note_at, note_exchange_warnings};
@@ -30,11 +31,11 @@ pub enum Spool {
 }
 
 impl Spool {
-    pub async fn run(self, output: Output) -> Result<ExitCode> {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(add) => add.run(output),
-            Self::Drain(submitter) => Ok(submitter.run(Until::Empty, output).await),
-            Self::Follow(submitter) => Ok(submitter.run(Until::Forever, output).await),
+            Self::Drain(submitter) => Ok(submitter.run(Until::Empty, output)),
+            Self::Follow(submitter) => Ok(submitter.run(Until::Forever, output)),
         }
     }
 }
@@ -94,8 +95,8 @@ pub struct Submitter {
 }
 
 impl Submitter {
-    async fn run(self, until: Until, output: Output) -> ExitCode {
-        self.submit(until, output).await.unwrap_or_else(|error| {
+    fn run(self, until: Until, output: Output) -> ExitCode {
+        on_this_thread(self.submit(until, output)).unwrap_or_else(|error| {
             output.fail(&error);
             ExitCode::from(UNKNOWN)
         })

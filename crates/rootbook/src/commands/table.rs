@@ -110,7 +110,7 @@ impl Exchange {
         match self {
             Self::Submit(submit) => Ok(submit.run(output)),
             Self::Outcome(ask) => Ok(ask.run(output)),
-            Self::Spool(spool) => on_this_thread(spool.run(output)),
+            Self::Spool(spool) => spool.run(output),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),
             Self::Root(root) => root.run(output),

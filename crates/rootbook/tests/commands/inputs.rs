@@ -113,6 +113,17 @@ fn a_writer_that_finishes_soon_is_waited_for() {
 }
 
 #[test]
+fn a_dump_in_any_order_gives_one_link_for_each_account() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 0");
+    let by_asset = "account,asset,balance\nkim,BTC,1\n07,BTC,2\nkim,ETH,3\n07,USDT,4\nkim,USDT,5\n";
+    let listed = shell.pipe(by_asset, "link -c c --accounts -").succeeds();
+    let alone = |line: &str| shell.run(&format!("link -c c {line}")).succeeds().trim().to_owned();
+    let (kim, seven) = (alone("kim BTC ETH USDT"), alone("07 BTC USDT"));
+    assert_eq!(listed, format!("account,link\n\"kim\",\"{kim}\"\n\"'07\",\"{seven}\"\n"));
+    assert_eq!(shell.pipe(by_asset, "key -c c --accounts -").succeeds().lines().count(), 3);
+}
+
+#[test]
 fn a_rebuilt_list_has_no_formula() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
     let _up = shell.up();
