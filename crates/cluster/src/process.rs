@@ -13,8 +13,6 @@ use crate::supervisor::SUPERVISED;
 
 /// Room for a full port of connections, and the node's files.
 const DESCRIPTORS_RESERVED: u64 = 32_768;
-/// For a node's files, its members, and the callers that it is turning away.
-const DESCRIPTORS_KEPT_BACK: u64 = 2_048;
 
 /// Far longer than any orderly stop takes.
 const STOP_PATIENCE: Duration = Duration::from_secs(60);
@@ -75,11 +73,4 @@ pub fn raise_file_limit() {
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let highest = allowed.min(DESCRIPTORS_RESERVED).saturating_sub(1);
     let _closed_at_once = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
-}
-
-/// How many users may connect and still leave the node the descriptors that it needs.
-pub(crate) fn room_for_users() -> usize {
-    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let room = allowed.saturating_sub(DESCRIPTORS_KEPT_BACK).max(allowed / 4);
-    room.try_into().unwrap_or(usize::MAX)
 }

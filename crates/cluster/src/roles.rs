@@ -16,7 +16,6 @@ use crate::fields;
 use crate::folder::{self, Folder};
 use crate::genesis;
 use crate::identity::form_of;
-use crate::process::room_for_users;
 
 /// A role with all that it takes from its folder, checked before anything starts.
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
@@ -52,7 +51,6 @@ impl Part {
             (Role::Prover, Some(public), _) => {
                 let mut settings: rootbook_prover::Settings = settings(folder, config)?;
                 settings.public_address = public.listen.clone();
-                settings.limits.connections = settings.limits.connections.min(room_for_users());
                 size(&mut settings.replica);
                 ensure!(
                     settings.replica.slices == slices,

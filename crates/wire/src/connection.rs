@@ -13,21 +13,19 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rootbook_host::{Listener, Placed, Stream};
+use rootbook_host::{Listener, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
+use crate::seats::{Newcomer, Seats};
 use crate::{Refusal, Request, Response, reply};
 
 pub(crate) const UPGRADE_PROTOCOL: HeaderValue = HeaderValue::from_static("rootbook");
 
-/// Connections past the limit that are being told so. Any more are closed without a word.
-const TURNED_AWAY_AT_ONCE: usize = 256;
 const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -71,23 +69,17 @@ impl Limits {
 /// connection ends with `shutdown`, or when this future is dropped.
 pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
     listener: Box<dyn Listener>,
+    mut seats: Seats,
     limits: Limits,
     shutdown: CancellationToken,
-    connection: impl Fn(Guarded, Result<(), Refusal>) -> F,
+    connection: impl Fn(Guarded, Result<Newcomer, Refusal>) -> F,
 ) {
-    let seats = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
-    let doorway = Arc::new(Semaphore::new(TURNED_AWAY_AT_ONCE));
     let mut connections = JoinSet::new();
-    let mut start = |(stream, runtime): Placed, room, permit: OwnedSemaphorePermit| {
-        while connections.try_join_next().is_some() {}
-        let attended = connection(limits.guard(stream), room).map(|()| drop(permit));
-        connections.spawn_on(attended, &runtime);
-    };
     let mut failing = false;
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept_placed()).await {
         let was_failing = std::mem::replace(&mut failing, accepted.is_err());
-        let stream = match accepted {
-            Ok(stream) => stream,
+        let (stream, runtime) = match accepted {
+            Ok(placed) => placed,
             Err(error) => {
                 if !was_failing {
                     tracing::warn!(%error, "cannot accept connections");
@@ -96,12 +88,11 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
                 continue;
             }
         };
-        if let Ok(seat) = seats.clone().try_acquire_owned() {
-            start(stream, Ok(()), seat);
-        } else if let Ok(place) = doorway.clone().try_acquire_owned() {
-            let full = format!("the server is at its limit of {} connections", limits.connections);
-            start(stream, Err(Refusal::unavailable(full)), place);
-        }
+        while connections.try_join_next().is_some() {}
+        let Some((place, room)) = seats.take().await else { continue };
+        let attended = connection(limits.guard(stream), room);
+        let attended = place.evicted.clone().run_until_cancelled_owned(attended);
+        connections.spawn_on(attended.map(|_| drop(place)), &runtime);
     }
     connections.shutdown().await;
 }

@@ -32,6 +32,7 @@ pub mod reply;
 mod request;
 mod rights;
 mod roster;
+mod seats;
 mod server;
 mod status;
 mod tls;

@@ -12,6 +12,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::{accept_all, speak_http, turn_away};
+use crate::seats::{Newcomer, Seats};
 use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, tls};
 
 const BUFFER_BYTES: usize = 32 * 1024;
@@ -91,7 +92,7 @@ impl PublicServer {
     {
         let Self { listener, tls, limits, vitals } = self;
         let handler = Arc::new(handler);
-        let attend = |stream, room: Result<(), Refusal>| {
+        let attend = |stream, room: Result<Newcomer, Refusal>| {
             let (tls, handler) = (tls.as_ref().map(PublicCertificate::acceptor), handler.clone());
             let vitals = vitals.clone();
             async move {
@@ -111,7 +112,14 @@ impl PublicServer {
                     }
                 };
                 match room {
-                    Ok(()) => speak_http(stream, limits, BUFFER_BYTES, handler).await,
+                    Ok(newcomer) => {
+                        let newcomer = Mutex::new(Some(newcomer));
+                        let handler = |request| {
+                            newcomer.lock().take();
+                            handler(request)
+                        };
+                        speak_http(stream, limits, BUFFER_BYTES, handler).await
+                    }
                     Err(refusal) => {
                         count(refusal.status);
                         turn_away(stream, refusal).await
@@ -119,7 +127,8 @@ impl PublicServer {
                 }
             }
         };
-        accept_all(listener, limits, shutdown, attend).await;
+        let seats = Seats::new(limits.connections, listener.room());
+        accept_all(listener, seats, limits, shutdown, attend).await;
     }
 }
 

@@ -12,12 +12,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::{accept_all, speak_http, turn_away};
 use crate::guarded::Guarded;
+use crate::seats::{Newcomer, Seats};
 use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
 
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
 
 const BUFFER_BYTES: usize = 512 * 1024;
+/// The last quarter of a port is for members that hold fewer connections than this.
+const FEW_CONNECTIONS: usize = 8;
 
 /// A bound port, from [`Transport::listen`].
 pub struct Server {
@@ -47,9 +50,13 @@ impl Server {
         F: Future<Output = Result<Response, Refusal>> + Send + 'static,
     {
         let Self { listener, transport, limits } = self;
+        let seats = Seats::new(limits.connections, listener.room());
+        let limits = Limits { connections: seats.count(), ..limits };
         let port = Arc::new(Port { transport, limits, handler, seats: Mutex::default() });
-        accept_all(listener, limits, shutdown, |stream, room| port.clone().attend(stream, room))
-            .await;
+        accept_all(listener, seats, limits, shutdown, |stream, room| {
+            port.clone().attend(stream, room)
+        })
+        .await;
     }
 }
 
@@ -66,14 +73,14 @@ where
     H: Fn(Caller, Request) -> F,
     F: Future<Output = Result<Response, Refusal>>,
 {
-    async fn attend(self: Arc<Self>, stream: Guarded, room: Result<(), Refusal>) {
+    async fn attend(self: Arc<Self>, stream: Guarded, room: Result<Newcomer, Refusal>) {
         let handshake = timeout(self.limits.handshake_timeout(), self.transport.identify(stream));
         let (stream, member) = match handshake.await {
             Ok(Ok(identified)) => identified,
             Ok(Err(error)) => return tracing::debug!(%error, "a handshake failed"),
             Err(_) => return tracing::debug!("a handshake timed out"),
         };
-        let (caller, _seat) = match room.and_then(|()| self.admit(member)) {
+        let (caller, _seat) = match room.and_then(|_newcomer| self.admit(member)) {
             Ok(admitted) => admitted,
             Err(refusal) => return turn_away(stream, self.counted(refusal)).await,
         };
@@ -109,8 +116,11 @@ where
         let member = member.ok_or_else(|| Refusal::forbidden("this key is not in the roster"))?;
         let limit = self.limits.connections_per_member;
         let mut seats = self.seats.lock();
+        let held = |seat: &Arc<()>| Arc::strong_count(seat) - 1;
+        let is_crowded = seats.values().map(held).sum::<usize>() >= self.limits.connections / 4 * 3;
+        let limit = if is_crowded { limit.min(FEW_CONNECTIONS) } else { limit };
         let seat = seats.entry(member.name.clone()).or_default();
-        if Arc::strong_count(seat) > limit {
+        if held(seat) >= limit {
             return Err(Refusal::unavailable(format!("a member may hold {limit} connections")));
         }
         Ok((Arc::new(member), seat.clone()))

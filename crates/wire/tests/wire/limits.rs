@@ -85,3 +85,28 @@ async fn headers_past_the_limit_are_refused() {
     let request = format!("GET / HTTP/1.1\r\nlong: {}\r\n\r\n", "a".repeat(70_000));
     assert!(public_answer(Limits::default(), request.as_bytes()).await.starts_with("HTTP/1.1 431"));
 }
+
+#[tokio::test]
+async fn connections_that_say_nothing_make_way_for_a_member() {
+    let limits = Limits { connections: 4, handshake_timeout_ms: 3_600_000, ..Limits::default() };
+    let fixture = Fixture::start(limits).await;
+    let _in_use = fixture.seen_by("auditor-1").get("/silent").send().await.unwrap();
+    let mut mute = Vec::new();
+    for _ in 0..3 {
+        mute.push(TcpStream::connect(&fixture.address).await.unwrap());
+    }
+    let exchange = fixture.seen_by("exchange");
+    timeout(PATIENCE, async { while who(&exchange).await.is_err() {} }).await.unwrap();
+    assert_eq!(timeout(PATIENCE, mute[0].read(&mut [0])).await.unwrap().unwrap(), 0);
+}
+
+#[tokio::test]
+async fn the_end_of_a_small_port_is_kept_for_members_that_hold_few() {
+    let fixture = Fixture::start(Limits { connections: 16, ..Limits::default() }).await;
+    let (auditor, mut held) = (fixture.seen_by("auditor-1"), Vec::new());
+    while let Ok(answer) = auditor.get("/silent").send().await {
+        held.push(answer);
+    }
+    assert_eq!(held.len(), 12);
+    who(&fixture.seen_by("exchange")).await.unwrap();
+}
