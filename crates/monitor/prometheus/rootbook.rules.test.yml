@@ -52,6 +52,19 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: The newest roots lack the cosignatures that receipts need }
 
+  - name: roots that come too fast to grow old are still told of if none is cosigned
+    interval: 5s
+    input_series:
+      - { series: rootbook_cluster_uncosigned_age_seconds, values: 2x10 }
+      - { series: rootbook_cluster_uncosigned_roots, values: 1 20 1 1 20x6 }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: RootbookRootNotCosigned }
+      - eval_time: 45s
+        alertname: RootbookRootNotCosigned
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: The newest roots lack the cosignatures that receipts need }
+
   - name: a halt is told at once, and not again as lag
     interval: 5s
     input_series:

@@ -29,8 +29,9 @@ groups:
         annotations:
           summary: "No ledger node is ready and leads, so no batch can be saved"
 
+      # The age looks back 20 roots, which in a burst are under 5 s old however long the lag.
       - alert: RootbookRootNotCosigned
-        expr: rootbook_cluster_uncosigned_age_seconds > 5
+        expr: rootbook_cluster_uncosigned_age_seconds > 5 or rootbook_cluster_uncosigned_roots >= 20
         for: 10s
         labels: { severity: critical }
         annotations:

@@ -21,6 +21,8 @@ pub fn encode(survey: &Survey) -> String {
     let leaders = status.nodes.iter().filter(|it| it.leader && it.state == State::Ready).count();
     set("cluster_leaders", "Ledger nodes that are ready and lead", Some(leaders as f64));
     let uncosigned = roots.iter().take_while(|root| !root.is_cosigned);
+    let help = "How many of the 20 newest roots came after the last that has enough cosignatures";
+    set("cluster_uncosigned_roots", help, roots.first().map(|_| uncosigned.clone().count() as f64));
     let waited_ms = uncosigned.filter_map(|root| root.age_ms).max().unwrap_or(0);
     set(
         "cluster_uncosigned_age_seconds",

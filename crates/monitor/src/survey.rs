@@ -11,6 +11,7 @@ use rootbook_wire::{NodeStatus, Role, Roster, Transport};
 use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMED_BATCHES: u64 = 100;
 
 /// Serializes as `GET /status.json` gives it.
 #[derive(Debug, Serialize)]
@@ -38,7 +39,8 @@ impl Survey {
         let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
         let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);
         let closed_ago_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
-        let (roots, latencies_ms) = (roots(&hubs, time_ms), latencies(&hubs, &roster));
+        let (roots, latencies_ms) =
+            (roots(&hubs, time_ms), latencies(&hubs, &roster, status.batch));
         let root_age_ms =
             roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
         Self { status, time_ms, root_age_ms, roots, latencies_ms }
@@ -67,10 +69,30 @@ fn roots(hubs: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
     roots.into_values().rev().take(shown).map(with_age).collect()
 }
 
-fn latencies(hubs: &[Recent], roster: &Roster) -> BTreeMap<String, u64> {
+fn latencies(hubs: &[Recent], roster: &Roster, newest: Option<u64>) -> BTreeMap<String, u64> {
     let mut times: Vec<_> = hubs.iter().flat_map(|hub| &hub.auditors).collect();
     // The last for each name stays: the newest batch, at the hub that had it soonest.
     times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
-    let times = times.into_iter();
+    // Hubs time only recent batches, so an auditor that is further behind would keep a good figure.
+    let oldest = newest.unwrap_or(0).saturating_sub(TIMED_BATCHES - 1);
+    let times = times.into_iter().filter(|time| time.batch >= oldest);
     times.filter_map(|it| Some((roster.admit(&it.key.0)?.name, it.latency_ms))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn an_auditor_that_is_far_behind_keeps_no_latency_from_before() {
+        let key = "01".repeat(32);
+        let member = json!({ "name": "auditor-1", "role": Role::OpenAuditor, "key": key });
+        let roster = Roster::new(vec![from_value(member).unwrap()]).unwrap();
+        let time = from_value(json!({ "key": key, "batch": 76, "latency_ms": 20 })).unwrap();
+        let hubs = [Recent { roots: Vec::new(), auditors: vec![time] }];
+        assert_eq!(latencies(&hubs, &roster, Some(175))["auditor-1"], 20);
+        assert!(latencies(&hubs, &roster, Some(800)).is_empty());
+    }
 }
