@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -130,6 +132,17 @@ impl Shell {
         command.arg(env!("CARGO_BIN_EXE_rootbook")).current_dir(self.0.path());
         command.stdout(Stdio::piped());
         Self::spawn(command)
+    }
+
+    /// With both its outputs on a socket that is full, for as long as the other end is held.
+    pub fn start_unread(&self, line: &str) -> (Running, UnixStream) {
+        let (mut output, unread) = UnixStream::pair().unwrap();
+        output.set_nonblocking(true).unwrap();
+        while output.write(b".").is_ok() {}
+        output.set_nonblocking(false).unwrap();
+        let [stdout, stderr] = [(); 2].map(|()| OwnedFd::from(output.try_clone().unwrap()));
+        let child = self.command(line).stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn();
+        (Running { child: child.unwrap(), lines: mpsc::channel().1 }, unread)
     }
 
     fn spawn(mut command: Command) -> Running {
