@@ -140,6 +140,11 @@ impl Board {
         verdict
     }
 
+    /// Whether the trust file lists that auditor's key, even as revoked.
+    pub(crate) fn knows(&self, key: &[u8; 32]) -> bool {
+        self.0.trust.borrow().auditors.iter().any(|auditor| auditor.key.0 == *key)
+    }
+
     /// The cosignatures of exactly this header, by auditors who are enrolled now.
     pub fn cosignatures(&self, header: &Header) -> Vec<Cosignature> {
         let (trust, hash) = (self.0.trust.borrow().clone(), header.hash());

@@ -188,6 +188,11 @@ impl FeedServer {
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
                 let cosignatures =
                     Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
+                // An auditor takes a 400 as final, and the two files of its enrolment come one by one.
+                let has_own = cosignatures.iter().any(|one| one.auditor.0 == caller.key);
+                if has_own && !board.knows(&caller.key) {
+                    return Err(Refusal::unavailable("trust.json does not list your key yet"));
+                }
                 let verdict = board.add(cosignatures).await;
                 let stored = timeout(STORING_TIMEOUT, board.stored()).await;
                 stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use rootbook_feed::hub::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{Cosignature, Form, Header};
+use rootbook_protocol::{Cosignature, Form, Header, PublicKey};
+use rootbook_wire::StatusCode;
 use tokio_util::sync::CancellationToken;
 
 use crate::support::*;
@@ -143,4 +144,21 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
     post_cosignatures(&cluster.peer("auditor-3", "relay-1"), &ahead).await.unwrap();
     pass_seconds(3).await;
     assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
+}
+
+/// A hub that had taken up the new roster before the new trust file answered 400, so the auditor
+/// gave those cosignatures up.
+#[tokio::test(start_paused = true)]
+async fn an_auditor_that_only_the_roster_lists_is_told_to_try_again() {
+    let (cluster, chain) = (Cluster::new(0, 1), Chain::new(1));
+    cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors.clear());
+    let _hub = cluster.hub("relay-1", &chain, 0..=1).await;
+    let hub = cluster.peer("auditor-1", "relay-1");
+    let refusal = async |one| post_cosignatures(&hub, &[one]).await.unwrap_err().status();
+
+    let strangers = cosign(&chain.signed(1).header, 77);
+    let auditor = PublicKey(cluster.transport("relay-1").roster().named("auditor-1").unwrap().key);
+    let own = Cosignature { auditor, ..strangers };
+    assert_eq!(refusal(own).await, Some(StatusCode::SERVICE_UNAVAILABLE));
+    assert_eq!(refusal(strangers).await, Some(StatusCode::BAD_REQUEST));
 }
