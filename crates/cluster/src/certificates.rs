@@ -70,13 +70,13 @@ impl Cluster {
             );
         }
         if with_authority {
-            next_key(&exchange, NEXT_AUTHORITY_KEY)?;
+            self.next_key(&exchange, NEXT_AUTHORITY_KEY)?;
             let old = Authority::new(exchange.key(AUTHORITY_KEY)?).certificate_pem();
             let both = old + &self.authority()?.certificate_pem();
             exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
         }
         for name in names {
-            roster.set_second_key(name, next_key(&self.folder(name), NEXT_KEY)?.public())?;
+            roster.set_second_key(name, self.next_key(&self.folder(name), NEXT_KEY)?.public())?;
         }
         self.publish(&roster, &self.trust()?)?;
         Ok(self.rotated(&roster, Vec::new()))
@@ -96,7 +96,7 @@ impl Cluster {
             let trial = self.credentials_for(member, key)?;
             let trial = self.platform().transport(&member.name, &trial, old.clone())?;
             let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
-            let silent = until_answered(&trial, asked.collect()).await.context(
+            let silent = self.until_answered(&trial, asked.collect()).await.context(
                 "a node does not accept the next keys: copy roster.toml and ca.pem to it",
             )?;
             unchecked.extend(silent);
@@ -143,7 +143,7 @@ impl Cluster {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
         let transport = self.platform().transport(EXCHANGE, &trial, roster.clone())?;
-        let unchecked = until_answered(&transport, listeners(&roster).collect()).await;
+        let unchecked = self.until_answered(&transport, listeners(&roster).collect()).await;
         let unchecked =
             unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
 
@@ -185,6 +185,46 @@ impl Cluster {
         Ok(())
     }
 
+    /// The key in that file, which is made if it is missing.
+    pub(crate) fn next_key(&self, folder: &Folder, name: &str) -> Result<NodeKey> {
+        if !folder.file(name).exists() {
+            folder.write(name, self.platform().new_key().to_pem(), Readers::Owner)?;
+        }
+        folder.key(name)
+    }
+
+    /// Gives the nodes that are down. Fails if any other still refuses after it has had time to reload.
+    async fn until_answered(
+        &self,
+        transport: &Transport,
+        nodes: Vec<&Member>,
+    ) -> Result<Vec<String>> {
+        let deadline = Instant::now() + RELOAD_PATIENCE;
+        let ask = async |node: &Member| loop {
+            let call = transport.peer(&node.name).get("/v1/status").timeout(ANSWER_PATIENCE);
+            let error: CallError = match call.send().await {
+                Ok(_) => return Ok(None),
+                Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
+                Err(error) => error,
+            };
+            ensure!(Instant::now() < deadline, "{}: {error}", node.name);
+            sleep(RETRY_PAUSE).await;
+        };
+        join_all(nodes.into_iter().map(ask))
+            .await
+            .into_iter()
+            .filter_map(Result::transpose)
+            .collect()
+    }
+
+    /// Whether anything has the member's port, whatever its keys.
+    pub(crate) async fn is_listening(&self, member: &Member) -> bool {
+        let Some(address) = &member.address else { return false };
+        let network = self.platform().network();
+        let connected = tokio::time::timeout(ANSWER_PATIENCE, network.connect(address));
+        connected.await.is_ok_and(|stream| stream.is_ok())
+    }
+
     fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Rotated {
         let members = changing(roster).map(|member| member.name.clone()).collect();
         Rotated { members, authority: self.has_next_authority(), unchecked }
@@ -208,35 +248,4 @@ fn changing(roster: &Roster) -> impl Iterator<Item = &Member> {
 
 fn listeners(roster: &Roster) -> impl Iterator<Item = &Member> {
     roster.members().iter().filter(|member| member.address.is_some())
-}
-
-/// The key in that file, which is made if it is missing.
-pub(crate) fn next_key(folder: &Folder, name: &str) -> Result<NodeKey> {
-    if !folder.file(name).exists() {
-        folder.write(name, NodeKey::generate().to_pem(), Readers::Owner)?;
-    }
-    folder.key(name)
-}
-
-/// Gives the nodes that are down. Fails if any other still refuses after it has had time to reload.
-async fn until_answered(transport: &Transport, nodes: Vec<&Member>) -> Result<Vec<String>> {
-    let deadline = Instant::now() + RELOAD_PATIENCE;
-    let ask = async |node: &Member| loop {
-        let call = transport.peer(&node.name).get("/v1/status").timeout(ANSWER_PATIENCE);
-        let error: CallError = match call.send().await {
-            Ok(_) => return Ok(None),
-            Err(_) if !is_listening(node).await => return Ok(Some(node.name.clone())),
-            Err(error) => error,
-        };
-        ensure!(Instant::now() < deadline, "{}: {error}", node.name);
-        sleep(RETRY_PAUSE).await;
-    };
-    join_all(nodes.into_iter().map(ask)).await.into_iter().filter_map(Result::transpose).collect()
-}
-
-/// Whether anything has the member's port, whatever its keys.
-pub(crate) async fn is_listening(member: &Member) -> bool {
-    let Some(address) = &member.address else { return false };
-    let connected = tokio::time::timeout(ANSWER_PATIENCE, tokio::net::TcpStream::connect(address));
-    connected.await.is_ok_and(|stream| stream.is_ok())
 }

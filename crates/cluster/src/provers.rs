@@ -11,6 +11,7 @@ use crate::addresses::{address, parse_address};
 use crate::files::Draft;
 use crate::folder::Folder;
 use crate::members::add_member;
+use crate::pins::require_pins_copied;
 use crate::plan::MOST_PROVERS;
 use crate::seat::Seat;
 
@@ -75,8 +76,10 @@ impl Cluster {
         Ok((name, path))
     }
 
-    /// Shuts a proof server out, unless that would leave some slice with no other.
-    pub fn remove_prover(&self, name: &str) -> Result<()> {
+    /// Shuts a proof server out, unless that would leave some slice with no other, or end a pin. Says
+    /// whether it answered, since otherwise it may have had the only copy of one.
+    pub async fn remove_prover(&self, name: &str) -> Result<bool> {
+        let has_answered = require_pins_copied(&self.transport()?, name).await?;
         let _alone = self.lock()?;
         let mut members = self.roster()?.members().to_vec();
         let place = members.iter().position(|one| one.name == name && one.role == Role::Prover);
@@ -87,7 +90,7 @@ impl Cluster {
         {
             bail!("no proof server would hold slices {gap}; add another first");
         }
-        self.publish(&roster, &self.trust()?)
+        self.publish(&roster, &self.trust()?).map(|()| has_answered)
     }
 
     pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {

@@ -65,7 +65,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     // the others, whose rosters still list the dead server, so every failure here is routing's.
     let roster = std::fs::read(path.join("prover-1/roster.toml")).unwrap();
     let routers = ["prover-1", "prover-2", "prover-3", "prover-4", "prover-5"];
-    cluster.remove_prover("prover-2").unwrap();
+    cluster.remove_prover("prover-2").await.unwrap();
     for name in routers {
         std::fs::write(path.join(name).join("roster.toml"), &roster).unwrap();
     }

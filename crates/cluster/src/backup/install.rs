@@ -12,7 +12,6 @@ use rootbook_wire::{Member, NodeKey, Role};
 
 use crate::Cluster;
 use crate::addresses::{listen_address, parse_address};
-use crate::certificates::next_key;
 use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft};
@@ -47,7 +46,7 @@ impl NewLedger<'_> {
         let mut members = old.members().to_vec();
         for member in &mut members {
             if member.role == Role::Ledger || member.name == EXCHANGE {
-                let key = next_key(&keys, &member.name)?;
+                let key = cluster.next_key(&keys, &member.name)?;
                 member.key = key.public();
                 if member.name == EXCHANGE {
                     cluster

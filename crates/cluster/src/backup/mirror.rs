@@ -9,7 +9,7 @@ use rootbook_client::submit::Rows;
 use rootbook_feed::{
     Archive, ArchiveSettings, Batch, FeedClient, MAX_HEADERS, Sources, WriteError,
 };
-use rootbook_host::{Disk, Host, OsDisk, ReadOnlyDisk, Tcp, Threads};
+use rootbook_host::{Disk, Host};
 use rootbook_ledger::{Reenactor, Sealed};
 use rootbook_protocol::{Published, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_replica::{Replica, Stuck};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Platform;
 use crate::config::Machine;
 use crate::folder::Folder;
 
@@ -35,19 +36,29 @@ pub struct Mirror {
 
 impl Mirror {
     /// Locks the folder's `data/`, and changes nothing in it that a restart of a node would not.
-    pub async fn open(folder: &Folder, trust: Trust) -> Result<Self> {
-        Self::on(folder.claim_data(OsDisk::lock)?, trust).await
+    pub async fn open(platform: &dyn Platform, folder: &Folder, trust: Trust) -> Result<Self> {
+        Self::on(platform, folder.claim_data(|data| platform.lock(data))?, trust).await
     }
 
     /// Changes nothing at all, so it cannot advance.
-    pub async fn open_to_read(folder: &Folder, trust: Trust) -> Result<Self> {
-        Self::on(folder.claim_data(ReadOnlyDisk::lock)?, trust).await
+    pub async fn open_to_read(
+        platform: &dyn Platform,
+        folder: &Folder,
+        trust: Trust,
+    ) -> Result<Self> {
+        Self::on(platform, folder.claim_data(|data| platform.lock_to_read(data))?, trust).await
     }
 
-    async fn on(disk: impl Disk + 'static, trust: Trust) -> Result<Self> {
+    async fn on(platform: &dyn Platform, disk: Arc<dyn Disk>, trust: Trust) -> Result<Self> {
         let machine = Machine::default();
-        let workers = Arc::new(Threads::new(machine.compute_threads(Role::Ledger))?);
-        let host = Host { workers, ..Host::inline(disk) };
+        let host = Host {
+            disk,
+            network: platform.network(),
+            clock: platform.clock(),
+            workers: platform.workers(machine.compute_threads(Role::Ledger))?,
+            entropy: platform.entropy(),
+            metrics: Default::default(),
+        };
         // It keeps the deltas that its oldest segment needs, and no others.
         let settings = ArchiveSettings { keep_bytes: 0, ..ArchiveSettings::default() };
         let (archive, stop) = (Archive::open(&host, settings).await?, CancellationToken::new());
@@ -115,7 +126,7 @@ impl Mirror {
             bail!("data/{} at byte {}: {}", first.file, first.offset, first.problem);
         }
         let newest = self.check_headers(Duration::ZERO).await?;
-        let nowhere = Transport::plain(Arc::new(Tcp), "offline", Roster::default());
+        let nowhere = Transport::plain(self.host.network.clone(), "offline", Roster::default());
         let feed = self.feed(nowhere, Sources::Ledgers);
         match self
             .replica

@@ -23,7 +23,7 @@ use serde::Serialize;
 use self::mirror::Mirror;
 pub use self::restore::{Restored, Restoring};
 use crate::folder::{self, Folder};
-use crate::{Cluster, files};
+use crate::{Cluster, Platform, files};
 
 /// The batch that a backup holds.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -60,7 +60,7 @@ impl Cluster {
             Folder(draft.path().to_owned()).write_trust(&trust)?;
             draft.finish()?;
         }
-        let mut mirror = Mirror::open(&folder, trust.clone()).await?;
+        let mut mirror = Mirror::open(&**self.platform(), &folder, trust.clone()).await?;
         folder.write_trust(&trust)?;
 
         let batch = newest(&transport, patience).await?;
@@ -77,7 +77,11 @@ impl Cluster {
 
 /// Checks every byte of a backup with no cluster, against `trust` or else its own trust file. It
 /// writes nothing.
-pub async fn verify_backup(path: &Path, trust: Option<Trust>) -> Result<Backup> {
+pub async fn verify_backup(
+    platform: &dyn Platform,
+    path: &Path,
+    trust: Option<Trust>,
+) -> Result<Backup> {
     let folder = Folder(path.to_owned());
     ensure!(
         folder.file(folder::DATA).is_dir(),
@@ -85,6 +89,7 @@ pub async fn verify_backup(path: &Path, trust: Option<Trust>) -> Result<Backup> 
         path.display()
     );
     let trust = trust.map_or_else(|| folder.trust(), Ok)?;
-    let verified = async { Mirror::open_to_read(&folder, trust).await?.verify().await }.await;
+    let verified =
+        async { Mirror::open_to_read(platform, &folder, trust).await?.verify().await }.await;
     Ok(Backup::at(&*verified.with_context(|| format!("{} cannot be used", path.display()))?))
 }

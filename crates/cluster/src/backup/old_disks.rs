@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result, bail};
 use rootbook_host::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
-use rootbook_protocol::{Form, Header, SignedHeader, Trust};
+use rootbook_protocol::{Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
 use super::witnesses::Testimony;
@@ -26,8 +26,7 @@ impl OldLogs {
         testimony: &mut Testimony,
     ) -> Result<()> {
         let read = async {
-            let mut headers =
-                Vec::from_iter(salvage_archive(&folder, cluster.trust()?, mirror).await?);
+            let mut headers = Vec::from_iter(salvage_archive(&folder, cluster, mirror).await?);
             let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
             match Memory::read(&*data)?.contradiction {
                 Has(shown) => headers.push(shown),
@@ -77,10 +76,10 @@ impl OldLogs {
 /// Gives the newest header in the disk's archive.
 async fn salvage_archive(
     folder: &Folder,
-    trust: Trust,
+    cluster: &Cluster,
     mirror: &Mirror,
 ) -> Result<Option<SignedHeader>> {
-    let old = Mirror::open_to_read(folder, trust).await?;
+    let old = Mirror::open_to_read(&**cluster.platform(), folder, cluster.trust()?).await?;
     while let Some(own) = mirror.newest()
         && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
         && next.header().check_follows(own.header()).is_ok()

@@ -26,10 +26,9 @@ use super::mirror::Mirror;
 use super::old_disks::OldLogs;
 use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
-use crate::Cluster;
-use crate::certificates::is_listening;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
+use crate::{Cluster, Platform};
 
 /// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
 const WORKBENCH: &str = ".restoring";
@@ -102,7 +101,9 @@ impl Restore<'_> {
         if !is_resumed {
             self.refuse_if_needless().await?;
         }
-        let backup = verify_backup(&self.restoring.backup, Some(self.cluster.trust()?)).await?;
+        let backup =
+            verify_backup(self.platform(), &self.restoring.backup, Some(self.cluster.trust()?))
+                .await?;
         let mut mirror = self.copy(backup.batch).await?;
         if !is_resumed {
             // A refusal up to here leaves the cluster as it was.
@@ -123,6 +124,10 @@ impl Restore<'_> {
             ids_only_in_log,
             ledgers,
         })
+    }
+
+    fn platform(&self) -> &dyn Platform {
+        &**self.cluster.platform()
     }
 
     async fn refuse_if_needless(&self) -> Result<()> {
@@ -147,7 +152,7 @@ impl Restore<'_> {
     async fn copy(&self, backup_batch: u64) -> Result<Mirror> {
         let (data, trust) = (self.bench.file(folder::DATA), self.cluster.trust()?);
         if data.try_exists()? {
-            let earlier = Mirror::open(&self.bench, trust.clone()).await?;
+            let earlier = Mirror::open(self.platform(), &self.bench, trust.clone()).await?;
             let is_ahead = earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch);
             if is_ahead && !self.bench.file(UNCHECKED).try_exists()? {
                 return Ok(earlier);
@@ -156,12 +161,12 @@ impl Restore<'_> {
             fs::remove_dir_all(&data)?;
         }
         let original = self.restoring.backup.join(folder::DATA);
-        let lock = |data: &_| self.cluster.platform().lock_to_read(data);
+        let lock = |data: &_| self.platform().lock_to_read(data);
         let _unchanging = Folder(self.restoring.backup.clone()).claim_data(lock)?;
         let draft = Draft::of(&data)?;
         copy_batches(&original, draft.path())?;
         draft.finish()?;
-        Mirror::open(&self.bench, trust).await
+        Mirror::open(self.platform(), &self.bench, trust).await
     }
 
     /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids of
@@ -231,7 +236,8 @@ impl Restore<'_> {
 
     /// A relay may reach a node that this machine cannot.
     async fn require_old_ledger_stopped(&self, newest: u64) -> Result<()> {
-        let listening = join_all(self.ledgers.iter().map(is_listening)).await;
+        let listening =
+            join_all(self.ledgers.iter().map(|one| self.cluster.is_listening(one))).await;
         if let Some((alive, _)) = self.ledgers.iter().zip(listening).find(|(_, is_up)| *is_up) {
             bail!(
                 "{} is still running, and could go on signing: stop it, and run this again",
@@ -302,7 +308,9 @@ impl Restore<'_> {
         for member in &self.ledgers {
             let folder = self.cluster.folder(&member.name);
             // One that is running has been asked instead.
-            if files::is_there(&folder.file(folder::DATA))? && !is_listening(member).await {
+            if files::is_there(&folder.file(folder::DATA))?
+                && !self.cluster.is_listening(member).await
+            {
                 disks.push((member.name.clone(), folder));
             }
         }

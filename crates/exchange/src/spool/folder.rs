@@ -47,6 +47,8 @@ pub struct Adding {
     pub replace: bool,
     /// When the exchange closed the batch, in milliseconds since 1970.
     pub closed_ms: Option<u64>,
+    /// The time now, for a caller that has a clock of its own.
+    pub now_ms: Option<u64>,
 }
 
 /// A file's bytes, and when it was last written.
@@ -80,7 +82,7 @@ impl Spool {
 
     /// Adds a batch file durably, in place of any that has its id. This mends a rejected batch.
     pub fn replace(&self, name: &Name, contents: &[u8]) -> Result<()> {
-        self.add_with(name, contents, Adding { replace: true, closed_ms: None })
+        self.add_with(name, contents, Adding { replace: true, ..Adding::default() })
     }
 
     /// A batch that is repeated or replaced keeps its close time, unless `adding` gives another.
@@ -97,7 +99,8 @@ impl Spool {
                 Err(stop) => return Err(stop.into()),
             }
         };
-        let fresh = Times { spooled_ms: SystemClock.unix_ms(), closed_ms: adding.closed_ms };
+        let spooled_ms = adding.now_ms.unwrap_or_else(|| SystemClock.unix_ms());
+        let fresh = Times { spooled_ms, closed_ms: adding.closed_ms };
         let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
         self.write_batch(name, contents, times)?;
         namesakes.iter().filter(|other| *other != name).try_for_each(|other| remove(&self.0, other))

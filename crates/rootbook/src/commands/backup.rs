@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_books::read_batch;
-use rootbook_cluster::{Cluster, Restoring, read_trust, verify_backup};
+use rootbook_cluster::{Cluster, RealPlatform, Restoring, read_trust, verify_backup};
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};
@@ -62,7 +62,7 @@ impl Backup {
                     (None, Some(cluster)) => Some(Cluster::open(cluster)?.trust()?),
                     (None, None) => None,
                 };
-                verify_backup(&self.path, trust).await?
+                verify_backup(&RealPlatform, &self.path, trust).await?
             }
         };
         let text = format!(

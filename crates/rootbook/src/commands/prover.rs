@@ -2,12 +2,9 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_cluster::Cluster;
-use rootbook_history::Catalog;
 use rootbook_protocol::SliceRange;
-use rootbook_wire::Role;
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -58,9 +55,7 @@ impl Prover {
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, name }) => {
-                let cluster = cluster.open()?;
-                let has_answered = require_pins_copied(&cluster, &name).await?;
-                cluster.remove_prover(&name)?;
+                let has_answered = cluster.open()?.remove_prover(&name).await?;
                 let next = match has_answered {
                     true => "Stop it, and delete its folder.",
                     false => "It did not answer, so keep its data/pins/: no other may have them.",
@@ -70,32 +65,4 @@ impl Prover {
             }
         }
     }
-}
-
-/// Servers copy pins only from members, so a removal would end any that `name` alone has. Says
-/// whether it answered: a dead server must be removable.
-async fn require_pins_copied(cluster: &Cluster, name: &str) -> Result<bool> {
-    let answers = Catalog::of_each(&cluster.transport()?, Role::Prover).await.into_iter();
-    let answers = answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?)));
-    let (own, others): (Vec<_>, Vec<_>) = answers.partition(|(server, _)| server.name() == name);
-    for pin in own.iter().flat_map(|(_, catalog)| &catalog.pins) {
-        let copies = || others.iter().filter_map(|(_, catalog)| catalog.pin(pin.batch));
-        let mut slices = pin.slices.iter().flat_map(|range| range.slices());
-        let has_entries = slices.all(|slice| copies().any(|copy| copy.holds(slice)));
-        if !has_entries || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned)) {
-            bail!(
-                "only {name} has all of pinned batch {}: wait until another proof server has copied it. To give the pin up, stop {name} first",
-                pin.batch
-            );
-        }
-    }
-    // Another server with an older order would end the pin once it no longer waits for this one.
-    for order in own.iter().flat_map(|(_, catalog)| &catalog.orders) {
-        for (server, _) in others.iter().filter(|(_, catalog)| !catalog.orders.contains(order)) {
-            order.give(server).await.with_context(|| {
-                format!("{} did not take the order for batch {}", server.name(), order.batch)
-            })?;
-        }
-    }
-    Ok(!own.is_empty())
 }

@@ -73,7 +73,8 @@ impl Add {
         let name = Name::new(self.id, after, format).context("--id must be above --after")?;
         let name = name.with_decimal_mark(self.notation.mark());
         let spool = spool::Spool::create(&self.spool)?;
-        let adding = Adding { replace: self.replace, closed_ms: self.closed_at.of_batch() };
+        let adding =
+            Adding { replace: self.replace, closed_ms: self.closed_at.of_batch(), now_ms: None };
         spool.add_with(&name, &contents, adding)?;
 
         let rows = batch.rows.count();
