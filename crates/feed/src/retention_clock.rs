@@ -101,7 +101,7 @@ impl RetentionClock {
     /// For a new clock that takes its time from another node's.
     pub(crate) async fn set(&self, now_ms: u64) {
         let (hands, now) = (Hands::at(now_ms), Instant::now());
-        *self.running.lock() = Some(Running { hands, moved: now, saved: Some(now) });
+        *self.running.lock().await = Some(Running { hands, moved: now, saved: Some(now) });
         self.save(hands).await;
     }
 
