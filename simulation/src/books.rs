@@ -128,6 +128,16 @@ impl Batch {
         (self.kind, net)
     }
 
+    pub fn to_csv(&self) -> String {
+        let column = if self.kind == Kind::Changes { "change" } else { "balance" };
+        let line = |&(entry, amount): &(usize, i128)| {
+            let Entry { account, asset, .. } = &ENTRIES[entry];
+            let sign = if amount < 0 { "-" } else { "" };
+            format!("{},{asset},{sign}{}\n", account.as_str(), Amount(amount.unsigned_abs()))
+        };
+        format!("account,asset,{column}\n") + &String::from_iter(self.rows.iter().map(line))
+    }
+
     pub fn encode(&self) -> Rows {
         let mut builder = RowsBuilder::new(self.kind);
         for &(entry, amount) in &self.rows {

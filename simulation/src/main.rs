@@ -14,6 +14,7 @@ mod process;
 mod record;
 mod run;
 mod shape;
+mod spool;
 mod users;
 mod volumes;
 mod world;

@@ -16,7 +16,7 @@ use turmoil::Sim;
 
 use crate::machine::{Machine, now};
 use crate::world::{CLUSTER, EXCHANGE, OPERATOR, World};
-use crate::{exchange, operator};
+use crate::{exchange, operator, spool};
 
 const MOST_RESTART_MS: u64 = 300;
 
@@ -127,6 +127,7 @@ impl Process {
     async fn live(self: Arc<Self>, world: Arc<World>) -> turmoil::Result {
         self.life.lock().runtime = Some(Handle::current().id());
         let ended = match &*self.name {
+            EXCHANGE if world.shape.is_spooled => spool::run(&world, &self).await,
             EXCHANGE => exchange::run(&world, &self).await,
             OPERATOR => operator::run(&world, &self).await,
             _ => self.run_node().await,

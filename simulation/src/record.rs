@@ -163,6 +163,11 @@ impl Record {
         is_allowed
     }
 
+    /// Whether there is no need to run on.
+    pub fn is_decided(&self) -> bool {
+        self.second_header.is_some() || !self.violations.is_empty()
+    }
+
     pub fn has_lost_most(&self) -> bool {
         !self.losses.is_empty()
     }

@@ -18,6 +18,7 @@ use tracing_subscriber::prelude::*;
 use crate::check::check;
 use crate::faults::Faults;
 use crate::machine::{BETWEEN_TICKS, now};
+use crate::operator::Notebook;
 use crate::users::Users;
 use crate::world::{USERS, World};
 use crate::{forks, points};
@@ -61,7 +62,7 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
         faults.lock().step(&mut sim);
         note_contradictions(&world);
         match sim.step() {
-            Ok(false) if world.record.lock().second_header.is_none() => {}
+            Ok(false) if !world.record.lock().is_decided() => {}
             ended => break ended,
         }
     };
@@ -81,11 +82,14 @@ fn tally(world: &World, faults: &Faults, has_broken_raft: bool) -> Tally {
     let record = world.record.lock();
     let tagged_early =
         world.nodes().iter().map(|it| it.machine.counted("chunks_tagged_early")).sum();
+    let Notebook { chores_done, restores, .. } = *world.notebook.lock();
     let counts = [
         ("faults", faults.count),
         ("of them aimed", faults.strikes.values().sum()),
         ("batches", record.head()),
         ("proofs", record.proofs.len() as u64),
+        ("chores", chores_done),
+        ("restores", restores),
         ("chunks tagged early", tagged_early),
         ("runs lost most ledger disks", record.has_lost_most().into()),
         ("of them forked with nobody left to ask", record.second_header.is_some().into()),

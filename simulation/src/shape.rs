@@ -23,6 +23,8 @@ pub struct Shape {
     /// Whether the operator has all of the runbook to do. The worst faults are then left out, since
     /// the runbook's promises do not hold under them.
     pub is_operated: bool,
+    /// Whether the exchange hands its batches to a spool.
+    pub is_spooled: bool,
     /// Faults start, and batches are sent, for this long.
     pub storm: Duration,
     pub ledgers: usize,
@@ -46,6 +48,7 @@ impl Shape {
         let is_operated = pick(&[0, 0, 1]) == 1;
         Self {
             is_operated,
+            is_spooled: is_operated && pick(&[0, 0, 1]) == 1,
             storm: Duration::from_secs(if is_operated { 16 } else { 8 }),
             ledgers: pick(&[3, 3, 5]) as usize,
             relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,

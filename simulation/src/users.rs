@@ -95,7 +95,7 @@ impl Users {
     }
 
     /// After a cold start the ledger may wait for followers with empty disks, until an operator
-    /// says that it need not. Here that is said only of disks that a fault has really emptied.
+    /// says that it need not. Here that is said only of disks that really were emptied.
     async fn dismiss_the_emptied(&self) {
         sleep(self.world.shape.storm).await;
         loop {
@@ -113,6 +113,7 @@ impl Users {
         let is_empty =
             |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "empty");
         let mut names = self.world.record.lock().harmed.clone();
+        names.extend(self.world.notebook.lock().newcomers.clone());
         names.retain(is_empty);
         if !names.is_empty() {
             self.world.record.lock().cosigners.retain(|name, _| !names.contains(name));
@@ -129,34 +130,9 @@ impl Users {
                 (0..random.random_range(1..4)).map(|_| random.random_range(0..ENTRIES.len()));
             let entries = entries.collect();
             let _may_be_refused =
-                self.prove(server, random.random_bool(0.4).then_some(older), entries).await;
+                prove(&self.world, server, random.random_bool(0.4).then_some(older), entries).await;
             sleep(Duration::from_millis(random.random_range(0..150))).await;
         }
-    }
-
-    /// Gives whether the answer was stale.
-    async fn prove(
-        &self,
-        server: &ProofServer,
-        batch: Option<u64>,
-        entries: Vec<usize>,
-    ) -> Result<bool, FetchError> {
-        let (asked_at, tags) = (now(), entries.iter().map(|&entry| ENTRIES[entry].tag).collect());
-        let answer = server.fetch(&ProofRequest { batch, tags }).await;
-        if let (Some(batch), Err(FetchError::TooOld { .. })) = (batch, &answer) {
-            let record = &mut *self.world.record.lock();
-            record.too_old.push((batch, record.head()));
-        }
-        let answer = answer?;
-        let stale = answer.stale;
-        self.world.record.lock().proofs.push(Proved {
-            asked_at,
-            answered_at: now(),
-            asked_batch: batch,
-            entries,
-            answer,
-        });
-        Ok(stale)
     }
 
     /// No node has cause to halt while most ledger disks are sound.
@@ -232,7 +208,8 @@ impl Users {
         }
         for (_, server) in &cluster.proof_servers()? {
             for batch in (head + 1).saturating_sub(self.world.shape.window)..=head {
-                let stale = self.prove(server, Some(batch), (0..ENTRIES.len()).collect()).await;
+                let stale =
+                    prove(&self.world, server, Some(batch), (0..ENTRIES.len()).collect()).await;
                 ensure!(!stale.with_context(|| format!("{} at {batch}", server.url()))?, "stale");
             }
             let names = trust
@@ -246,4 +223,29 @@ impl Users {
         }
         Ok(())
     }
+}
+
+/// Gives whether the answer was stale.
+pub async fn prove(
+    world: &World,
+    server: &ProofServer,
+    batch: Option<u64>,
+    entries: Vec<usize>,
+) -> Result<bool, FetchError> {
+    let (asked_at, tags) = (now(), entries.iter().map(|&entry| ENTRIES[entry].tag).collect());
+    let answer = server.fetch(&ProofRequest { batch, tags }).await;
+    if let (Some(batch), Err(FetchError::TooOld { .. })) = (batch, &answer) {
+        let record = &mut *world.record.lock();
+        record.too_old.push((batch, record.head()));
+    }
+    let answer = answer?;
+    let stale = answer.stale;
+    world.record.lock().proofs.push(Proved {
+        asked_at,
+        answered_at: now(),
+        asked_batch: batch,
+        entries,
+        answer,
+    });
+    Ok(stale)
 }

@@ -15,9 +15,11 @@ use rootbook_wire::Role;
 use crate::books::{Books, GENESIS_ENTRIES};
 use crate::folders::Tampered;
 use crate::machine::Machine;
+use crate::operator::Notebook;
 use crate::process::Process;
 use crate::record::SharedRecord;
 use crate::shape::Shape;
+use crate::spool::Waiting;
 use crate::volumes::Volumes;
 
 /// In the working directory. A path that differed between two runs could reach the network in an
@@ -33,6 +35,8 @@ pub struct World {
     pub genesis: Books,
     pub record: SharedRecord,
     pub tampered: Tampered,
+    pub notebook: Mutex<Notebook>,
+    pub spooled: Mutex<Waiting>,
     pub processes: Mutex<Vec<Arc<Process>>>,
     volumes: Arc<Volumes>,
     random: Mutex<SmallRng>,
@@ -44,9 +48,19 @@ impl World {
         let shape = if ranges { shape.split_by_range(random) } else { shape };
         let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
         let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());
-        let (record, tampered, processes, volumes) = Default::default();
+        let (record, tampered, notebook, spooled, processes, volumes) = Default::default();
         let random = Mutex::new(SmallRng::from_rng(random));
-        let world = Self { shape, genesis, record, tampered, processes, volumes, random };
+        let world = Self {
+            shape,
+            genesis,
+            record,
+            tampered,
+            notebook,
+            spooled,
+            processes,
+            volumes,
+            random,
+        };
 
         let operator = world.add(OPERATOR, Role::Exchange);
         let (platform, dump) =
@@ -99,6 +113,10 @@ impl World {
     /// Those with a folder: the nodes and the exchange.
     pub fn members(&self) -> Vec<Arc<Process>> {
         self.processes().into_iter().filter(|process| process.name != OPERATOR).collect()
+    }
+
+    pub fn exchange(&self) -> Arc<Process> {
+        self.processes().into_iter().find(|it| it.name == EXCHANGE).expect("there is one")
     }
 
     pub fn nodes(&self) -> Vec<Arc<Process>> {

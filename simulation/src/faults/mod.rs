@@ -21,7 +21,7 @@ use self::aim::Aim;
 use self::losses::Snapshot;
 use crate::machine::{USUAL_SLOWNESS_MS, now};
 use crate::process::Process;
-use crate::world::{EXCHANGE, USERS, World};
+use crate::world::{USERS, World};
 
 /// No fault outlasts the storm by more.
 const LONGEST: Duration = Duration::from_secs(3);
@@ -275,20 +275,17 @@ impl Faults {
             Partition | OneWayPartition | Delay => self.cut_off(fault, node, until),
             Pause => self.pause(node, until),
             DamageFile => {
-                let process = if self.random.random_bool(0.3) { self.exchange() } else { later };
+                let process =
+                    if self.random.random_bool(0.3) { self.world.exchange() } else { later };
                 self.damage_file(&process, until);
                 if self.random.random_bool(0.5) {
                     process.kill(now);
                 }
             }
-            KillExchange => self.exchange().kill(until),
+            KillExchange => self.world.exchange().kill(until),
             ShowHeader => self.world.record.lock().to_show.push(node.name.clone()),
             Disaster => self.strike_many(until),
         }
-    }
-
-    fn exchange(&self) -> Arc<Process> {
-        self.world.members().into_iter().find(|it| it.name == EXCHANGE).expect("there is one")
     }
 
     fn hosts(&self) -> Vec<String> {

@@ -1,0 +1,142 @@
+//! Replacing machines, and adding and removing proof servers and auditors.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rootbook_cluster::{Revoking, make_auditor};
+use rootbook_host::DiskImage;
+use rootbook_protocol::{Auditor, Form};
+use rootbook_wire::Role;
+use tokio::time::sleep;
+
+use super::Operator;
+use crate::machine::now;
+use crate::process::Stage;
+use crate::world::CLUSTER;
+
+/// More would only slow the run down.
+const MOST_NODES: usize = 18;
+const POLL: Duration = Duration::from_millis(100);
+
+impl Operator<'_> {
+    /// Gives each hub with that role an empty disk in turn, and some a new address and key.
+    pub(super) async fn replace_disks(&mut self, role: Role) -> Result<()> {
+        let nodes = self.nodes(role);
+        for node in nodes.iter().filter(|_| nodes.len() > 1) {
+            self.wait_until_spare(&node.name).await?;
+            node.stop().await;
+            // `can-stop` cannot know of damage that lies unseen on the others.
+            let minority = self.world.shape.ledgers / 2;
+            if role == Role::Relay
+                || self.world.record.lock().may_forget(&node.name, now(), minority)
+            {
+                tracing::warn!("{} gets an empty disk", node.name);
+                self.world.read_ledger_disks();
+                node.disk(|disk| *disk = disk.restore(DiskImage::default()));
+                self.notebook().newcomers.insert(node.name.clone());
+                if self.random.random_bool(0.3) {
+                    let port = self.random.random_range(8000..9000);
+                    self.cluster.move_node(&node.name, &format!("{}:{port}", node.name))?;
+                }
+            }
+            node.start();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn wait_until_spare(&self, name: &str) -> Result<()> {
+        while self.cluster.can_stop(name).await?.is_err() {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_prover(&mut self) -> Result<()> {
+        let (roster, twin) = (self.cluster.roster()?, self.nodes(Role::Prover).remove(0));
+        let slices = roster.named(&twin.name).context("it has just been removed")?.slices();
+        if let Some(name) = self.free_name("prover") {
+            self.cluster.add_prover(&format!("{name}:7000"), slices, true)?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn remove_prover(&mut self) -> Result<()> {
+        let name = &self.nodes(Role::Prover)[0].name;
+        let has_answered = self.cluster.remove_prover(name).await?;
+        if !has_answered {
+            self.world.record.lock().harmed.insert(name.clone());
+        }
+        Ok(())
+    }
+
+    pub(super) fn enrol_auditor(&mut self) -> Result<()> {
+        let Some(name) = self.free_name("auditor") else { return Ok(()) };
+        let form = if self.random.random_bool(0.5) { Form::Open } else { Form::Blind };
+        let folder = Path::new(CLUSTER).join(&name);
+        let key = make_auditor(&folder, &name, form, &self.cluster.platform().new_key())?;
+        let as_before = self.cluster.trust()?.require[0].at_least;
+        let auditor = Auditor { name, key, form, groups: Vec::new(), last_batch: None };
+        self.cluster.enrol(auditor, None, Some(as_before)).map(drop)
+    }
+
+    pub(super) fn choose_auditor_to_revoke(&mut self) -> Result<()> {
+        let mut auditors = self.cluster.trust()?.auditors;
+        auditors.retain(|auditor| auditor.last_batch.is_none());
+        let chosen = auditors.choose(&mut self.random).map(|auditor| auditor.name.clone());
+        self.notebook().revoking = chosen;
+        Ok(())
+    }
+
+    pub(super) async fn finish_revoking(&mut self) -> Result<()> {
+        let Some(name) = self.notebook().revoking.clone() else { return Ok(()) };
+        match self.cluster.revoke(&Revoking { name, ..Revoking::default() }).await {
+            Err(error) if !error.to_string().contains("enrol another first") => {
+                self.in_the_end(Err(error.context("an auditor cannot be revoked")))
+            }
+            _ => {
+                self.notebook().revoking = None;
+                self.run_what_the_roster_lists().await
+            }
+        }
+    }
+
+    /// Starts every member, and stops for good the nodes that are members no more.
+    pub(super) async fn run_what_the_roster_lists(&mut self) -> Result<()> {
+        let (roster, running) = (self.cluster.roster()?, self.world.members());
+        let mut known = BTreeSet::new();
+        for process in &running {
+            known.insert(&process.name);
+            if roster.named(&process.name).is_some() {
+                process.start();
+                continue;
+            }
+            process.stop().await;
+            while process.life.lock().stage == Stage::Dead {
+                sleep(POLL).await;
+            }
+            self.world.processes.lock().retain(|other| other.name != process.name);
+        }
+        let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);
+        for member in nodes.filter(|it| !known.contains(&it.name)) {
+            self.notebook().newcomers.insert(member.name.clone());
+            self.world.add_node(&member.name, member.role)?;
+        }
+        Ok(())
+    }
+
+    /// The first that no folder or host has had, if there is room for another node.
+    fn free_name(&self, kind: &str) -> Option<String> {
+        let is_free = |name: &String| {
+            let folders = [name.clone(), format!("{name}-part-1")];
+            folders
+                .iter()
+                .all(|folder| matches!(Path::new(CLUSTER).join(folder).try_exists(), Ok(false)))
+        };
+        let name = (1..).map(|number| format!("{kind}-{number}")).find(is_free);
+        name.filter(|_| self.world.nodes().len() < MOST_NODES)
+    }
+}
