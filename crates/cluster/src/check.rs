@@ -66,7 +66,7 @@ fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_host::Damage>> 
     if role != Role::Relay {
         spots.extend(rootbook_replica::check(&*disk)?);
     }
-    if role == Role::Prover {
+    if matches!(role, Role::Ledger | Role::Prover) {
         spots.extend(rootbook_history::check(&*disk)?);
     }
     Ok(spots)

@@ -20,6 +20,7 @@ mod net;
 
 // Every node.
 mod arrears;
+mod bases;
 mod checkpoints;
 mod clocks;
 mod fence_ages;
@@ -130,6 +131,8 @@ pub async fn run_on(
     let disk = host.disk.clone();
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
     reached!("ledger start: opens its log");
+    let live = (replica.reader(), board.clone());
+    let (pins, keeper) = bases::open(&host, &transport, &trust, live, &settings).await?;
     let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let port = transport.listen().await?;
@@ -151,7 +154,9 @@ pub async fn run_on(
     let _stop_when_dropped = stop.clone().drop_guard();
     let (fold_limit, fold_limits) = watch::channel(0);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
-    tasks.spawn(port.serve(routes::handler(node.clone(), feed.clone()), stop.clone()));
+    tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
+    let handler = bases::serve(pins, routes::handler(node.clone(), feed.clone()));
+    tasks.spawn(port.serve(handler, stop.clone()));
     let as_hub = act_as_hub(node.clone(), feed, trust);
     tasks.spawn(stop.clone().run_until_cancelled_owned(as_hub).map(drop));
     tasks.spawn(

@@ -23,6 +23,8 @@ pub struct Settings {
     /// unless `log_kept_bytes` of requests come to fewer.
     pub log_kept_entries: u64,
     pub log_kept_bytes: u64,
+    /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
+    pub pins: rootbook_history::PinSettings,
     pub consensus: rootbook_consensus::Settings,
     pub replica: rootbook_replica::Settings,
     pub feed: rootbook_feed::Settings,
@@ -39,6 +41,7 @@ impl Default for Settings {
             checkpoint_ms: 1000,
             log_kept_entries: 1000,
             log_kept_bytes: 256 << 20,
+            pins: Default::default(),
             consensus: Default::default(),
             replica: Default::default(),
             feed: Default::default(),

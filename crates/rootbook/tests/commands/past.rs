@@ -1,5 +1,7 @@
 //! A regulator asks about batches that have left the latest roots.
 
+mod outages;
+
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::thread::sleep;
@@ -11,7 +13,7 @@ use serde_json::{Value, json};
 use crate::shell::{Running, Shell, eventually, own_ports};
 
 /// A window of three roots, so that a batch is old after three more and not a hundred.
-pub const FORGETFUL: &str = "
+const FORGETFUL: &str = "
 [settings.replica.store]
 retained_versions = 3
 fold_cycle_batches = 2
@@ -23,7 +25,7 @@ tend_ms = 20
 leave_free_bytes = 0
 ";
 
-pub const FOLDS_AT_ONCE: &str =
+const FOLDS_AT_ONCE: &str =
     "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
 
 /// Lays `settings` over the node's `node.toml`.
@@ -44,7 +46,7 @@ pub fn configure(shell: &Shell, node: &str, settings: &str) {
     shell.write(&name, table.to_string());
 }
 
-pub fn cluster(provers: usize, flags: &str) -> Shell {
+fn cluster(provers: usize, flags: &str) -> Shell {
     let flags = format!("--ledgers 1 --relays 0 --slice-bits 2 --provers {provers} {flags}");
     let shell = Shell::with_cluster(&flags);
     (1..=provers).for_each(|number| configure(&shell, &format!("prover-{number}"), FORGETFUL));
@@ -58,15 +60,15 @@ pub fn start(shell: &Shell, node: &str) -> Running {
 }
 
 /// Each credits `1001 BTC` with one, so its balance at batch N is N.5.
-pub fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
     ids.for_each(|id| assert_eq!(shell.submit(id, "1001,BTC,1").json(0)["batch"], id));
 }
 
-pub fn pins(shell: &Shell) -> Vec<Value> {
+fn pins(shell: &Shell) -> Vec<Value> {
     shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().clone()
 }
 
-pub fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
+fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
     eventually(&format!("batch {batch} has {copies} copies"), || {
         let is_it = |pin: &Value| pin["batch"] == batch && pin["copies"] == copies;
         pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
@@ -84,7 +86,7 @@ pub fn assert_proves(shell: &Shell, batch: u64, server: &str) {
     assert_eq!(shown["batch"], batch);
 }
 
-pub fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
+fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
     let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
     eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("not pinned"));
 }
@@ -270,12 +272,12 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     }
 }
 
-pub fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
+fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
     pins(shell).iter().find(|pin| pin["batch"] == batch)?["until_ms"].as_u64()
 }
 
 /// Once it returns, the server has been through its pins at least twice.
-pub fn pin_next(shell: &Shell, id: u64) {
+fn pin_next(shell: &Shell, id: u64) {
     submit(shell, id..=id);
     shell.run(&format!("pin -c c --batch {id}")).succeeds();
 }
@@ -432,7 +434,7 @@ fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_kno
 
     first.stop(Signal::TERM);
     let _second = start(&shell, "prover-2");
-    assert!(pin_for("1day") < long);
+    assert_eq!(pin_for("1day"), long, "the ledger node has the order too");
     let first = start(&shell, "prover-1");
     wait_for_pin(&shell, 1, 2);
     eventually("the other has taken the longer order", || {

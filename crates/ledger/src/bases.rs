@@ -1,0 +1,48 @@
+//! The daily pins that a ledger node keeps, from which any batch in its archive can be rebuilt.
+//!
+//! Its segments move on within minutes, and proof servers may be late, away or new. Only ledger
+//! nodes are there for every batch.
+
+use std::io;
+
+use futures::future::BoxFuture;
+use rootbook_feed::{Board, LiveTrust};
+use rootbook_history::{Duty, Keeper, PinSettings, Pins};
+use rootbook_host::Host;
+use rootbook_replica::Reader;
+use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
+
+use crate::Settings;
+
+type Answering = BoxFuture<'static, Result<Response, Refusal>>;
+
+/// Nothing changes unless the keeper is run.
+pub async fn open(
+    host: &Host,
+    transport: &Transport,
+    trust: &LiveTrust,
+    (reader, board): (Reader, Board),
+    settings: &Settings,
+) -> io::Result<(Pins, Keeper)> {
+    let pins = Pins::open(host, trust.clone()).await?;
+    // A pin outlives its period by this, and is no base once the delta after it has gone.
+    let of_use_ms = settings.feed.archive.keep_ms.saturating_sub(settings.pins.every_ms);
+    let schedule = PinSettings { keep_ms: settings.pins.keep_ms.min(of_use_ms), ..settings.pins };
+    let (live, pinning) = ((reader, Duty::Bases), (schedule, settings.feed.client));
+    Ok((pins.clone(), Keeper::new(host, transport.clone(), pins, live, board, pinning)))
+}
+
+/// Adds the routes of pins. A node that has halted serves them too, since nobody believes a pin
+/// without checking it against a header.
+pub fn serve(
+    pins: Pins,
+    others: impl Fn(Caller, Request) -> Answering,
+) -> impl Fn(Caller, Request) -> Answering {
+    move |caller, request| {
+        if !Pins::serves(request.uri().path()) {
+            return others(caller, request);
+        }
+        let pins = pins.clone();
+        Box::pin(async move { pins.handle(caller, request).await })
+    }
+}

@@ -1,0 +1,136 @@
+//! The past outlasts proof servers that are down, late or replaced.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use super::*;
+use crate::shell::ROOT;
+
+fn wait_until(time_ms: u64) {
+    let now_ms = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    eventually("that time has passed", || now_ms() > time_ms);
+}
+
+/// Submits until no segment of these nodes is at `batch` or before. Gives the last id.
+fn fold_past(shell: &Shell, nodes: &[&str], batch: u64, mut id: u64) -> u64 {
+    let is_past = |node: &&str| {
+        (0..4).all(|slice| {
+            let segment = shell.path(&format!("c/{node}/data/segments/slice-{slice:03}.segment"));
+            fs::read(segment).is_ok_and(|bytes| bytes[8..16] > batch.to_be_bytes()[..])
+        })
+    };
+    eventually("every piece has moved on", || {
+        id += 1;
+        submit(shell, id..=id);
+        nodes.iter().all(is_past)
+    });
+    id
+}
+
+/// The other server once deleted the pin, and said that the batch was not pinned.
+#[test]
+fn a_pin_that_only_a_stopped_server_knows_to_be_extended_is_kept() {
+    let shell = cluster(2, "--auditors 1");
+    let [ledger, _auditor, first, second] =
+        ["ledger-1", "auditor-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    for batch in [1, 2] {
+        shell.run(&format!("pin -c c --batch {batch} --keep 5s")).succeeds();
+        wait_for_pin(&shell, batch, 2);
+    }
+    let ends_ms = until_ms(&shell, 2).unwrap();
+    second.stop(Signal::TERM);
+    let extended = shell.run("pin -c c --batch 1 --keep 7years --json").json(0)["until_ms"].clone();
+    first.stop(Signal::TERM);
+    // The ledger node's copy of the order would give it away.
+    ledger.stop(Signal::TERM);
+    fs::remove_dir_all(shell.path("c/ledger-1/data/pins")).unwrap();
+    let _ledger = shell.start("node c/ledger-1");
+    let _second = start(&shell, "prover-2");
+
+    wait_until(ends_ms);
+    submit(&shell, 3..=8);
+    pin_next(&shell, 9);
+    assert_proves(&shell, 1, "prover-2");
+    shell.run("prove -c c 1001 BTC --batch 3 --from prover-2").fails_with("cannot tell whether");
+
+    let _first = start(&shell, "prover-1");
+    wait_until_old(&shell, 2, "prover-2");
+    assert_proves(&shell, 1, "prover-2");
+    assert_eq!(until_ms(&shell, 1), extended.as_u64());
+}
+
+/// Nobody once kept a base, so the first days were lost, and with them every later daily pin.
+#[test]
+fn a_first_proof_server_that_starts_late_pins_genesis_though_every_ledger_disk_was_replaced() {
+    const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+    let shell = Shell::with_cluster("--relays 1 --slice-bits 2 --provers 1 --auditors 1");
+    LEDGERS.iter().for_each(|node| configure(&shell, node, FOLDS_AT_ONCE));
+    configure(&shell, "prover-1", FORGETFUL);
+    let _others = ["relay-1", "auditor-1"].map(|node| shell.start(&format!("node c/{node}")));
+    let ledgers = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
+    let newest = fold_past(&shell, &LEDGERS, 2, 0);
+    assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
+
+    let mut replaced = Vec::new();
+    for (node, running) in LEDGERS.into_iter().zip(ledgers) {
+        eventually("it may stop", || shell.run(&format!("can-stop -c c {node}")).code == Some(0));
+        running.stop(Signal::TERM);
+        fs::remove_dir_all(shell.path(&format!("c/{node}/data"))).unwrap();
+        replaced.push(start(&shell, node));
+    }
+
+    let _server = start(&shell, "prover-1");
+    wait_for_pin(&shell, 0, 1);
+    assert_proves(&shell, 0, "prover-1");
+    shell.run("pin -c c --batch 1").succeeds();
+    assert_proves(&shell, 1, "prover-1");
+    let listed = shell.run("pins -c c --json").json(0);
+    assert_eq!(
+        (listed["archived_from"].as_u64(), listed["newest"].as_u64()),
+        (Some(0), Some(newest))
+    );
+}
+
+#[test]
+fn an_ordered_pin_comes_back_after_the_only_proof_server_has_lost_its_disk() {
+    let shell = cluster(1, "--auditors 1");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let [_ledger, _auditor, server] =
+        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, 1);
+    server.stop(Signal::KILL);
+    fs::remove_dir_all(shell.path("c/prover-1/data")).unwrap();
+    fold_past(&shell, &["ledger-1"], 1, 1);
+
+    let _server = start(&shell, "prover-1");
+    wait_for_pin(&shell, 1, 1);
+    assert_proves(&shell, 1, "prover-1");
+}
+
+/// Such a pin was once dropped without a word.
+#[test]
+fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
+    let port = own_ports();
+    let shell = cluster(1, &format!("--auditors 0 --monitor-port {port}"));
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.every_ms = 0");
+    let _ledger = start(&shell, "ledger-1");
+    let newest = fold_past(&shell, &["ledger-1"], 0, 0);
+    // It may be on a disk that is not in view.
+    shell.run("rebuild -c c --batch 0").fails_with("no answer from prover-1");
+
+    let _server = start(&shell, "prover-1");
+    shell.run("rebuild -c c --batch 0").fails_with("to replay from");
+    assert_eq!(shell.run("pin -c c --json").json(0)["copies"], 1);
+    eventually("the alert fires", || {
+        let mut stream = TcpStream::connect(("127.0.0.1", port + 1)).unwrap();
+        write!(stream, "GET /metrics HTTP/1.0\r\nhost: 127.0.0.1\r\n\r\n").unwrap();
+        let mut metrics = String::new();
+        stream.read_to_string(&mut metrics).unwrap();
+        metrics.contains("rootbook_pins_failing 1")
+    });
+    assert!(shell.run("status -c c").succeeds().contains("cannot pin batch 0"));
+    assert_eq!(pins(&shell)[0]["copies"], 0);
+    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], newest);
+}
