@@ -66,7 +66,6 @@ impl Shell {
     }
 
     /// Lays `settings` over the node's `node.toml`.
-    #[allow(dead_code, reason = "other tests use it")]
     pub fn configure(&self, node: &str, settings: &str) {
         fn overlay(base: &mut toml::Table, changes: toml::Table) {
             for (key, change) in changes {
