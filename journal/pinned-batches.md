@@ -77,9 +77,45 @@ archive get a file: an auditor can sign any batch number, and could otherwise fi
 - With every file of a pin damaged, the slices that no proof touched stayed damaged. The scrub's first pass had run before
   the front came back from another server, and the next was an hour away. A pin that finds old slices now wakes the scrub.
 
-Reading the code for an upgraded cluster showed another fault. Its last week has deltas and no base, so the schedule named seven
-pins that could never be written, each listed to users and raising an alarm until it expired. A scheduled pin with no base, no
-slices and no cosignatures is now dropped until some server has part of it.
+Reading the code for an upgraded cluster showed that its last week has deltas and no base, so the schedule named seven pins that could never be
+written. We dropped such pins, to spare the operator an alarm with no remedy. That was wrong: it also hid the loss described under
+[bases](#bases-on-ledger-nodes). They are now hidden only from users' list.
+
+## Silence is not "no extension"
+
+A pin was extended while one server was down, and then the two swapped. The one that came back had asked for orders, got no answer, deleted the
+pin, and said "not pinned". The rule had been "has asked once since the start", which also let a server that was cut off for a week go on deleting.
+
+Now one function, in `pins/standing.rs`, decides both the deletion and the 410. It needs an answer from every proof server, in a round that began after
+the pin's end. The price is that a dead server stops all expiry until it is removed, and that old batches get 503 meanwhile. Asking a majority of
+ledger nodes instead would avoid that, but `pin` would then need that majority, and a ledger node with a new disk would have to know that it knows nothing.
+
+The same mistake was in five more places:
+
+| Where | It took this for "none" |
+|---|---|
+| `rebuild`, `totals` and `pin`, saying that a batch is gone | A silent server, a front that could not be fetched, or a piece that could not be had |
+| Reading the orders at a start | An I/O error, after which they were overwritten |
+| `prover remove` | An order that only the removed server had |
+| `can-stop` | A replaced node that was ready, and had not copied the pins |
+| A server with a new disk, and no other | Every order. Ledger nodes now keep a copy. |
+
+## Bases on ledger nodes
+
+With the first proof server started after 1,500 batches, genesis could not be pinned. The ledger's segments had moved on, so the archive had deltas and
+nothing to apply them to. Only ledger nodes are there for every batch, so they must keep the base. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the segment that a fold retires, once a day | No hashing, but it is from before midnight. On a quiet ledger that is weeks before, and the archive's age limit takes its deltas. A replaced node would need a new way to copy it. |
+| One base, rolled forward as the archive is pruned | One copy instead of nine. But pruning would wait for it, and a rebuild of yesterday would replay a week. |
+| Old values in the archive, to replay backwards | Twice the archive, in a new format. |
+| Pins on relays | A relay can be late or absent too. |
+| **Ledger nodes run the proof servers' keeper, for the scheduled pins** | Copying to a new disk, repair, the scrub, expiry and the alert come with it. |
+
+By arithmetic that is 140 GB at 300 million entries, beside an archive of 3.5 TB. Its effect on roots has not been measured. Genesis has no earlier
+pin, so the keeper holds the segments of batch 0 from its start. If every ledger node restarts after folding has begun and before any has written that pin,
+and no proof server has it, the first day is lost and the alert fires.
 
 ## What is left
 

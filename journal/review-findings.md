@@ -115,8 +115,7 @@ The rest were settled by reading.
   header can sometimes be signed. Followers that saw the first then halt with both as evidence.
 - After an outage longer than retention, followers rejoin from pieces and leave the gap unaudited. Their
   cosignatures say so.
-- Nodes that share a machine each keep to their `memory_share`, so a window can be cut short while the machine has room.
+- Nodes that share a machine each keep to their `memory_share`, so old roots can be proved from disk while the machine has room.
 - A hub that was out of touch gets only the last 100 cosignatures of an auditor of 0.3.0, which [cannot ask](owed-cosignatures.md) what it lacks.
-- A pin can end although it was extended, if the only proof server that knows so stays silent.
 - A follower that has followed a thief stops once the key is retired. Starting it afresh has not been tried.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.
