@@ -41,9 +41,10 @@ enum Fate {
 
 use Fate::*;
 
-const LEDGER_FATES: &[Fate] =
+const USUAL_FATES: &[Fate] =
     &[Killed, Wiped, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack];
-const FATES: &[Fate] = &[Spared, Spared, Killed, Paused, Damaged, Wiped, RolledBack];
+const ODD_FATES: &[Fate] = &[Spared, Spared, Killed, Paused, Damaged, Damaged, Wiped, RolledBack];
+const OTHER_ROLES: [Role; 4] = [Role::Relay, Role::Prover, Role::BlindAuditor, Role::Exchange];
 /// What may strike the nodes as they start again.
 const AFTERSHOCKS: &[Fault] = {
     use Fault::*;
@@ -67,28 +68,27 @@ impl Faults {
         Copy { files, state }
     }
 
-    /// Each role has a fate. Some disasters give most roles the ledger's, as when one snapshot of
-    /// all machines is restored, and some vary it from process to process.
+    /// Most roles share one fate, as when a snapshot of all machines is restored, and a few have their
+    /// own. Some disasters vary it from process to process too.
     pub(super) fn strike_many(&mut self, until: Duration) {
-        let mut pick = |choices: [f64; 3]| choices[self.random.random_range(0..3)];
-        let (sameness, variety) = (pick([0.0, 0.5, 0.8]), pick([0.0, 0.0, 0.3]));
-        let shared = self.random.random_bool(0.7).then(|| self.some_snapshot());
-        let is_whole = self.random.random_bool(0.5);
-        let ledgers_fate = self.some_fate(LEDGER_FATES);
-        let mut fates = BTreeMap::from([(Role::Ledger.kind(), ledgers_fate)]);
-        for _ in 0..self.random.random_range(0..4) {
+        let shared = self.random.random_bool(0.8).then(|| self.some_snapshot());
+        let (is_whole, is_varied) = (self.random.random_bool(0.7), self.random.random_bool(0.25));
+        let (usual, odd_count) = (self.some_fate(USUAL_FATES), [0, 1, 1, 1, 2, 2, 4][self.random.random_range(0..7)]);
+        let odd = Vec::from_iter(OTHER_ROLES.choose_multiple(&mut self.random, odd_count));
+        let odd: BTreeMap<_, _> = odd.iter().map(|role| (role.kind(), self.some_fate(ODD_FATES))).collect();
+        for _ in 0..self.random.random_range(0..3) {
             let fault = *AFTERSHOCKS.choose(&mut self.random).expect("there is a kind");
             let at = until + self.some_time(1200);
             self.extra.extend(self.may_lose_most.then_some((at, fault)));
         }
         for process in self.world.members() {
-            let own = self.some_fate(FATES);
-            let roles = if self.random.random_bool(sameness) { ledgers_fate } else { own };
-            let roles = *fates.entry(process.role.kind()).or_insert(roles);
-            let fate = if self.random.random_bool(variety) { own } else { roles };
+            let fate = match odd.get(process.role.kind()) {
+                _ if is_varied && self.random.random_bool(0.3) => self.some_fate(ODD_FATES),
+                odd => *odd.unwrap_or(&usual),
+            };
             tracing::warn!("{}: {fate:?}", process.name);
             // Long enough to last over the others' start.
-            let later = (until + self.some_time(4000)).min(self.world.shape.storm + LONGEST);
+            let later = (until + self.some_time(6000)).min(self.world.shape.storm + LONGEST);
             match fate {
                 Spared => {}
                 Killed => process.kill(until),
