@@ -23,7 +23,6 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{env, fs, io, thread};
 
 use anyhow::{Result, bail, ensure};
@@ -32,18 +31,22 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::run::Tally;
+use crate::shape::Theme;
 
 #[derive(Parser)]
 #[command(about)]
 enum Arguments {
     /// Run many seeds, and name those that fail
     Search {
-        count: u64,
+        count: usize,
         #[arg(long, default_value_t = 0)]
         first: u64,
         /// By default, one for each core
         #[arg(long)]
         jobs: Option<NonZero<usize>>,
+        /// Take only the seeds with this theme
+        #[arg(long)]
+        only: Option<Theme>,
         /// Start no more seeds once one has failed
         #[arg(long)]
         fail_fast: bool,
@@ -73,9 +76,10 @@ const REPLAY_EVERY: u64 = 20;
 
 fn main() -> Result<ExitCode> {
     match Arguments::parse() {
-        Arguments::Search { count, first, jobs, fail_fast, mode } => {
+        Arguments::Search { count, first, jobs, only, fail_fast, mode } => {
             let jobs = jobs.map_or_else(thread::available_parallelism, Ok)?;
-            Ok(search(first..first + count, jobs, fail_fast, mode))
+            let seeds = (first..).filter(|&seed| only.is_none_or(|only| Theme::of(seed) == only));
+            Ok(search(seeds.take(count), jobs, fail_fast, mode))
         }
         Arguments::Replay { seed, keep, mode } => {
             let scratch = keep.is_none().then(scratch).transpose()?;
@@ -112,16 +116,15 @@ impl Totals {
 }
 
 fn search(
-    seeds: std::ops::Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     jobs: NonZero<usize>,
     fail_fast: bool,
     mode: Mode,
 ) -> ExitCode {
-    let (next, totals) = (AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
+    let (seeds, totals) = (Mutex::new(seeds), Mutex::new(Totals::default()));
     let work = || {
-        let is_wanted =
-            |seed: &u64| seeds.contains(seed) && !(fail_fast && totals.lock().failed > 0);
-        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(is_wanted) {
+        let next = || seeds.lock().next().filter(|_| !fail_fast || totals.lock().failed == 0);
+        while let Some(seed) = next() {
             match run_checking_replay(seed, mode) {
                 Ok(tally) => totals.lock().add(tally),
                 Err(error) => {

@@ -19,6 +19,7 @@ use crate::check::check;
 use crate::faults::Faults;
 use crate::machine::{BETWEEN_TICKS, now};
 use crate::operator::Notebook;
+use crate::shape::Theme;
 use crate::users::Users;
 use crate::world::{USERS, World};
 use crate::{forks, points};
@@ -40,7 +41,7 @@ impl Tally {
 /// It writes in the working directory, and takes over the process's log.
 pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let world = Arc::new(World::found(&mut random, ranges)?);
+    let world = Arc::new(World::found(&mut random, Theme::of(seed), ranges)?);
     let mut sim = turmoil::Builder::new()
         .rng_seed(random.random())
         .simulation_duration(Duration::from_secs(3600))

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::ValueEnum;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -16,6 +17,23 @@ const MAX_ROWS: u32 = 1000;
 /// An archive of this size drops nothing.
 pub const AMPLE_BYTES: u64 = 1 << 30;
 
+/// What a run is mostly about. Seeds take them in turn.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Theme {
+    /// Many faults, with most ledger disks sound
+    Storm,
+    /// The operator's commands
+    Runbook,
+    /// Most ledger disks go back or are lost
+    Disaster,
+}
+
+impl Theme {
+    pub fn of(seed: u64) -> Self {
+        [Self::Storm, Self::Runbook, Self::Disaster][(seed % 3) as usize]
+    }
+}
+
 /// Sizes are tiny, so that a few seconds reach the pruning, folding, trimming and snapshots that
 /// take a real cluster minutes.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +41,7 @@ pub struct Shape {
     /// Whether the operator has all of the runbook to do. The worst faults are then left out, since
     /// the runbook's promises do not hold under them.
     pub is_operated: bool,
+    pub may_lose_most: bool,
     /// Whether the exchange hands its batches to a spool.
     pub is_spooled: bool,
     /// Faults start, and batches are sent, for this long.
@@ -43,11 +62,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub fn random(random: &mut SmallRng) -> Self {
+    pub fn random(random: &mut SmallRng, theme: Theme) -> Self {
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there is a choice");
-        let is_operated = pick(&[0, 0, 1]) == 1;
+        let is_operated = theme == Theme::Runbook;
         Self {
             is_operated,
+            may_lose_most: theme == Theme::Disaster,
             is_spooled: is_operated && pick(&[0, 0, 1]) == 1,
             storm: Duration::from_secs(if is_operated { 16 } else { 8 }),
             ledgers: pick(&[3, 3, 5]) as usize,

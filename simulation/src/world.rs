@@ -18,7 +18,7 @@ use crate::machine::Machine;
 use crate::operator::Notebook;
 use crate::process::Process;
 use crate::record::SharedRecord;
-use crate::shape::Shape;
+use crate::shape::{Shape, Theme};
 use crate::spool::Waiting;
 use crate::volumes::Volumes;
 
@@ -43,8 +43,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn found(random: &mut SmallRng, ranges: bool) -> Result<Self> {
-        let shape = Shape::random(random);
+    pub fn found(random: &mut SmallRng, theme: Theme, ranges: bool) -> Result<Self> {
+        let shape = Shape::random(random, theme);
         let shape = if ranges { shape.split_by_range(random) } else { shape };
         let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
         let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());

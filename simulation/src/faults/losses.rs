@@ -73,13 +73,15 @@ impl Faults {
     pub(super) fn strike_many(&mut self, until: Duration) {
         let shared = self.random.random_bool(0.8).then(|| self.some_snapshot());
         let (is_whole, is_varied) = (self.random.random_bool(0.7), self.random.random_bool(0.25));
-        let (usual, odd_count) = (self.some_fate(USUAL_FATES), [0, 1, 1, 1, 2, 2, 4][self.random.random_range(0..7)]);
+        let (usual, odd_count) =
+            (self.some_fate(USUAL_FATES), [0, 1, 1, 1, 2, 2, 4][self.random.random_range(0..7)]);
         let odd = Vec::from_iter(OTHER_ROLES.choose_multiple(&mut self.random, odd_count));
-        let odd: BTreeMap<_, _> = odd.iter().map(|role| (role.kind(), self.some_fate(ODD_FATES))).collect();
+        let odd: BTreeMap<_, _> =
+            odd.iter().map(|role| (role.kind(), self.some_fate(ODD_FATES))).collect();
         for _ in 0..self.random.random_range(0..3) {
             let fault = *AFTERSHOCKS.choose(&mut self.random).expect("there is a kind");
             let at = until + self.some_time(1200);
-            self.extra.extend(self.may_lose_most.then_some((at, fault)));
+            self.extra.extend(self.world.shape.may_lose_most.then_some((at, fault)));
         }
         for process in self.world.members() {
             let fate = match odd.get(process.role.kind()) {
@@ -167,7 +169,8 @@ impl Faults {
     /// Counts a ledger node as forgetful until it is ready after `until`. Most runs refuse to make
     /// these a majority.
     pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
-        let most = if self.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
+        let most =
+            if self.world.shape.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
         node.role != Role::Ledger || self.world.record.lock().may_forget(&node.name, until, most)
     }
 

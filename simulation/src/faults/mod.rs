@@ -99,7 +99,6 @@ pub struct Faults {
     actions: u64,
     snapshots: Vec<Snapshot>,
     next_snapshot_at: Duration,
-    may_lose_most: bool,
     /// See [`crate::record::Loss`].
     was_followed: bool,
     was_audited: bool,
@@ -111,7 +110,7 @@ pub struct Faults {
 
 impl Faults {
     pub fn new(world: Arc<World>, mut random: SmallRng) -> Self {
-        let may_lose_most = random.random_bool(0.6) && !world.shape.is_operated;
+        let may_lose_most = world.shape.may_lose_most;
         let kind_count = random.random_range(1..=FAULTS.len());
         let mut kinds: Vec<_> = FAULTS.choose_multiple(&mut random, kind_count).copied().collect();
         if world.shape.is_operated {
@@ -138,7 +137,6 @@ impl Faults {
             actions: 0,
             snapshots: Vec::new(),
             next_snapshot_at: Duration::ZERO,
-            may_lose_most,
             was_followed: true,
             was_audited: true,
             strikes: BTreeMap::new(),
