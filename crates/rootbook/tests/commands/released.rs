@@ -210,6 +210,12 @@ fn old_cosignatures_give_a_late_pin_its_receipts_and_old_rejections_keep_their_r
     fs::remove_dir_all(shell.path("c/prover-1/data/board")).unwrap();
     let nodes = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "prover-1"];
     let _running = nodes.map(|name| shell.start(&format!("node c/{name}")));
+    // The auditors stay down, or they would cosign again.
+    crate::shell::eventually("the ledger goes on without its auditors", || {
+        shell.run("dismiss -c c auditor-1,auditor-2");
+        let status = shell.run("status -c c --json").json(0);
+        status["nodes"].as_array().unwrap().iter().take(3).all(|node| node["state"] == "ready")
+    });
     nodes.iter().for_each(|name| shell.wait_for_node(name, "ready", Some(130)));
     assert_eq!(shell.run("pin -c c --batch 9 --json").json(0)["cosigners"], 2);
     assert_eq!(shell.run("prove -c c 1001 BTC --batch 9").json(0)["balance"], "9");
