@@ -28,22 +28,8 @@ leave_free_bytes = 0
 const FOLDS_AT_ONCE: &str =
     "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
 
-/// Lays `settings` over the node's `node.toml`.
 pub fn configure(shell: &Shell, node: &str, settings: &str) {
-    fn overlay(base: &mut toml::Table, changes: toml::Table) {
-        for (key, change) in changes {
-            match (base.get_mut(&key), change) {
-                (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => {
-                    overlay(base, changes)
-                }
-                (_, change) => drop(base.insert(key, change)),
-            }
-        }
-    }
-    let name = format!("c/{node}/node.toml");
-    let mut table = shell.read(&name).parse().unwrap();
-    overlay(&mut table, settings.parse().unwrap());
-    shell.write(&name, table.to_string());
+    shell.configure(node, settings);
 }
 
 fn cluster(provers: usize, flags: &str) -> Shell {
