@@ -14,6 +14,9 @@ no receipts. We took it for one fault, the auditor's outbox. Reading both sides 
 | Hub | It dropped those of batches that it had not reached yet, once they left the window. |
 | Hub | It dropped any past 65,536 that waited to be filed. |
 
+On 0.3.0, the test on real processes missed batch 60 of 160 in one run. In another, on an overloaded machine, it passed. So it goes
+on to remove the hubs' cosignatures and restart every node, which no timing can hide.
+
 ## Options
 
 These were weighed by reasoning and arithmetic. Only the last was built.
@@ -42,4 +45,7 @@ An auditor still posts its last 100 again every 10 s, because a hub of 0.3.0 can
 
 `status` said "5 batches behind" of an auditor that was 724 behind, because it printed the auditor's own count. An auditor knows only
 of the few batches that it has read ahead. Behind a relay that is cut off it knows of none, and called itself `ready`, so `can-stop`
-counted it. `status` now counts every lag from the newest batch that any server holds. The monitor's gauge and alerts already did.
+counted it. `status` now counts every lag from the newest batch that any server holds. The monitor's gauge of lag already did.
+
+Two of its other figures looked only at recent batches. An auditor that was over 100 behind kept its last good latency. And the age of
+the uncosigned roots looks back 20, so above four batches a second it never reached the alert's 5 s. The alert now also counts them.

@@ -1,6 +1,6 @@
 # What a process must not run out of
 
-Each fault here was reproduced on real processes of 0.3.0, by the test that now stays.
+Each test failed before its fix: the first three on real processes of 0.3.0, and the last on a disk in memory.
 
 ## A reader for its output
 
@@ -14,7 +14,8 @@ With standard error unread, a node blocked in its next log line, on the threads 
 
 A dropped line is counted in its place. Results go the same way, since a spool must not stop roots for want of a reader, but a lost
 result also fails the command when it ends. Commands that end by themselves still wait for their reader, as a pager needs. So that
-SIGTERM works for those too, and on a hung disk, a thread of its own ends the process a minute after the signal.
+SIGTERM works for those too, and on a hung disk, a thread of its own ends the process a minute after the signal. No test waits
+for that. In one run by hand, `bench cluster` with its output full exited 60 s after SIGTERM.
 
 ## Descriptors
 
