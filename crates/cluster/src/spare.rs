@@ -13,8 +13,6 @@ use crate::Cluster;
 use crate::members::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
-/// How many batches behind a node may be that is to do another's job.
-const ALLOWED_LAG: u64 = 2;
 
 impl Cluster {
     /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
@@ -24,15 +22,13 @@ impl Cluster {
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
+        // States are judged by the furthest node in reach, which may itself be cut off.
         let newest = newest(&transport, NEWEST_PATIENCE).await;
         let states = status(&transport).await.nodes;
 
         let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
         let is_ready = |member: &&Member| {
-            // One that follows a ledger node that is cut off calls itself ready too.
-            let least = newest.as_ref().map_or(0, |batch| batch.saturating_sub(ALLOWED_LAG));
-            let mut own = states.iter().filter(|one| one.name == member.name);
-            own.any(|one| one.state == State::Ready && one.batch >= Some(least))
+            states.iter().any(|one| one.name == member.name && one.state == State::Ready)
         };
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);

@@ -80,13 +80,19 @@ fn a_relay_that_follows_a_ledger_node_that_is_cut_off_is_no_spare() {
     };
     estrange("ledger-1", &["ledger-2", "ledger-3", "relay-2"]);
     estrange("relay-1", &["ledger-2", "ledger-3"]);
-    eventually("relay-1 is ready, and far behind", || {
+    eventually("relay-1 is far behind", || {
         site.pay(1);
         let relay = site.status().into_iter().find(|node| node["name"] == "relay-1").unwrap();
-        relay["state"] == "ready" && relay["batch"].as_u64().unwrap() + 5 < site.saved()
+        relay["batch"].as_u64().unwrap() + 5 < site.saved()
     });
     let refusal = shell.run("can-stop -c c relay-2 --json").json(1);
     assert_eq!(refusal["reason"], "auditors need another relay; not ready: relay-1");
+
+    // From where the operator is, every node may be as cut off as that one.
+    shell.run("can-stop -c c relay-1 --wait 60").succeeds();
+    misdirect(shell, "c/exchange", &LEDGERS[1..]);
+    let refusal = shell.run("can-stop -c c relay-1 --json").json(1);
+    assert!(refusal["reason"].as_str().unwrap().starts_with("the newest batch is not known"));
 }
 
 #[test]

@@ -109,9 +109,10 @@ def _first_proof_server(cluster: Path) -> str | None:
 
 def _newest_first(folder: Path, prefix: str) -> list[Path]:
     try:
-        names = (re.fullmatch(rf"{prefix}-key-([0-9]+)\.pem", name) for name in os.listdir(folder))
+        paths = list(folder.iterdir())
     except FileNotFoundError:
         return []
+    names = (re.fullmatch(rf"{prefix}-key-([0-9]+)\.pem", path.name) for path in paths)
     numbered = sorted(((int(found[1]), found[0]) for found in names if found), reverse=True)
     return [folder / name for _, name in numbered]
 
