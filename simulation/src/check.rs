@@ -5,6 +5,7 @@ use rootbook_client::submit::{Outcome, Reason};
 use rootbook_protocol::Header;
 
 use crate::books::{Books, ENTRIES};
+use crate::machine::EPOCH_MS;
 use crate::record::{Proved, Record, Submit};
 
 /// The published chain, with what each batch did.
@@ -70,6 +71,11 @@ impl<'a> History<'a> {
                     Vec::from_iter(of_id())
                 );
             };
+            // The exchange's clock is right. Others can hold a time back, but never put it forward.
+            let handed_over = of_id().map(|it| it.began_at).filter(|at| at <= sent_at).max();
+            let closed_ms = handed_over.map(|at| EPOCH_MS + at.as_millis() as u64);
+            let is_in_time = Some(header.time_ms) <= closed_ms.max(Some(before.time_ms));
+            ensure!(is_in_time, "batch {} is dated after it closed", header.batch);
             history.chain.push(header);
             history.books.push(books);
             history.applied.push(submit);
