@@ -7,7 +7,8 @@ use futures::future::join_all;
 use rootbook_client::status::status;
 use rootbook_feed::hub::{Backfilled, backfilled};
 use rootbook_feed::newest::newest;
-use rootbook_wire::{CallError, Member, Role, Roster, State};
+use rootbook_history::Catalog;
+use rootbook_wire::{CallError, Member, Role, Roster, State, StatusCode, Transport};
 
 use crate::Cluster;
 use crate::members::set_requirement;
@@ -72,7 +73,10 @@ impl Cluster {
             }
         };
         let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
-        let verdict = judge().and_then(|()| Ok(newest.map(drop)?));
+        let verdict = match judge().and_then(|()| Ok(newest.map(drop)?)) {
+            Ok(()) => require_pins_copied(&transport, node).await,
+            refused => refused,
+        };
         Ok(verdict.map_err(|reason| match unready.is_empty() {
             true => reason,
             false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
@@ -91,4 +95,25 @@ fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> 
         // A hub of release 0.3.0 cannot say, and must count, or no upgrade could begin.
         Ok(Some(_) | None) => None,
     }
+}
+
+/// A new disk is ready before it has copied the pins, which no replay may be able to make again.
+async fn require_pins_copied(transport: &Transport, node: &Member) -> Result<()> {
+    if !matches!(node.role, Role::Ledger | Role::Prover) {
+        return Ok(());
+    }
+    let mut answers = Catalog::of_each(transport, node.role).await;
+    let own = answers.extract_if(.., |(peer, _)| peer.name() == node.name).next();
+    let others = Vec::from_iter(answers.iter().filter_map(|(_, catalog)| catalog.as_ref().ok()));
+    // Ledger nodes of 0.3.0 keep no pins, and an upgrade must get past them.
+    let is_upgrading = answers.iter().all(|(_, catalog)| {
+        matches!(catalog, Err(CallError::Refused(refusal)) if refusal.status == StatusCode::NOT_FOUND)
+    });
+    // One that does not answer is as good as stopped already.
+    if let Some((_, Ok(own))) = own
+        && let Some(batch) = own.only_copy(&others).filter(|_| !is_upgrading)
+    {
+        anyhow::bail!("history could be lost: only {} has all of pinned batch {batch}", node.name);
+    }
+    Ok(())
 }

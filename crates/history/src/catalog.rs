@@ -108,6 +108,17 @@ impl Catalog {
         join_all(servers.into_iter().map(ask)).await
     }
 
+    /// The oldest pin of which this has a slice, or enough cosignatures, and none of `others` has.
+    pub fn only_copy(&self, others: &[&Self]) -> Option<u64> {
+        let is_only_here = |pin: &&Listed| {
+            let copies = || others.iter().filter_map(|catalog| catalog.pin(pin.batch));
+            let mut slices = pin.slices.iter().flat_map(|range| range.slices());
+            slices.any(|slice| !copies().any(|copy| copy.holds(slice)))
+                || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned))
+        };
+        self.pins.iter().find(is_only_here).map(|pin| pin.batch)
+    }
+
     pub fn pin(&self, batch: u64) -> Option<&Listed> {
         self.pins.iter().find(|pin| pin.batch == batch)
     }

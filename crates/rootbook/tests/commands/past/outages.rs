@@ -134,3 +134,20 @@ fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
     assert_eq!(pins(&shell)[0]["copies"], 0);
     assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], newest);
 }
+
+/// A new server is ready before it has the pins, and the next disk could then be emptied.
+#[test]
+fn the_only_server_that_has_a_pin_is_no_spare() {
+    let shell = cluster(2, "--auditors 0");
+    configure(&shell, "prover-2", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let [_ledger, _first, second] =
+        ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
+    wait_for_pin(&shell, 0, 1);
+    let refused = shell.run("can-stop -c c prover-1 --json").json(1);
+    assert!(refused["reason"].as_str().unwrap().contains("pinned batch 0"), "{refused}");
+
+    second.stop(Signal::TERM);
+    configure(&shell, "prover-2", FORGETFUL);
+    let _second = start(&shell, "prover-2");
+    shell.run("can-stop -c c prover-1 --wait 60").succeeds();
+}
