@@ -26,6 +26,9 @@ a pure function. Its test takes every set of answers from 1, 3, 4 and 5 nodes, w
 
 `--batch`, and an `--id` or `--at` that a later header settles, need no majority, so the past can be read with the ledger down.
 
+`can-stop` also held each spare's batch against the newest, until `status` came to count every node's lag from the furthest in
+reach. It now only asks that the newest is known, without which the furthest may be cut off too.
+
 Asking the ledger nodes directly would have broken outside auditors, who are promised that a relay is all they need to reach.
 So a relay applies the same rule for them, at `/v1/newest`.
 

@@ -3,10 +3,12 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::released;
 use crate::shell::{Shell, eventually};
 use crate::site::Site;
 
 const THREE: &str = "--ledgers 1 --provers 1 --relays 1 --auditors 3 --slice-bits 2";
+const VERIFY: &str = "verify receipt.json --trust c/trust.json --json";
 
 fn trust(shell: &Shell) -> Value {
     serde_json::from_str(&shell.read("c/trust.json")).unwrap()
@@ -37,6 +39,12 @@ fn receipt_with_two_keys(shell: &Shell) {
     });
 }
 
+fn assert_counted_once(shell: &Shell) {
+    for verdict in [shell.run(VERIFY), released::run(shell, VERIFY)] {
+        verdict.fails_with("1 of the 2 cosignatures");
+    }
+}
+
 /// The runbook once gave the new key a new name, so one auditor alone met "2 of 3".
 #[test]
 fn an_auditor_that_changes_its_key_counts_once_throughout() {
@@ -49,8 +57,7 @@ fn an_auditor_that_changes_its_key_counts_once_throughout() {
     enrol_and_start(&site, "auditor-1", "");
     site.pay(1);
     receipt_with_two_keys(shell);
-    let verify = |receipt| shell.run(&format!("verify {receipt}.json --trust c/trust.json"));
-    verify("receipt").fails_with("1 of the 2 cosignatures");
+    assert_counted_once(shell);
 
     // A change of the cluster's own keys meanwhile leaves both of the auditor's alone.
     for step in ["add -c c exchange", "use -c c", "retire -c c"] {
@@ -59,8 +66,8 @@ fn an_auditor_that_changes_its_key_counts_once_throughout() {
     shell.run(&format!("auditor revoke -c c --name auditor-2 --key {old}")).fails_with("that key");
     shell.run(&format!("auditor revoke -c c --name auditor-1 --key {old}")).succeeds();
     assert!(!shell.read("c/relay-1/roster.toml").contains(&old));
-    verify("receipt").fails_with("1 of the 2 cosignatures");
-    verify("before").succeeds();
+    assert_counted_once(shell);
+    shell.run("verify before.json --trust c/trust.json").succeeds();
 
     // The new key is the only open one that is left, so this needs it.
     site.stop("auditor-1", Signal::KILL);
@@ -80,12 +87,11 @@ fn an_auditor_that_was_enrolled_under_two_names_is_made_one() {
     receipt_with_two_keys(shell);
     let revoke = |flags| shell.run(&format!("auditor revoke -c c --name auditor-1 {flags}"));
     revoke("").succeeds();
-    let verify = |trust| shell.run(&format!("verify receipt.json --trust {trust} --json"));
-    assert_eq!(verify("c/trust.json").json(0)["cosigners"], 2);
+    assert_eq!(shell.run(VERIFY).json(0)["cosigners"], 2);
 
     revoke("--same-as nobody").fails_with("no other auditor");
     revoke("--same-as renamed --last-batch 9").succeeds();
-    verify("c/trust.json").fails_with("1 of the 2 cosignatures");
+    assert_counted_once(shell);
     let old = &trust(shell)["auditors"][0];
     assert_eq!((&old["name"], &old["last_batch"]), (&json!("renamed"), &json!(1)));
 }
