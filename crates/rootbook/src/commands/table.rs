@@ -178,7 +178,7 @@ pub enum Operate {
     Monitor(monitor::Monitor),
     /// Say whether the cluster can do without a node just now. Exits 0 if so
     CanStop(can_stop::CanStop),
-    /// Let a ledger that has restarted go on without witnesses that are gone
+    /// Let a restarted ledger go on without witnesses that are gone
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
     Check(check::Check),
