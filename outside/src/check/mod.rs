@@ -124,7 +124,8 @@ fn check_times(facts: &Facts, report: &mut Report) {
         let time_ms = header.time_ms;
         let skew = sent_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(last_ms));
         if skew > MOST_SKEW_MS {
-            let example = format!("batch {batch}: {time_ms}, submitted from {sent_ms} to {last_ms}");
+            let example =
+                format!("batch {batch}: {time_ms}, submitted from {sent_ms} to {last_ms}");
             report.breach(Rule::WrongTime, example);
         }
         worst = worst.max(skew);
