@@ -44,7 +44,7 @@ fn a_pin_that_only_a_stopped_server_knows_to_be_extended_is_kept() {
     first.stop(Signal::TERM);
     // The ledger node's copy of the order would give it away.
     ledger.stop(Signal::TERM);
-    fs::remove_dir_all(shell.path("c/ledger-1/data/pins")).unwrap();
+    let _absent_in_old_releases = fs::remove_dir_all(shell.path("c/ledger-1/data/pins"));
     let _ledger = shell.start("node c/ledger-1");
     let _second = start(&shell, "prover-2");
 
