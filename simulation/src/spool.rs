@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -37,7 +38,10 @@ struct Writer<'a> {
 pub async fn run(world: &World, process: &Process) -> Result<()> {
     let writer = Writer { world, process, spool: Spool::create(SPOOL)? };
     let (cluster, spool) = (process.cluster()?, writer.spool.clone());
-    let delete = process.machine.random().random_bool(0.3);
+    let mut random = process.machine.random();
+    // Large files take a while to read, which gives the second writer its chance.
+    process.machine.slowness_ms.store([2, 30, 150][random.random_range(0..3)], Relaxed);
+    let delete = random.random_bool(0.3);
     let (sender, stops) = unbounded_channel();
     let drain = Drain { cluster, spool, until: Until::Forever, delete }.run(|event| match event {
         Event::Saved { file, batch, root } => {
@@ -123,23 +127,24 @@ impl Writer<'_> {
     /// Takes the id of the spool's next file, or one that it skips.
     async fn intrude(&self) -> Result<()> {
         let mut random = self.process.machine.random();
-        let longest_gap_ms = [300, 2000, 60_000][random.random_range(0..3)];
-        let patience = Duration::from_millis(400);
+        let eagerness = [0.0, 0.1, 0.3][random.random_range(0..3)];
+        let settings =
+            SubmitterSettings { patience: Duration::from_millis(400), ..Default::default() };
+        let exchange = Exchange::of(self.process.cluster()?, settings)?;
+        let next = || self.world.spooled.lock().values().next().map(|(name, _)| name.clone());
         loop {
-            pause(&mut random, longest_gap_ms).await;
-            let next = self.world.spooled.lock().values().next().map(|(name, _)| name.clone());
-            let Some(Name { id, after, .. }) = next.filter(|_| now() < self.world.shape.storm)
-            else {
-                continue;
-            };
+            let before = next();
+            while next() == before {
+                pause(&mut random, 4).await;
+            }
+            let is_wanted = now() < self.world.shape.storm && random.random_bool(eagerness);
+            let Some(Name { id, after, .. }) = next().filter(|_| is_wanted) else { continue };
             let id = random.random_range(after + 1..=id);
             let batch =
                 Batch { kind: Kind::Changes, rows: vec![(0, random.random_range(1..1 << 60))] };
             let sent = submit::Batch { id, after: Some(after), rows: batch.encode() };
             self.world.record.lock().begin(Submit::new(id, Some(after), batch));
-            let settings = SubmitterSettings { patience, ..Default::default() };
-            let _only_the_chain_tells =
-                Exchange::of(self.process.cluster()?, settings)?.submit(sent).await;
+            let _only_the_chain_tells = exchange.submit(sent).await;
         }
     }
 }

@@ -183,16 +183,11 @@ pub(crate) async fn require_pins_copied(transport: &Transport, name: &str) -> Re
     let answers = Catalog::of_each(transport, Role::Prover).await.into_iter();
     let answers = answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?)));
     let (own, others): (Vec<_>, Vec<_>) = answers.partition(|(server, _)| server.name() == name);
-    for pin in own.iter().flat_map(|(_, catalog)| &catalog.pins) {
-        let copies = || others.iter().filter_map(|(_, catalog)| catalog.pin(pin.batch));
-        let mut slices = pin.slices.iter().flat_map(|range| range.slices());
-        let has_entries = slices.all(|slice| copies().any(|copy| copy.holds(slice)));
-        if !has_entries || (pin.is_cosigned && !copies().any(|copy| copy.is_cosigned)) {
-            bail!(
-                "only {name} has all of pinned batch {}: wait until another proof server has copied it. To give the pin up, stop {name} first",
-                pin.batch
-            );
-        }
+    let copies = Vec::from_iter(others.iter().map(|(_, catalog)| catalog));
+    if let Some(batch) = own.iter().find_map(|(_, catalog)| catalog.only_copy(&copies)) {
+        bail!(
+            "only {name} has all of pinned batch {batch}: wait until another proof server has copied it. To give the pin up, stop {name} first"
+        );
     }
     // Another server with an older order would end the pin once it no longer waits for this one.
     for order in own.iter().flat_map(|(_, catalog)| &catalog.orders) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rootbook_wire::Role;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +26,7 @@ impl Operator<'_> {
             let leader = self.world.record.lock().leader.clone();
             ledgers.sort_by_key(|node| Some(&node.name) != leader.as_ref());
         }
-        self.wait_for_traffic().await;
+        self.wait_until_busy(&ledgers[0]).await;
         self.fail(&ledgers[0]).await;
         let exchange = self.world.exchange();
         if self.random.random_bool(0.5) {
@@ -43,7 +43,9 @@ impl Operator<'_> {
 
         self.world.read_ledger_disks();
         let survivors = *[0, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
-        for node in &self.nodes(Role::Ledger)[survivors..] {
+        // The first to fail was switched off, and may have been spared what befell the rest.
+        ledgers[usize::from(self.random.random_bool(0.5))..].shuffle(&mut self.random);
+        for node in &ledgers[survivors..] {
             tracing::warn!("the disk of {} is lost", node.name);
             fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
         }
@@ -51,24 +53,28 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// A ledger at rest has nothing in doubt, so most disasters come during a submit.
-    async fn wait_for_traffic(&mut self) {
-        let submits = || self.world.record.lock().submits.len();
-        let (before, deadline) = (submits(), now() + Duration::from_secs(1));
-        while submits() == before && now() < deadline {
-            sleep(POLL).await;
-        }
-        let longest_ms = *[20, 60, 200].choose(&mut self.random).expect("some");
-        self.pause(0..longest_ms).await;
+    /// A ledger at rest has nothing in doubt, so disasters come a few disk calls into a submit.
+    async fn wait_until_busy(&mut self, node: &Process) {
+        let deadline = now() + Duration::from_secs(1);
+        let rise = async |count: &dyn Fn() -> u64, by: u64| {
+            let before = count();
+            while count().abs_diff(before) < by && now() < deadline {
+                sleep(POLL).await;
+            }
+        };
+        rise(&|| self.world.record.lock().submits.len() as u64, 1).await;
+        rise(&|| node.disk(|disk| disk.calls()), self.random.random_range(1..10)).await;
     }
 
-    /// The network may go a moment before the power.
+    /// The network may go a moment before the power, one way or both.
     async fn fail(&mut self, node: &Process) {
         tracing::warn!("{} fails for good", node.name);
         let mut others = self.world.processes();
         others.retain(|other| other.name != node.name);
         if self.random.random_bool(0.7) {
-            others.iter().for_each(|other| turmoil::partition(&*node.name, &*other.name));
+            let still_hears = self.random.random_bool(0.6);
+            let cut = if still_hears { turmoil::partition_oneway } else { turmoil::partition };
+            others.iter().for_each(|other| cut(&*node.name, &*other.name));
             self.pause(0..200).await;
         }
         node.life.lock().is_held = true;

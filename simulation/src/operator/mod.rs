@@ -55,9 +55,13 @@ enum Chore {
 
 use Chore::*;
 
-const CHORES: [Chore; 12] = [
+/// The loss of the ledger is what shows whether the other chores did harm, so it comes up most.
+const CHORES: [Chore; 15] = [
     BackUp,
     LoseLedger,
+    LoseLedger,
+    LoseLedger,
+    ReplaceDisks(Role::Relay),
     ReplaceDisks(Role::Relay),
     ReplaceDisks(Role::Ledger),
     Pin,
