@@ -112,8 +112,15 @@ impl Faults {
         *choices.choose(&mut self.random).expect("there is a fate")
     }
 
+    /// Often one from before the last new key or member, since people take one then.
     pub(super) fn some_snapshot(&mut self) -> usize {
-        self.random.random_range(0..self.snapshots.len())
+        let names =
+            |snapshot: &Snapshot| snapshot.values().map(|copy| copy.files.len()).sum::<usize>();
+        let newest = self.snapshots.last().map(names);
+        match self.snapshots.iter().rposition(|snapshot| Some(names(snapshot)) != newest) {
+            Some(before) if self.random.random_bool(0.4) => before,
+            _ => self.random.random_range(0..self.snapshots.len()),
+        }
     }
 
     pub(super) fn wipe(&mut self, process: &Process, until: Duration) {

@@ -124,7 +124,7 @@ impl Faults {
         // With many faults around a disaster, nobody who holds a lost header would be in reach.
         let gaps_ms = if may_lose_most { [1000, 3000, 8000] } else { [150, 400, 1000] };
         let mean_gap_ms = gaps_ms[random.random_range(0..3)];
-        let disaster_at = world.shape.storm.mul_f64(random.random_range(0.2..0.9));
+        let disaster_at = world.shape.storm.mul_f64(random.random_range(0.4..0.95));
         Self {
             world,
             kinds,
