@@ -26,7 +26,7 @@ use futures::future::{Either, ready};
 use rootbook_feed::witness::testify;
 use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
-use rootbook_host::Host;
+use rootbook_host::{Host, reached};
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_replica::Follower;
 use rootbook_wire::{Exposure, PublicServer, Transport};
@@ -55,6 +55,7 @@ pub async fn run(
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
     let pins = Pins::open(&host, trust.clone()).await?;
+    reached!("start: the proof server's pins are open");
     let live = (follower.reader(), Duty::Proofs(settings.replica.slices));
     let pinning = (settings.pins, settings.feed);
     let keeper = Keeper::new(&host, transport.clone(), pins.clone(), live, board.clone(), pinning);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
-use rootbook_host::{Host, Lane};
+use rootbook_host::{Host, Lane, reached};
 use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -121,6 +121,7 @@ impl<R: Kept> Follower<R> {
         let disk = Patient { host, pause, progress: self.progress.clone() };
         let old_evidence = disk.evidence().await;
         let mut records = Records::open(disk.clone()).await;
+        reached!("start: the follower's logbook is read");
         if let Some(last) = records.last()
             && self.feed.keyring().check(&last.signed) == Err(TrustError::OtherLedger)
         {
@@ -172,6 +173,7 @@ impl<R: Kept> Follower<R> {
     ) -> Result<Phase, RestoreError> {
         let start = self.restore(records, on_accepted).await?;
         self.enter(Phase::Following);
+        reached!("start: the follower is restored");
         let mut pending = Pending::default();
         let stop = self.follow(start, records, &mut pending, on_accepted).await;
         while let Some(durable) = pending.durable(records).await {
