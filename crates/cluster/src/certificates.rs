@@ -5,7 +5,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_wire::{Authority, CallError, Member, NodeKey, Role, Roster, Transport};
 use serde::Serialize;
@@ -37,12 +37,12 @@ pub struct Rotated {
 impl Cluster {
     /// The newest authority, which issues every certificate from the moment that it is added.
     pub(crate) fn authority(&self) -> Result<Authority> {
-        let file = if self.has_next_authority() { NEXT_AUTHORITY_KEY } else { AUTHORITY_KEY };
+        let file = if self.has_next_authority()? { NEXT_AUTHORITY_KEY } else { AUTHORITY_KEY };
         Ok(Authority::new(self.folder(EXCHANGE).key(file)?))
     }
 
-    fn has_next_authority(&self) -> bool {
-        self.folder(EXCHANGE).file(NEXT_AUTHORITY_KEY).exists()
+    fn has_next_authority(&self) -> Result<bool> {
+        self.folder(EXCHANGE).has(NEXT_AUTHORITY_KEY)
     }
 
     /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
@@ -60,12 +60,12 @@ impl Cluster {
                 "{name} is not a ledger node, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
             );
             ensure!(
-                folder.0.is_dir(),
+                files::is_there(&folder.0)?,
                 "{} is missing: copy it here, without data/",
                 folder.0.display()
             );
             ensure!(
-                roster.second_key(name).is_none() || folder.file(NEXT_KEY).exists(),
+                roster.second_key(name).is_none() || folder.has(NEXT_KEY)?,
                 "{name} has an old key still: run `certificates retire` first"
             );
         }
@@ -79,7 +79,7 @@ impl Cluster {
             roster.set_second_key(name, self.next_key(&self.folder(name), NEXT_KEY)?.public())?;
         }
         self.publish(&roster, &self.trust()?)?;
-        Ok(self.rotated(&roster, Vec::new()))
+        self.rotated(&roster, Vec::new())
     }
 
     /// Puts the next keys in force, once every node that answers accepts them.
@@ -88,8 +88,11 @@ impl Cluster {
         let old = self.roster()?;
         ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
         let mut next = Vec::new();
-        for member in changing(&old).filter(|one| self.folder(&one.name).file(NEXT_KEY).exists()) {
-            next.push((member, self.folder(&member.name).key(NEXT_KEY)?));
+        for member in changing(&old) {
+            let folder = self.folder(&member.name);
+            if folder.has(NEXT_KEY)? {
+                next.push((member, folder.key(NEXT_KEY)?));
+            }
         }
         let mut unchecked = Vec::new();
         for (member, key) in &next {
@@ -125,21 +128,20 @@ impl Cluster {
         for (member, _) in next {
             fs::remove_file(self.folder(&member.name).file(NEXT_KEY))?;
         }
-        Ok(self.rotated(&roster, unchecked))
+        self.rotated(&roster, unchecked)
     }
 
     /// Shuts the old keys out, once every node that answers does so with its new one.
     pub async fn retire_certificates(&self) -> Result<Rotated> {
         let _alone = self.lock()?;
         let (old, exchange) = (self.roster()?, self.folder(EXCHANGE));
-        if let Some(unused) =
-            changing(&old).find(|one| self.folder(&one.name).file(NEXT_KEY).exists())
-        {
-            bail!("{} is not using its next key: run `certificates use` first", unused.name);
+        for Member { name, .. } in changing(&old) {
+            let is_unused = self.folder(name).has(NEXT_KEY)?;
+            ensure!(!is_unused, "{name} is not using its next key: run `certificates use` first");
         }
         let old_keys = Vec::from_iter(changing(&old).filter_map(|one| old.second_key(&one.name)));
         let (roster, mut trial) = (old.without_keys(&old_keys), exchange.credentials()?);
-        if self.has_next_authority() {
+        if self.has_next_authority()? {
             trial.authority_pem = self.authority()?.certificate_pem();
         }
         let transport = self.platform().transport(EXCHANGE, &trial, roster.clone())?;
@@ -147,8 +149,8 @@ impl Cluster {
         let unchecked =
             unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
 
-        let rotated = self.rotated(&old, unchecked);
-        if self.has_next_authority() {
+        let rotated = self.rotated(&old, unchecked)?;
+        if self.has_next_authority()? {
             exchange.write(folder::AUTHORITY, &trial.authority_pem, Readers::Anyone)?;
             fs::rename(exchange.file(NEXT_AUTHORITY_KEY), exchange.file(AUTHORITY_KEY))?;
         }
@@ -169,7 +171,7 @@ impl Cluster {
 
     /// HTTPS that the old authority vouched for must move to the new one.
     fn reissue_public_certificate(&self, member: &Member, folder: &Folder) -> Result<()> {
-        if member.role != Role::Prover || !self.has_next_authority() {
+        if member.role != Role::Prover || !self.has_next_authority()? {
             return Ok(());
         }
         let old_authority = Authority::new(self.folder(EXCHANGE).key(AUTHORITY_KEY)?);
@@ -187,7 +189,7 @@ impl Cluster {
 
     /// The key in that file, which is made if it is missing.
     pub(crate) fn next_key(&self, folder: &Folder, name: &str) -> Result<NodeKey> {
-        if !folder.file(name).exists() {
+        if !folder.has(name)? {
             folder.write(name, self.platform().new_key().to_pem(), Readers::Owner)?;
         }
         folder.key(name)
@@ -225,9 +227,9 @@ impl Cluster {
         connected.await.is_ok_and(|stream| stream.is_ok())
     }
 
-    fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Rotated {
+    fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Result<Rotated> {
         let members = changing(roster).map(|member| member.name.clone()).collect();
-        Rotated { members, authority: self.has_next_authority(), unchecked }
+        Ok(Rotated { members, authority: self.has_next_authority()?, unchecked })
     }
 }
 

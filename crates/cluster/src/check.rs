@@ -30,7 +30,7 @@ pub struct Checked {
 /// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
 pub fn check(path: &Path) -> Result<Checked> {
     let mut folders = vec![Folder(path.to_owned())];
-    if !path.join(folder::CONFIG).exists() {
+    if !folders[0].has(folder::CONFIG)? {
         let cluster = Cluster::open(path)?;
         folders = cluster.nodes()?.iter().map(|name| cluster.folder(name)).collect();
     }
@@ -42,7 +42,7 @@ pub fn check(path: &Path) -> Result<Checked> {
 fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
     let Config { name, role, .. } = Config::read(folder)?;
     let data = folder.file(folder::DATA);
-    let spots = if data.exists() { damaged_spots(&data, role) } else { Ok(Vec::new()) };
+    let spots = if folder.has(folder::DATA)? { damaged_spots(&data, role) } else { Ok(Vec::new()) };
     let damage = |rootbook_host::Damage { file, offset, problem }| Damage {
         node: name.clone(),
         file: data.join(file),

@@ -46,7 +46,8 @@ pub struct Cluster {
 impl Cluster {
     pub fn open(path: &Path) -> Result<Self> {
         ensure!(
-            path.join(folder::TRUST).is_file() && !path.join(folder::ROSTER).exists(),
+            files::is_there(&path.join(folder::TRUST))?
+                && !files::is_there(&path.join(folder::ROSTER))?,
             "{} is not a cluster folder: give the one that `rootbook init` made, which holds \
              trust.json and exchange/",
             path.display()
@@ -163,8 +164,13 @@ impl Cluster {
     /// The members that have a folder here.
     pub(crate) fn nodes(&self) -> Result<Vec<String>> {
         let roster = self.roster()?;
-        let names = roster.members().iter().map(|member| member.name.clone());
-        Ok(names.filter(|name| self.folder(name).file(folder::CONFIG).exists()).collect())
+        let mut names = Vec::new();
+        for member in roster.members() {
+            names.extend(
+                self.folder(&member.name).has(folder::CONFIG)?.then(|| member.name.clone()),
+            );
+        }
+        Ok(names)
     }
 
     pub(crate) fn host_of(&self, name: &str) -> Result<String> {

@@ -53,6 +53,10 @@ impl Folder {
         self.0.join(name)
     }
 
+    pub fn has(&self, name: &str) -> Result<bool> {
+        files::is_there(&self.file(name))
+    }
+
     pub fn write(&self, name: &str, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
         files::replace(&self.file(name), contents, readers)
     }

@@ -119,7 +119,7 @@ impl Heads {
     fn halt(&self, so_far: Compared, evidence: &Evidence, keyring: &Keyring) -> Result<Compared> {
         let finding = evidence.check(keyring).context("the contradiction does not hold")?;
         let mut file = self.folder.file(folder::DATA).join(EVIDENCE_FILE);
-        if file.exists() {
+        if files::is_there(&file)? {
             file.set_extension(finding.batch.unwrap_or_default().to_string());
         }
         files::replace(&file, evidence.encode(), Readers::Owner)?;

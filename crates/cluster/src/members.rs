@@ -87,7 +87,7 @@ impl Cluster {
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
 
-        if !pack.0.exists() {
+        if !files::is_there(&pack.0)? {
             files::make_private_folder(&pack.0)?;
         }
         self.publish(&roster, &trust)?;
@@ -130,10 +130,10 @@ impl Cluster {
             None => {
                 // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
                 let (roster, _) = self.without_auditor(revoking, newest().await?)?;
-                for hub in
-                    roster.hubs().map(|hub| self.folder(&hub.name)).filter(|it| it.0.is_dir())
-                {
-                    hub.write_roster(&roster)?;
+                for hub in roster.hubs().map(|hub| self.folder(&hub.name)) {
+                    if files::is_there(&hub.0)? {
+                        hub.write_roster(&roster)?;
+                    }
                 }
                 tokio::time::sleep(2 * reload::PERIOD).await;
                 newest().await?

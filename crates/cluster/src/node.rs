@@ -34,7 +34,7 @@ impl Node {
     pub fn open(path: &Path) -> Result<Self> {
         let folder = Folder(path.to_owned());
         ensure!(
-            folder.file(folder::CONFIG).exists(),
+            folder.has(folder::CONFIG)?,
             "{} is not a node's folder, such as DIR/ledger-1: it has no {}",
             path.display(),
             folder::CONFIG
@@ -154,7 +154,7 @@ impl Node {
         let Config { name, role, listen, .. } = &self.config;
         let roster_path = self.folder.file(folder::ROSTER);
         ensure!(
-            roster_path.exists() || !role.is_auditor(),
+            self.folder.has(folder::ROSTER)? || !role.is_auditor(),
             "{} is missing: copy in ca.pem, roster.toml and trust.json from the exchange's enrolment",
             roster_path.display()
         );

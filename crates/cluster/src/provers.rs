@@ -43,7 +43,10 @@ impl Cluster {
                 bail!("{wanted} is the address of {}", other.name);
             }
         }
-        let is_free = |name: &String| old.named(name).is_none() && !self.folder(name).0.exists();
+        let is_free = |name: &String| {
+            old.named(name).is_none()
+                && !matches!(crate::files::is_there(&self.folder(name).0), Ok(true))
+        };
         let name = (1..)
             .map(|number| format!("prover-{number}"))
             .find(is_free)

@@ -44,7 +44,7 @@ impl Supervisor {
         ensure!(!names.is_empty(), "{} holds no node of this machine", cluster.path().display());
         // Nodes that somebody else started would answer for ours, and make them look ready.
         for folder in names.iter().map(|name| cluster.folder(name)) {
-            if folder.file(folder::DATA).exists() {
+            if folder.has(folder::DATA)? {
                 folder.claim_data(OsDisk::lock)?;
             }
         }

@@ -83,11 +83,7 @@ pub async fn verify_backup(
     trust: Option<Trust>,
 ) -> Result<Backup> {
     let folder = Folder(path.to_owned());
-    ensure!(
-        folder.file(folder::DATA).is_dir(),
-        "{} is not a backup: it has no data/",
-        path.display()
-    );
+    ensure!(folder.has(folder::DATA)?, "{} is not a backup: it has no data/", path.display());
     let trust = trust.map_or_else(|| folder.trust(), Ok)?;
     let verified =
         async { Mirror::open_to_read(platform, &folder, trust).await?.verify().await }.await;

@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rootbook_books::Source;
 use rootbook_host::{Clock, SystemClock, inherit_owner};
 use sha2::{Digest, Sha256};
@@ -70,7 +70,8 @@ impl Spool {
 
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        ensure!(path.is_dir(), "{} is not a folder", path.display());
+        fs::read_dir(path)
+            .with_context(|| format!("{} is not a folder that can be read", path.display()))?;
         Ok(Self(path.to_owned()))
     }
 
@@ -299,7 +300,7 @@ fn stamp(path: &Path) -> Option<(u64, u64, i64, i64)> {
 
 /// Durably, with any parent that is missing: a synced file is lost with a folder that is not.
 fn make_folder(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
+    if path.try_exists()? {
         return Ok(());
     }
     let path = std::path::absolute(path)?;

@@ -115,7 +115,12 @@ impl Prove {
 /// No error repeats `given`, which may be a key with one digit wrong.
 fn read_credential(given: &str) -> Result<Credential> {
     let path = Path::new(given);
-    let text = if given == "-" || path.exists() { read_text(path)? } else { given.to_owned() };
+    // Asking for a file with a key's long name is an error.
+    let text = if given == "-" || path.try_exists().unwrap_or(false) {
+        read_text(path)?
+    } else {
+        given.to_owned()
+    };
     let in_json = serde_json::from_str::<Value>(&text).ok();
     let token = in_json.as_ref().and_then(|fields| fields["proof_key"].as_str()).unwrap_or(&text);
     let in_link = token.split(['#', '&']).find_map(|part| part.strip_prefix("key="));

@@ -20,7 +20,8 @@ impl OutFile {
     pub fn start(path: &Path) -> Result<Self> {
         // A rename would replace a link, and leave the file that it names as it was.
         let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-        let opened = match target.parent().filter(|_| target.is_file() || !target.exists()) {
+        let is_special = fs::metadata(&target).is_ok_and(|about| !about.is_file());
+        let opened = match target.parent().filter(|_| !is_special) {
             Some(folder) => NamedTempFile::new_in(folder).map(|draft| {
                 let (file, draft) = draft.into_parts();
                 (file, Some(draft))

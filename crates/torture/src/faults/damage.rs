@@ -59,8 +59,10 @@ pub fn rot(data: &Path, random: &mut Rng) {
 
 /// Cuts short or removes a few files. The node must be stopped.
 pub fn lose_files(data: &Path, random: &mut Rng) -> io::Result<()> {
-    for path in some_files(data, random).into_iter().filter(|path| path.exists()) {
-        if random.bool() {
+    for path in some_files(data, random) {
+        if !path.try_exists()? {
+            continue;
+        } else if random.bool() {
             fs::remove_file(path)?;
         } else {
             let file = OpenOptions::new().write(true).open(path)?;
