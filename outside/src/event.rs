@@ -34,7 +34,9 @@ pub struct Setup {
     pub no_copies: bool,
     pub secret: [u8; 32],
     pub trust: String,
+    /// The ledger nodes, then the relays.
     pub hubs: Vec<String>,
+    pub ledger_count: usize,
     pub provers: Vec<String>,
 }
 
@@ -72,6 +74,17 @@ pub enum Event {
         hub: String,
         headers: Vec<u8>,
     },
+    Kept(Kept),
+}
+
+/// What a hub had of one batch at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Kept {
+    pub hub: String,
+    pub batch: u64,
+    /// It gave a slice of the delta.
+    pub has_delta: bool,
+    pub cosignatures: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +102,8 @@ pub struct Submit {
     /// It breaks a rule on purpose.
     pub is_faulty: bool,
     pub rows: Rows,
+    /// The close time that it stated, in milliseconds since 1970.
+    pub closed_ms: u64,
     pub ticket: u64,
     /// That of the leader which gave the ticket.
     pub term: u64,

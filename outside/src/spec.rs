@@ -220,3 +220,41 @@ fn proof_node(reader: &mut Reader, claims: &[Claim], depth: usize) -> Result<(u8
     };
     Ok((kind, hash))
 }
+
+pub const COSIGNATURE_BYTES: usize = 151;
+
+pub struct Cosignature {
+    pub batch: u64,
+    pub header_hash: Hash,
+    pub is_open: bool,
+    pub slices: (u8, u8),
+    /// The auditor has replayed every batch from this one on.
+    pub since: u64,
+    pub key: Hash,
+}
+
+impl Cosignature {
+    /// Leaves the signature unchecked.
+    pub fn read(bytes: &[u8]) -> Result<Self> {
+        let mut reader = Reader::of_kind(bytes, b'C')?;
+        Ok(Self {
+            batch: reader.u64()?,
+            header_hash: reader.array()?,
+            is_open: reader.u8()? == 1,
+            slices: (reader.u8()?, reader.u8()?),
+            since: reader.u64()?,
+            key: reader.array()?,
+        })
+    }
+
+    pub fn all_in(joined: &[u8]) -> impl Iterator<Item = Self> {
+        joined.chunks(COSIGNATURE_BYTES).filter_map(|bytes| Self::read(bytes).ok())
+    }
+
+    /// The auditors that replayed `batch`, by their `latest` cosignatures, and are not among its `kept` ones.
+    pub fn missing(batch: u64, kept: &[u8], latest: &[u8]) -> Vec<Hash> {
+        let signers: Vec<_> = Self::all_in(kept).map(|cosignature| cosignature.key).collect();
+        let replayers = Self::all_in(latest).filter(|cosignature| cosignature.since <= batch);
+        replayers.map(|cosignature| cosignature.key).filter(|key| !signers.contains(key)).collect()
+    }
+}

@@ -15,7 +15,8 @@ use crate::{
 pub struct Replayed {
     /// The batch cannot have been published before this.
     pub first_sent: Time,
-    pub last_sent: Time,
+    /// The close times of the submits that may have been the one applied.
+    pub closes_ms: Vec<u64>,
     pub entries: u64,
     pub totals: [u128; ASSETS],
 }
@@ -36,6 +37,11 @@ impl Dealings<'_> {
         !is_rejected(&submit.answer)
             && !submit.follows_rejected
             && !self.outcomes.iter().any(ends_it)
+    }
+
+    fn closes_ms(&self, published_by: Time) -> Vec<u64> {
+        let fits = |submit: &&&Submit| self.may_apply(submit) && submit.span.began < published_by;
+        self.submits.iter().filter(fits).map(|submit| submit.closed_ms).collect()
     }
 
     /// The exchange changes an id's rows only after a rejection, so any survivor has the right ones.
@@ -92,7 +98,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
             }
         }
         replayed.push(Replayed {
-            last_sent: dealings.submits.iter().map(|submit| submit.span.began).max().unwrap_or(0),
+            closes_ms: dealings.closes_ms(chain.seen_at[header.batch as usize]),
             first_sent: dealings.submits.iter().map(|submit| submit.span.began).min().unwrap_or(0),
             entries: model.tree.count,
             totals: model.totals_by_asset(),

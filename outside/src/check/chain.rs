@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::{Report, Rule};
 use crate::{
     event::{Answer, Event, Submit, Time},
-    spec::{self, Hash, Header, Reader, SIGNED_HEADER_BYTES},
+    spec::{self, Cosignature, Hash, Header, SIGNED_HEADER_BYTES},
 };
 
 #[derive(Deserialize)]
@@ -117,21 +117,21 @@ impl Chain {
             let is_given = attested.handovers.contains(&hex::encode(&handover.signed));
             ensure!(is_given, "the handover at batch {} is left out", handover.batch);
         }
-        let cosigner = |cosignature: &String| {
-            let bytes = hex::decode(cosignature)?;
-            let mut reader = Reader::of_kind(&bytes, b'C')?;
-            ensure!((reader.u64()?, reader.array()?) == (batch, header.hash), "for another header");
-            let [open, first, last] = reader.array()?;
-            let slices = (first, u16::from(last) + 1);
-            ensure!(slices == (0, 1 << header.slice_bits), "for only some slices");
-            ensure!(reader.u64()? <= batch, "replay began after the batch");
-            let key = reader.array()?;
-            ensure!(spec::is_signed(&bytes, &key), "a bad signature");
-            let auditor = self.trust.auditors.iter().find(|known| known.key == hex::encode(key));
-            let form = &auditor.context("by a stranger")?.form;
-            Ok((key, open == 1 && form.as_deref() == Some("open")))
-        };
-        attested.cosignatures.iter().map(cosigner).collect()
+        attested.cosignatures.iter().map(|text| self.cosigner(batch, &hex::decode(text)?)).collect()
+    }
+
+    pub fn cosigner(&self, batch: u64, bytes: &[u8]) -> Result<(Hash, bool)> {
+        let header = self.header(batch)?;
+        let Cosignature { batch: signed, header_hash, is_open, slices: (first, last), since, key } =
+            Cosignature::read(bytes)?;
+        ensure!((signed, header_hash) == (batch, header.hash), "for another header");
+        let slices = (first, u16::from(last) + 1);
+        ensure!(slices == (0, 1 << header.slice_bits), "for only some slices");
+        ensure!(since <= batch, "replay began after the batch");
+        ensure!(spec::is_signed(bytes, &key), "a bad signature");
+        let auditor = self.trust.auditors.iter().find(|known| known.key == hex::encode(key));
+        let form = &auditor.context("by a stranger")?.form;
+        Ok((key, is_open && form.as_deref() == Some("open")))
     }
 
     pub fn are_enough(&self, cosigners: &BTreeSet<(Hash, bool)>) -> bool {

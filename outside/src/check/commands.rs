@@ -96,8 +96,8 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
         Purpose::Backup | Purpose::VerifyBackup => {
             let batch = stated()?.batch;
             ensure!(json["entries"] == facts.replayed[batch as usize].entries, "another count");
-            let is_last = command.span.began > facts.closing;
-            ensure!(!is_last || batch == facts.chain.newest(), "it stops at batch {batch}");
+            let known = facts.chain.known_at(command.span.began);
+            ensure!(batch >= known, "it stops at batch {batch}, though {known} was published");
         }
         Purpose::Reconcile { id, falsified } => {
             ensure!(stated()?.id == id, "another batch");

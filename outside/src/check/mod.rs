@@ -1,5 +1,6 @@
 //! Holds a record against the promises, with its own books and its own tree.
 
+mod archive;
 mod batches;
 mod chain;
 mod commands;
@@ -21,8 +22,6 @@ use crate::event::{Ask, Command, Event, Garbled, Purpose, Setup, Time};
 const EXAMPLES: usize = 5;
 /// The target for the next root after a leader is killed: a period and a second.
 const LONG_GAP_US: Time = 1_500_000;
-/// A spooled batch is written a little before it is recorded, and clocks drift.
-const MOST_SKEW_MS: u64 = 5000;
 
 /// `README.md` gives the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -42,6 +41,8 @@ pub enum Rule {
     WrongTime,
     WrongDelta,
     BadCosignature,
+    CosignatureMissing,
+    HistoryLost,
     NodeHoldsAnotherRoot,
     NodeHalted,
     WrongProof,
@@ -109,28 +110,23 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
         }
     }
     let cosigned = check_cosignatures(story, &facts.chain, &mut report);
+    archive::check(story, &facts, &mut report);
     recovery::check(story, &cosigned, &facts, &mut report);
     Ok(report)
 }
 
-/// Regulators name a batch by its time, so that must be when a submit of it began, however late it was saved.
+/// Regulators name a batch by its time, so that must be its stated close, unless time would then fall.
 fn check_times(facts: &Facts, report: &mut Report) {
-    let Facts { setup, chain, replayed, .. } = facts;
-    let by_our_clock = |time: Time| setup.began_ms + time / 1000;
-    let mut worst = 0;
-    for (batch, header) in chain.headers.iter().enumerate().skip(1) {
-        let sent_ms = by_our_clock(replayed[batch].first_sent);
-        let last_ms = by_our_clock(replayed[batch].last_sent.min(chain.seen_at[batch]));
-        let time_ms = header.time_ms;
-        let skew = sent_ms.saturating_sub(time_ms).max(time_ms.saturating_sub(last_ms));
-        if skew > MOST_SKEW_MS {
+    let headers = &facts.chain.headers;
+    for (last, header) in headers.iter().zip(&headers[1..]) {
+        let (batch, time_ms) = (header.batch, header.time_ms);
+        let closes = &facts.replayed[batch as usize].closes_ms;
+        if !closes.iter().any(|&closed_ms| time_ms == closed_ms.max(last.time_ms)) {
             let example =
-                format!("batch {batch}: {time_ms}, submitted from {sent_ms} to {last_ms}");
+                format!("batch {batch}: {time_ms}, after {}, closed {closes:?}", last.time_ms);
             report.breach(Rule::WrongTime, example);
         }
-        worst = worst.max(skew);
     }
-    report.count("furthest header time from ours, ms", worst);
 }
 
 /// A request's rows are logged before they are checked, so damage to them may get `retry`.

@@ -1,9 +1,10 @@
 //! After the faults: asks each node for all that it should have, until it does or time is up.
 
-use std::fs::File;
+use std::{collections::BTreeSet, fs::File, sync::Arc};
 
 use anyhow::Result;
 use serde_json::Value;
+use tokio::task::JoinSet;
 
 use super::{
     Run, commands,
@@ -15,11 +16,11 @@ use super::{
 };
 use crate::{
     books::{self, Entry},
-    event::{Event, Purpose},
-    spec::{SIGNED_HEADER_BYTES, WINDOW},
+    event::{Event, Kept, Purpose},
+    spec::{Cosignature, SIGNED_HEADER_BYTES, WINDOW},
 };
 
-pub async fn inspect(run: &Run, exchange: Exchange) -> Result<()> {
+pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
     let newest = run.newest();
     let mut auditor_count = 0;
     until(run, async || {
@@ -32,6 +33,8 @@ pub async fn inspect(run: &Run, exchange: Exchange) -> Result<()> {
     for hub in &run.hubs {
         until(run, async || history(run, hub, newest).await).await;
     }
+    let archives: JoinSet<_> =
+        (0..run.hubs.len()).map(|hub| archive(run.clone(), hub, auditor_count)).collect();
     for (number, prover) in run.provers.iter().enumerate() {
         let is_whole = |attested: Value| {
             attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
@@ -46,6 +49,7 @@ pub async fn inspect(run: &Run, exchange: Exchange) -> Result<()> {
             .await;
         }
     }
+    archives.join_all().await;
     audit_the_books(run, exchange).await
 }
 
@@ -66,6 +70,42 @@ async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
                 return from > newest;
             }
         }
+    }
+}
+
+/// Asks one hub for a slice and the cosignatures of every batch, newest first.
+async fn archive(run: Arc<Run>, place: usize, auditor_count: usize) {
+    let (hub, newest) = (&run.hubs[place], run.newest());
+    let must_keep_all = place >= run.ledger_count && !run.options.no_copies;
+    let mut latest = Vec::new();
+    for batch in (1..=newest).rev() {
+        let kept = loop {
+            let kept = kept(hub, batch).await;
+            let is_whole = if batch == newest {
+                latest.clone_from(&kept.cosignatures);
+                let signers: BTreeSet<_> = Cosignature::all_in(&latest).map(|it| it.key).collect();
+                kept.has_delta && signers.len() >= auditor_count
+            } else if kept.has_delta {
+                Cosignature::missing(batch, &kept.cosignatures, &latest).is_empty()
+            } else {
+                !must_keep_all
+            };
+            if is_whole || !run.is_patient() {
+                break kept;
+            }
+            pause(250).await;
+        };
+        run.tell(Event::Kept(kept));
+    }
+}
+
+async fn kept(hub: &Server, batch: u64) -> Kept {
+    let get = async |path: String| hub.get(&path, 2000).await;
+    Kept {
+        hub: hub.name.clone(),
+        batch,
+        cosignatures: get(format!("/v1/cosignatures/{batch}")).await.unwrap_or_default().into(),
+        has_delta: get(format!("/v1/batches/{batch}/blind/0")).await.is_ok(),
     }
 }
 

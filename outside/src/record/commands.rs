@@ -129,7 +129,17 @@ fn keep_if_first(run: &Run, entry: Entry, receipt: &Value) {
 /// Begins early in the run, so that faults fall on the pin and the backup while they are written.
 pub async fn pin_and_back_up(run: Arc<Run>) {
     pause(run.options.seconds * 1000 / 5).await;
-    tokio::join!(pin(&run, run.newest()), self::run(&run, Purpose::Backup));
+    tokio::join!(pin(&run, run.newest()), back_up(&run));
+}
+
+async fn back_up(run: &Run) {
+    loop {
+        self::run(run, Purpose::Backup).await;
+        pause(run.options.seconds * 1000 / 30).await;
+        if !run.is_loading() {
+            break;
+        }
+    }
 }
 
 /// Pins a batch that has long left the window, so that the archive must give it and its cosignatures.

@@ -1,6 +1,11 @@
 //! The exchange: a full batch on every tick, and now and then something awkward beside it.
 
-use std::{fmt::Write, fs, sync::Arc, time::Duration};
+use std::{
+    fmt::Write,
+    fs,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -8,7 +13,7 @@ use fastrand::Rng;
 use super::{
     Run, commands,
     ledger::{Batch, Ledger, PATIENCE_MS},
-    pause,
+    pause, wall_clock_ms,
 };
 use crate::{
     books::{self, Entry},
@@ -167,9 +172,13 @@ impl Exchange {
                 writeln!(csv, "{},{},{sign}{size}", entry.account(), entry.asset())?;
             }
             let name = format!("{}.after-{}.csv", batch.id, batch.after);
+            let closed_ms = wall_clock_ms();
+            let closed =
+                humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(closed_ms));
+            let digest = hex::encode(sha256(&[csv.as_bytes()]));
             fs::write(
                 spool.join(format!("{name}.sha256")),
-                hex::encode(sha256(&[csv.as_bytes()])),
+                format!("# closed-at {closed}\n{digest}\n"),
             )?;
             fs::write(spool.join(name), csv)?;
             self.book(&batch);
@@ -179,6 +188,7 @@ impl Exchange {
                 follows_rejected: false,
                 is_faulty: false,
                 rows: batch.rows,
+                closed_ms,
                 ticket: 0,
                 term: 0,
                 met_new_leader: false,

@@ -70,7 +70,8 @@ impl Ledger {
     pub async fn submit(&self, batch: &Batch, patience_ms: u64) -> (Answer, Effort) {
         let began = self.run.now();
         let mut effort = Effort::default();
-        let dated = Self { closed_ms: Some(wall_clock_ms()), ..self.clone() };
+        let closed_ms = wall_clock_ms();
+        let dated = Self { closed_ms: Some(closed_ms), ..self.clone() };
         let attempts = dated.attempt(batch, &mut effort);
         let answer =
             timeout(Duration::from_millis(patience_ms), attempts).await.unwrap_or(Answer::Unknown);
@@ -81,6 +82,7 @@ impl Ledger {
             follows_rejected: batch.behind.is_some(),
             is_faulty: batch.is_faulty,
             rows: batch.rows.clone(),
+            closed_ms,
             ticket: effort.ticket,
             term: effort.term,
             met_new_leader: effort.met_new_leader,

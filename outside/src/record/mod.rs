@@ -170,6 +170,7 @@ impl Run {
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
             hubs: names(&run.hubs),
+            ledger_count: run.ledger_count,
             provers: names(&run.provers),
         }));
         Ok(run)

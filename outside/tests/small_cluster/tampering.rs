@@ -2,7 +2,7 @@
 
 use outside::{
     check::Rule::{self, *},
-    event::{Answer, Ask, Command, Event, Garbled, Poll, Purpose, Setup, Span, Submit},
+    event::{Answer, Ask, Command, Event, Garbled, Kept, Poll, Purpose, Span, Submit},
 };
 use serde_json::{Value, json};
 
@@ -88,8 +88,15 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.story.push(Event::Head { hub: "relay-1".into(), at: 0, header });
             Some(())
         }),
-        (WrongTime, |record| record.setup().map(|setup| setup.began_ms -= 6000)),
-        (WrongTime, |record| record.setup().map(|setup| setup.began_ms += 6000)),
+        (WrongTime, |record| record.saved().map(|submit| submit.closed_ms -= 1)),
+        (WrongTime, |record| record.saved().map(|submit| submit.closed_ms += 1)),
+        (WrongTime, |record| {
+            // The header has the time of an earlier submit, which was rejected.
+            let earlier = Submit { answer: rejected("disk_full"), ..record.saved()?.clone() };
+            record.saved()?.closed_ms += 1;
+            record.story.push(Event::Submit(earlier));
+            Some(())
+        }),
         (WrongTime, |record| {
             let rebuild = record.command(|it| matches!(it, Purpose::RebuildAt { .. }))?;
             rebuild.purpose = Purpose::RebuildAt { time_ms: u64::MAX };
@@ -109,6 +116,12 @@ pub fn all() -> Vec<(Rule, Tamper)> {
                 Some(())
             })
         }),
+        (BadCosignature, |record| {
+            record.kept("ledger-1")?.cosignatures.last_mut().map(|it| *it ^= 1)
+        }),
+        (CosignatureMissing, |record| record.kept("relay-1").map(|it| it.cosignatures.clear())),
+        (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.clear())),
+        (HistoryLost, |record| record.kept("relay-1").map(|kept| kept.has_delta = false)),
         (NodeHalted, |record| record.print(is_status, "/nodes/0/state", json!("halted"))),
         (NodeHoldsAnotherRoot, |record| record.print(is_status, "/nodes/0/batch", json!(1))),
         (WrongProof, |record| record.fresh().map(|ask| ask.body[FIRST_BALANCE_END] ^= 1)),
@@ -126,7 +139,13 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.asks.last_mut().map(|ask| (ask.batch, ask.status) = (Some(0), Some(410)))
         }),
         (GoodRequestRefused, |record| record.fresh().map(|ask| ask.status = Some(500))),
-        (NoRecovery, |record| record.asks.last_mut().map(|ask| ask.body[STALE] = 1)),
+        (NoRecovery, |record| {
+            // A pinned batch that is still in the window is asked for twice.
+            let batch = record.asks.last()?.batch;
+            let proved = |ask: &&mut Ask| ask.batch == batch && ask.status == Some(200);
+            record.asks.iter_mut().filter(proved).for_each(|ask| ask.body[STALE] = 1);
+            Some(())
+        }),
         (NoRecovery, |record| {
             record.story.retain(|event| !matches!(event, Event::History { .. }));
             Some(())
@@ -152,6 +171,20 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             record.print(|it| matches!(it, Purpose::Totals(_)), "/totals/0/total", json!("1"))
         }),
         (WrongBackup, |record| record.print(|it| it == Purpose::Backup, "/entries", json!(1))),
+        (WrongBackup, |record| {
+            // The first backup was begun, under load, only after a later batch had been saved.
+            let late = record.story.iter().find_map(|event| match event {
+                Event::Closing { at } => Some(*at),
+                _ => None,
+            })?;
+            record.story.iter_mut().find_map(|event| match event {
+                Event::Command(it) if it.purpose == Purpose::Backup && it.exit == Some(0) => {
+                    it.span.began = late - 1;
+                    Some(())
+                }
+                _ => None,
+            })
+        }),
         (WrongReconciliation, |record| {
             record.print(|it| matches!(it, Purpose::Reconcile { .. }), "/wrong_balance", json!(0))
         }),
@@ -186,11 +219,12 @@ impl Record {
         self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
     }
 
-    fn setup(&mut self) -> Option<&mut Setup> {
-        match self.story.first_mut()? {
-            Event::Setup(setup) => Some(setup),
+    /// The oldest batch that a hub has.
+    fn kept(&mut self, hub: &str) -> Option<&mut Kept> {
+        self.story.iter_mut().rev().find_map(|event| match event {
+            Event::Kept(kept) if kept.hub == hub && kept.has_delta => Some(kept),
             _ => None,
-        }
+        })
     }
 
     fn answer_garbled(&mut self, is_in_rows: bool, outcome: &str) -> Option<()> {
