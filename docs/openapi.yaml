@@ -198,7 +198,7 @@ paths:
           content:
             application/octet-stream: {}
         "503":
-          description: The node is not voting yet, or has halted.
+          description: The node is not voting yet, waits for witnesses, or has halted.
           content: *refusal
 
   /v1/recent:

@@ -23,7 +23,7 @@ impl Cluster {
             ensure!(!is_known || keyring.check(&seen).is_ok(), "the ledger did not sign it");
             Ok((seen.header.ledger == trust.ledger).then_some(seen))
         };
-        let read = || if path.try_exists()? { files::parse(&path, check) } else { Ok(None) };
+        let read = || if files::is_there(&path)? { files::parse(&path, check) } else { Ok(None) };
         read().context(
             "the exchange may know of a batch that the ledger has lost, so copy exchange/seen again, or remove it if there is no copy",
         )

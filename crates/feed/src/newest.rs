@@ -75,7 +75,7 @@ async fn from_ledger_nodes(transport: &Transport, patience: Duration) -> Result<
     let silent = nodes.iter().zip(&words).filter(|(_, word)| !matches!(word, Knowledge::Has(_)));
     let silent = Vec::from_iter(silent.map(|(node, _)| node.name()));
     Err(NotKnown(if silent.len() == nodes.len() {
-        "no ledger node answers".into()
+        "no ledger node answers, or each is joining or has halted".into()
     } else if 2 * silent.len() >= nodes.len() {
         format!("it takes most ledger nodes, and there is no word from {}", silent.join(", "))
     } else {

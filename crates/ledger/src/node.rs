@@ -95,6 +95,11 @@ impl Node {
         self.view.borrow().clone()
     }
 
+    /// Whether `signed` is the newest header here.
+    pub fn is_at(&self, signed: &SignedHeader) -> bool {
+        self.view().is_some_and(|view| view.newest == *signed)
+    }
+
     pub async fn view_when(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
         let mut views = self.view.subscribe();
         let view = views.wait_for(|view| view.as_deref().is_some_and(&holds)).await;

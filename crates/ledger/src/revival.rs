@@ -14,6 +14,7 @@ use crate::fences::Fences;
 use crate::judge::{Candidate, Judge};
 use crate::record::Motion;
 use crate::state::State;
+use crate::witness::{Reach, mark};
 use crate::{MAX_ROWS, Sealed};
 
 /// Completes a data folder whose segments and archive reach `newest`. Blocks.
@@ -25,6 +26,8 @@ pub fn start_log(
     max_rows: u32,
     voters: &[String],
 ) -> io::Result<()> {
+    // This folder too may be put back one day, and the history that it continues has had followers.
+    mark(&**data, Reach::Audited)?;
     rootbook_consensus::bootstrap(data, voters, &state_at(newest, max_rows).encode())
 }
 

@@ -7,9 +7,7 @@ use futures::future::BoxFuture;
 use rootbook_client::submit::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH};
 use rootbook_consensus::ROUTE_PREFIX;
 use rootbook_feed::{FeedServer, seen_header};
-use rootbook_protocol::SignedHeader;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
-use tokio::sync::Semaphore;
 
 use crate::clocks::CLOCK_PATH;
 use crate::fence_ages::{self, FENCE_AGE_PATH};
@@ -20,19 +18,16 @@ use crate::{intake, witness};
 
 const SEAL_PATH: &str = "/v1/seal";
 const MAX_JSON_BYTES: usize = 4096;
-/// How many followers' headers may be under examination at once. They present them again.
-const MAX_HEARINGS: usize = 64;
 
 struct Routes {
     node: Arc<Node>,
     feed: FeedServer,
-    hearings: Arc<Semaphore>,
 }
 
 type Answering = BoxFuture<'static, Result<Response, Refusal>>;
 
 pub fn handler(node: Arc<Node>, feed: FeedServer) -> impl Fn(Caller, Request) -> Answering {
-    let routes = Arc::new(Routes { node, feed, hearings: Arc::new(Semaphore::new(MAX_HEARINGS)) });
+    let routes = Arc::new(Routes { node, feed });
     move |caller, request| routes.clone().answer(caller, request).boxed()
 }
 
@@ -49,21 +44,21 @@ impl Routes {
             return Ok(reply::json(&status(node)));
         } else if uri.path().starts_with(witness::ROUTE_PREFIX) {
             return witness::handle(node, caller, request).await;
-        } else if let Some(reason) = node.halted() {
+        }
+        // A node that has halted still tells its peers what it was shown.
+        let seen = seen_header(&request);
+        if let Some(seen) = seen {
+            witness::note(node, &caller, &method, seen);
+        }
+        if let Some(reason) = node.halted() {
             return Err(Refusal::unavailable(format!("the node has halted: {reason}")));
         }
-        let is_witness = witness::is_witness(caller.role, &method);
-        let mut seen = seen_header(&request);
-        if let Some(seen) = seen.filter(|_| is_witness) {
-            witness::take_down(node, &caller.name, seen);
-        }
-        seen.take_if(|seen| node.view().is_some_and(|view| view.newest == *seen));
 
         // The exchange's next call could fork the ledger, so it waits while its header is examined.
         let admit_exchange = async || {
             caller.require(&[Role::Exchange])?;
             intake::leading(node)?;
-            if let Some(seen) = seen {
+            if let Some(seen) = seen.filter(|seen| !node.is_at(seen)) {
                 witness::hear_exchange(node, seen).await?;
             }
             witness::require_vouched(node).await
@@ -99,29 +94,17 @@ impl Routes {
                 Ok(reply::json(&node.host.clock.unix_ms()))
             }
             (Method::GET, SEAL_PATH) => {
-                self.hear_later(seen);
+                // An old disk's answer would have a proof server call an old root fresh.
+                witness::require_vouched(node).await?;
                 let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
                 Ok(reply::bytes(batch.to_be_bytes().to_vec()))
             }
             _ => {
-                self.hear_later(seen);
-                if is_witness && method == Method::GET {
+                if witness::is_witness(caller.role, &method) && method == Method::GET {
                     witness::require_nothing_to_teach(node)?;
                 }
                 self.feed.handle(caller, request).await
             }
-        }
-    }
-
-    fn hear_later(&self, seen: Option<SignedHeader>) {
-        if let Some(seen) = seen
-            && let Ok(place) = self.hearings.clone().try_acquire_owned()
-        {
-            let node = self.node.clone();
-            tokio::spawn(async move {
-                let _until_heard = place;
-                witness::hear_follower(&node, seen).await;
-            });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rootbook_host::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{Form, Header, SignedHeader};
@@ -61,15 +61,36 @@ impl OldLogs {
     /// The seals that follow `newest`, and whose they are. Of the logs that no known header
     /// overrules and that reach that far, the latest decides: it knows which seals were voided.
     pub fn after(&self, newest: &Header, testimony: &Testimony) -> Option<(&str, &[Sealed])> {
-        let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
-        let standing = self.0.iter().filter(|(_, log)| {
-            log.checkpoint_batch <= newest.batch && !known().any(|it| log.is_overruled_by(it))
-        });
+        let standing = self.standing(newest, testimony).into_iter();
+        let standing = standing.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
         let furthest = testimony.furthest().map_or(0, |(batch, _)| batch);
         // Among equals `min_by_key` takes the first, which is the latest.
         let (name, log) =
             standing.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
         Some((name, &log.sealed[log.sealed.partition_point(|it| it.batch <= newest.batch)..]))
+    }
+
+    /// Fails if any log has seals after the last known header. A later log that lacks them is no
+    /// proof that they were voided: each restore begins a new log, whose terms start again.
+    pub fn require_none_unproven(&self, newest: &Header, testimony: &Testimony) -> Result<()> {
+        let shown = testimony.furthest_header().unwrap_or(0).max(newest.batch);
+        for (name, log) in self.standing(newest, testimony) {
+            let unproven = log.sealed.iter().filter(|one| one.batch > shown);
+            let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));
+            ensure!(
+                ids.is_empty(),
+                "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, with --last-saved-id",
+                ids.join(", ")
+            );
+        }
+        Ok(())
+    }
+
+    /// Those that no known header overrules.
+    fn standing(&self, newest: &Header, testimony: &Testimony) -> Vec<&(String, OldLog)> {
+        let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
+        let stands = |(_, log): &&(_, OldLog)| !known().any(|it| log.is_overruled_by(it));
+        self.0.iter().filter(stands).collect()
     }
 }
 

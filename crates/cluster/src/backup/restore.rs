@@ -187,7 +187,10 @@ impl Restore<'_> {
         let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
         let (name, sealed) = logs.after(newest(mirror)?.header(), &testimony).unwrap_or_default();
         let shown = testimony.furthest_header().unwrap_or(0);
-        let published = self.last_published(name, sealed, shown)?;
+        if self.restoring.last_saved_id.is_none() {
+            logs.require_none_unproven(newest(mirror)?.header(), &testimony)?;
+        }
+        let published = self.last_published(sealed, shown);
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
@@ -288,18 +291,9 @@ impl Restore<'_> {
 
     /// The last of `sealed` that may be applied. Those after `shown` are in nothing but a log, where a
     /// published seal looks the same as one that was voided and reported rejected.
-    fn last_published(&self, name: &str, sealed: &[Sealed], shown: u64) -> Result<u64> {
-        let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
-        let Some(last_saved_id) = self.restoring.last_saved_id else {
-            let ids = Vec::from_iter(unproven.iter().map(|one| one.id.to_string()));
-            ensure!(
-                ids.is_empty(),
-                "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, with --last-saved-id",
-                ids.join(", ")
-            );
-            return Ok(shown);
-        };
-        Ok(unproven.iter().rfind(|one| one.id <= last_saved_id).map_or(shown, |one| one.batch))
+    fn last_published(&self, sealed: &[Sealed], shown: u64) -> u64 {
+        let was_saved = |one: &&Sealed| Some(one.id) <= self.restoring.last_saved_id;
+        sealed.iter().rfind(was_saved).map_or(shown, |one| one.batch.max(shown))
     }
 
     async fn salvage(&self, mirror: &Mirror, testimony: &mut Testimony) -> Result<OldLogs> {

@@ -29,7 +29,8 @@ pub struct Testimony {
 }
 
 impl Testimony {
-    /// `absent` members are neither awaited nor believed. The backup holds batch `newest`.
+    /// The backup holds batch `newest`. `absent` members are not awaited, and are believed only if
+    /// they show a later header that the ledger signed.
     pub async fn gather(cluster: &Cluster, absent: &BTreeSet<String>, newest: u64) -> Result<Self> {
         let (transport, seen) = (cluster.transport()?, cluster.seen()?);
         let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
@@ -43,16 +44,20 @@ impl Testimony {
             silent_ledgers: BTreeSet::new(),
             objections: refusing.into_iter().map(|name| (name, Why::RefusesOurKey)).collect(),
         };
+        let trust = cluster.trust()?;
         let rule = Rule {
             roster: &transport.roster(),
-            trust: &cluster.trust()?,
+            trust: &trust,
             // The disks that knew better are lost, and a backup is behind by its nature.
             reach: Reach::Audited,
             level: None,
             newest,
             dismissed: absent,
         };
-        headers.retain(|(name, _)| !absent.contains(name));
+        let mut keyring = trust.keyring();
+        cluster.signing_keys()?.values().for_each(|key| keyring.learn(key.public()));
+        let is_later = |signed: &_| keyring.check(signed).is_ok_and(|it| it.batch > newest);
+        headers.retain(|(name, signed)| !absent.contains(name) || is_later(signed));
         headers.extend(seen.map(|seen| ("the exchange".to_owned(), seen)));
         numbers.retain(|(name, _)| !absent.contains(name));
         let mut positions = status.nodes;

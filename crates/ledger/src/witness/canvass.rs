@@ -10,10 +10,11 @@ use futures::stream::FuturesUnordered;
 use rootbook_host::Knowledge::{Has, HasNone, Unknown};
 use rootbook_host::{Lane, reached};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Peer, Refusal, Role, State};
+use rootbook_wire::{CallError, Peer, Refusal, Role, State, StatusCode};
 use tokio::time::Instant;
 
 use super::contradiction::{Finding, Signature, examine, signature};
+use super::hearings::hold_hearings;
 use super::memory::mark;
 use super::routes::{TESTIMONY_PATH, Testimony};
 use super::rule::{Answers, Awaited, Quorum, Reach, Rule, Why};
@@ -25,7 +26,16 @@ use crate::status::{STATUS_PATH, Status};
 /// Every ledger node must be heard, so a short `canvass_ms` must not cut them off.
 const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
+/// Hears witnesses for as long as the node takes part.
 pub async fn canvass(node: &Node) -> Infallible {
+    tokio::select! {
+        biased;
+        never = hold_hearings(node) => never,
+        never = check_the_start(node) => never,
+    }
+}
+
+async fn check_the_start(node: &Node) -> Infallible {
     let mut hearing = Hearing { node, answered: BTreeSet::new(), quiet_since: Instant::now() };
     let mut log = node.log.status();
     tokio::select! {
@@ -179,8 +189,9 @@ async fn weigh(node: &Node, survey: Survey, peers: Peers) -> Result<Answers, Ref
     shown.extend(peers.shown);
     // A report from before the start can contradict the history, but cannot vouch for it.
     let headers = shown.iter().map(|one| (one, true));
+    let older = survey.headers.iter().chain(&peers.ever_shown).map(|one| (one, false));
     let mut ours = BTreeSet::new();
-    for ((name, seen), is_recent) in headers.chain(survey.headers.iter().map(|one| (one, false))) {
+    for ((name, seen), is_recent) in headers.chain(older) {
         let (batch, hash) = (seen.header.batch, seen.header.hash());
         match if ours.contains(&hash) { Finding::Ours } else { examine(node, *seen).await? } {
             Finding::Ours => {
@@ -229,23 +240,40 @@ struct Peers {
     silent: BTreeSet<String>,
     reach: Reach,
     shown: Vec<(String, SignedHeader)>,
+    ever_shown: Vec<(String, SignedHeader)>,
 }
 
 async fn ask_peers(node: &Node) -> Peers {
-    let (uptime, others) = (node.witnesses.started.elapsed(), node.transport.peers(Role::Ledger));
-    let ask = |peer: &Peer| {
-        let call = peer.post_json(TESTIMONY_PATH, &uptime);
-        call.timeout(patience(node).max(PEER_PATIENCE)).json::<Testimony>()
-    };
-    let mut peers = Peers { silent: BTreeSet::new(), reach: Reach::Unfollowed, shown: Vec::new() };
-    for (peer, answer) in others.iter().zip(join_all(others.iter().map(ask)).await) {
+    let (silent, shown, ever_shown) = Default::default();
+    let mut peers = Peers { silent, reach: Reach::Unfollowed, shown, ever_shown };
+    let others = node.transport.peers(Role::Ledger);
+    let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
+    for (peer, answer) in others.iter().zip(answers) {
         match answer {
-            Ok(Testimony { reach, shown }) => {
+            Ok(Testimony { reach, shown, ever_shown }) => {
                 peers.reach = peers.reach.max(reach);
                 peers.shown.extend(shown);
+                peers.ever_shown.extend(ever_shown);
             }
             Err(_) => _ = peers.silent.insert(peer.name().to_owned()),
         }
     }
     peers
+}
+
+async fn ask_peer(node: &Node, peer: &Peer) -> Result<Testimony, CallError> {
+    let (uptime, patience) = (node.witnesses.started.elapsed(), patience(node).max(PEER_PATIENCE));
+    match peer.post_json(TESTIMONY_PATH, &uptime).timeout(patience).json().await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
+        answer => return answer,
+    }
+    // Release 0.3.0 has another call, which does not say who showed what.
+    let call = peer.post_json("/v1/testimony", &Duration::MAX).timeout(patience);
+    let headers: Vec<SignedHeader> = call.json().await?;
+    let status: Status = peer.get(STATUS_PATH).timeout(patience).json().await?;
+    Ok(Testimony {
+        reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
+        shown: Vec::new(),
+        ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
+    })
 }

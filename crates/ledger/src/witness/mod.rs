@@ -7,6 +7,7 @@
 
 mod canvass;
 mod contradiction;
+mod hearings;
 mod memory;
 mod routes;
 mod rule;
@@ -18,14 +19,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_host::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Method, Refusal, Role};
+use rootbook_wire::{Caller, Method, Refusal, Role};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use self::canvass::canvass;
 use self::contradiction::{Signature, signature};
 pub use self::contradiction::{hear_exchange, spread};
-pub use self::memory::Memory;
+use self::hearings::{Hearings, Shown};
+pub use self::memory::{Memory, mark};
 pub use self::routes::{DISMISS_PATH, ROUTE_PREFIX, handle};
 pub use self::rule::{Answers, Awaited, Reach, Rule, Why};
 pub use self::survey::Survey;
@@ -42,6 +44,7 @@ pub struct Witnesses {
     archived: Option<u64>,
     /// The newest header that each witness has shown, and when it last did. None is a known forgery.
     shown: Mutex<BTreeMap<String, (SignedHeader, Instant)>>,
+    hearings: Hearings,
     /// As the disk has it.
     reach: Mutex<Reach>,
     contradiction: Mutex<Knowledge<SignedHeader>>,
@@ -57,6 +60,7 @@ impl Witnesses {
             started: Instant::now(),
             archived,
             shown: Mutex::default(),
+            hearings: Hearings::default(),
             reach: Mutex::new(memory.reach),
             contradiction: Mutex::new(memory.contradiction),
             awaited: Mutex::default(),
@@ -139,21 +143,25 @@ pub fn is_witness(role: Role, method: &Method) -> bool {
     }
 }
 
+/// Halts the node, as soon as it can tell, if the ledger signed `seen` and has no such header.
+pub fn note(node: &Node, caller: &Caller, method: &Method, seen: SignedHeader) {
+    let is_witness = is_witness(caller.role, method);
+    if is_witness {
+        take_down(node, &caller.name, seen);
+    }
+    if !node.is_at(&seen) {
+        let was_told = is_witness && caller.role == Role::Exchange;
+        node.witnesses.hearings.add(&caller.name, Shown { seen, was_told });
+    }
+}
+
 /// Keeps a witness's header for the canvass, this node's or a peer's.
-pub fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
-    let is_own = node.view().is_some_and(|view| view.newest == seen);
-    if is_own || signature(node, &seen) != Signature::Forged {
+fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
+    if node.is_at(&seen) || signature(node, &seen) != Signature::Forged {
         let mut shown = node.witnesses.shown.lock();
         if shown.get(witness).is_none_or(|(kept, _)| kept.header.batch <= seen.header.batch) {
             shown.insert(witness.to_owned(), (seen, Instant::now()));
         }
-    }
-}
-
-/// Halts the node if the ledger signed `seen` and has no such header.
-pub async fn hear_follower(node: &Node, seen: SignedHeader) {
-    if signature(node, &seen) == Signature::Ours {
-        let _shown_again_if_this_fails = contradiction::examine(node, seen).await;
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Testimony {
     pub reach: Reach,
     /// What witnesses have shown since the caller started. The exchange may call only one node.
     pub shown: Vec<(String, SignedHeader)>,
+    /// All that they have shown. What is older can contradict a history, but cannot vouch for it.
+    pub ever_shown: Vec<(String, SignedHeader)>,
 }
 
 pub async fn handle(node: &Node, caller: Caller, request: Request) -> Result<Response, Refusal> {
@@ -40,8 +42,8 @@ pub async fn handle(node: &Node, caller: Caller, request: Request) -> Result<Res
             if witnesses.contradiction() != HasNone {
                 return Err(Refusal::unavailable("a header that it lacks has halted the node"));
             }
-            let (reach, shown) = (witnesses.reach(), witnesses.shown_within(uptime));
-            Ok(reply::json(&Testimony { reach, shown }))
+            let [shown, ever_shown] = [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
+            Ok(reply::json(&Testimony { reach: witnesses.reach(), shown, ever_shown }))
         }
         (Method::POST, CONTRADICTION_PATH) => {
             caller.require(&[Role::Ledger])?;

@@ -275,7 +275,14 @@ fn a_restore_does_not_take_an_emptied_auditor_for_one_that_is_behind() {
     site.start("auditor-1");
     site.shell.wait_for_node("auditor-1", "joining", None);
     restore(&site, "--timeout 1").fails_with("an empty disk on auditor-1");
-    resume(&site, "--absent auditor-1");
+    assert_eq!(restore(&site, "--absent auditor-1").json(0)["batch"], site.saved());
+    // Nor does the restored ledger, until it is told.
+    LEDGERS.iter().for_each(|name| site.start(name));
+    eventually("the ledger goes on", || {
+        site.shell.run("dismiss -c c auditor-1");
+        site.status().iter().take(3).all(|node| node["state"] == "ready")
+    });
+    site.assert_sound();
 }
 
 /// `data/` was once renamed, which fails for a mount point, and leaves a link's volume behind.

@@ -7,6 +7,7 @@ mod shell;
 mod auditor_keys;
 mod backup;
 mod dates;
+mod known_later;
 mod newest;
 mod released;
 mod replacing;

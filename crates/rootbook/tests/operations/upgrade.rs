@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::released;
 use crate::shell::{Shell, own_ports};
-use crate::site::{Site, THIS_BUILD};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 #[test]
 fn every_node_is_upgraded_in_turn_and_no_batch_or_proof_fails() {
@@ -27,6 +27,20 @@ fn every_node_is_upgraded_in_turn_and_no_batch_or_proof_fails() {
     });
     site.assert_sound();
     site.shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+}
+
+/// The upgraded nodes once waited for ever for an answer that the third had no way to give.
+#[test]
+fn a_ledger_that_loses_power_in_mid_upgrade_goes_on_by_itself() {
+    let shell = Shell::new();
+    let init = format!("init c --genesis books.csv {SMALL} --base-port {}", own_ports());
+    released::run(&shell, &init).succeeds();
+    let site = Site::run_by(released::command(), shell);
+    site.assert_sound();
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    ["ledger-1", "ledger-2"].iter().for_each(|name| site.start(name));
+    site.start_with(released::command(), "ledger-3", |_| {});
+    site.assert_sound();
 }
 
 #[test]

@@ -1,0 +1,202 @@
+//! Somebody within reach knows of a later batch, or may. Each test once went on as if nobody did.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use rootbook_cluster::Cluster;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site};
+
+const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
+
+fn start(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| site.start(name));
+}
+
+fn stop(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+}
+
+fn keep_copies(site: &Site, names: &[&str]) {
+    names.iter().for_each(|name| site.copy(&format!("c/{name}/data"), &format!("old-{name}")));
+}
+
+fn put_back(site: &Site, names: &[&str]) {
+    for name in names {
+        fs::remove_dir_all(site.shell.path(&format!("c/{name}/data"))).unwrap();
+        site.rename(&format!("old-{name}"), &format!("c/{name}/data"));
+    }
+}
+
+/// Everything is stopped, `later` batches followed batch 1, and the disks of `old` are back before them.
+fn rolled_back(old: &[&str], later: u64) -> Site {
+    let (site, everybody) = (Site::running(SMALL), [LEDGERS, FOLLOWERS].concat());
+    site.pay(1);
+    site.wait_until_audited();
+    stop(&site, &everybody);
+    keep_copies(&site, old);
+    start(&site, &everybody);
+    site.pay(later);
+    site.wait_until_level();
+    stop(&site, &everybody);
+    put_back(&site, old);
+    site
+}
+
+fn forget_seen(site: &Site) {
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+}
+
+#[track_caller]
+fn assert_signs_nothing(site: &Site, seconds: u32) {
+    let line = format!("submit -c c - --id 9 --timeout {seconds} --json");
+    site.shell.pipe("account,asset,change\neve,BTC,9\n", &line).json(2);
+}
+
+fn until_a_ledger_node(site: &Site, what: &str, holds: impl Fn(&Value) -> bool) {
+    eventually(&format!("a ledger node {what}"), || {
+        site.status().iter().any(|node| node["role"] == "ledger" && holds(node))
+    });
+}
+
+fn awaits_witnesses(node: &Value) -> bool {
+    node["detail"].as_str().is_some_and(|detail| detail.contains("waits for witnesses"))
+}
+
+#[test]
+fn what_a_ledger_node_was_shown_before_the_others_started_still_halts_them() {
+    let site = rolled_back(&[LEDGERS, FOLLOWERS].concat(), 1);
+    // It can be called but reaches neither peer, so it never gets to judge the header itself.
+    let mut roster = site.shell.read("c/ledger-1/roster.toml");
+    for rest in roster.clone().split("address = ").skip(2).take(2) {
+        let nowhere = format!("\"127.0.0.1:{}\"", own_ports());
+        roster = roster.replace(rest.lines().next().unwrap(), &nowhere);
+    }
+    site.shell.write("c/ledger-1/roster.toml", roster);
+    site.start("ledger-1");
+    site.shell.wait_for_node("ledger-1", "joining", None);
+    assert_signs_nothing(&site, 2);
+    forget_seen(&site);
+
+    start(&site, &[&LEDGERS[1..], &FOLLOWERS].concat());
+    until_a_ledger_node(&site, "halts or goes on", |node| {
+        node["state"] == "halted" || node["state"] == "ready"
+    });
+    assert_signs_nothing(&site, 2);
+}
+
+#[test]
+fn a_ledger_node_that_does_not_lead_judges_the_exchanges_header_too() {
+    let everybody = [LEDGERS, FOLLOWERS].concat();
+    let site = rolled_back(&everybody, 1);
+    let seen = site.shell.read("c/exchange/seen");
+    forget_seen(&site);
+    start(&site, &everybody);
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
+    let follows = |node: &Value| node["role"] == "ledger" && node["leader"] != true;
+    let follower = site.status().into_iter().find(follows).unwrap();
+    let transport = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let follower = transport.peer(follower["name"].as_str().unwrap());
+        let call = follower.post_json("/v1/ticket", &json!({ "id": 3 }));
+        assert!(call.header("rootbook-seen", seen.trim().to_owned()).send().await.is_err());
+    });
+    LEDGERS.iter().for_each(|name| site.shell.wait_for_node(name, "halted", Some(1)));
+}
+
+#[test]
+fn a_ledger_that_waits_for_witnesses_calls_no_proof_fresh() {
+    let old = [&LEDGERS[..], &["relay-1", "prover-1"]].concat();
+    let site = rolled_back(&old, 3);
+    start(&site, &old);
+    until_a_ledger_node(&site, "waits", awaits_witnesses);
+    let mut receipt = Value::Null;
+    eventually("the proof server answers", || {
+        let answers = |node: &Value| node["name"] == "prover-1" && node["batch"] == 1;
+        site.status().iter().any(answers) && {
+            let ran = site.shell.run("prove -c c kim BTC");
+            receipt = serde_json::from_str(&ran.stdout).unwrap_or_default();
+            !receipt.is_null()
+        }
+    });
+    assert_eq!((&receipt["batch"], &receipt["stale"]), (&1.into(), &true.into()));
+}
+
+/// `restore` leaves them in the cluster folder, from where they are easily copied out again.
+#[test]
+fn the_disks_that_a_restore_made_wait_for_witnesses_when_they_are_put_back() {
+    let site = Site::running(SMALL);
+    site.pay(1);
+    site.shell.run("backup -c c b").succeeds();
+    site.wait_until_level();
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b").succeeds();
+    keep_copies(&site, &LEDGERS);
+    start(&site, &LEDGERS);
+    site.assert_sound();
+
+    stop(&site, &[LEDGERS, FOLLOWERS].concat());
+    put_back(&site, &LEDGERS);
+    forget_seen(&site);
+    start(&site, &LEDGERS);
+    until_a_ledger_node(&site, "waits or goes on", |node| {
+        awaits_witnesses(node) || node["state"] == "ready"
+    });
+    assert_signs_nothing(&site, 2);
+}
+
+#[test]
+fn a_restore_heeds_a_signed_header_from_a_member_that_was_named_absent() {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    site.pay(2);
+    site.wait_until_level();
+    site.lose_ledger("lost");
+    forget_seen(&site);
+    stop(&site, &["relay-1", "auditor-1"]);
+    let line = "restore -c c b --timeout 2 --absent relay-1,prover-1,auditor-1";
+    site.shell.run(line).fails_with("prover-1 knows of batch 2");
+}
+
+/// Each restore begins a new log, so the older log can have the higher entry.
+#[test]
+fn a_log_from_before_an_earlier_restore_does_not_hide_a_later_ones_batches() {
+    let site = Site::running(SMALL);
+    // Each start raises the term.
+    for _ in 0..3 {
+        site.pay(1);
+        site.wait_until_level();
+        stop(&site, &LEDGERS);
+        start(&site, &LEDGERS);
+    }
+    site.wait_until_level();
+    site.lose_ledger("first");
+    site.shell.run("restore -c c first/ledger-1").succeeds();
+    let config = site.shell.read("c/ledger-2/node.toml");
+    site.shell.write("c/ledger-2/node.toml", config + "\n[settings]\ncheckpoint_ms = 3_600_000\n");
+    site.copy("c/ledger-2/data/archive", "archive");
+    start(&site, &LEDGERS);
+    site.wait_until_level();
+    stop(&site, &FOLLOWERS);
+    site.pay(1);
+    site.wait_until_level();
+    stop(&site, &LEDGERS);
+    for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
+        fs::remove_dir_all(site.shell.path(lost)).unwrap();
+    }
+    site.rename("archive", "c/ledger-2/data/archive");
+    forget_seen(&site);
+    start(&site, &FOLLOWERS);
+    site.shell.run("restore -c c first/ledger-1").fails_with("only ledger-2's log holds the ids 4");
+}
+
+#[test]
+fn a_seen_that_links_to_a_missing_volume_is_not_taken_for_none() {
+    let site = Site::running(SMALL);
+    symlink(site.shell.path("unmounted/seen"), site.shell.path("c/exchange/seen")).unwrap();
+    let unknown = site.shell.submit(1, "kim,BTC,1").json(2);
+    assert!(unknown["reason"].as_str().unwrap().contains("exchange/seen"), "{unknown}");
+}
