@@ -56,6 +56,50 @@ At `d7f9744`, 16,000 new seeds pass, and 3,000 with key ranges. At `5862473`, so
 - *Safety would break first.* No seed has shown a wrong root, a lost batch or a wrong proof. Half of the faults
   above are a node that never comes back, and the other half are in what the client is told.
 
+## The whole product
+
+**Problem.** All of those seeds missed four ways to a second header in 0.3.0, which readers then found. The simulator called each
+role's `run` with a roster and keys that it had made up. So it never read a folder or `exchange/seen`, and it kept old disks a minority.
+
+| Choice | Options | Why |
+|---|---|---|
+| The seam | A virtual file system for everything, or a `Platform` for all but `std::fs` | The platform. Files on a tmpfs are deterministic already, and commands go on using plain `std::fs`. The price is that a power cut loses nothing outside data folders. |
+| Data folders | Always in memory, or in memory only while locked | Only while locked, and written back afterwards. `init` and `restore` copy and rename folders, and would each have needed a second way. The disk in memory is kept between processes, so that a later power cut still finds a killed one's unsynced writes. |
+| Identity | Real TLS, names, or keys stated in the clear | Keys. The check must read headers off the wire, and a roster must be able to refuse an old key. |
+| Aiming | Draw from a list of points, or hash each name with the seed | The hash. It needs no list, and covers a point that is passed only once. |
+| A second header | Model the product's rule, or ask who held the first | Who held it, going by disks and the wire. A model would share the rule's mistakes. |
+
+A seed now costs about 1.2 s of a core, or more if it has the operator's longer run. The profile is still flat.
+
+### Finding the four
+
+Against 0.3.0's rule for a cold start, the first version had 12 unexcused second headers in 1,500 seeds. None was held by a halted node. A search
+finds a fault only if the rest of the run leaves a witness in reach, and three changes saw to that.
+
+- Disasters came several to a run, among 20 other faults, and each destroyed the last one's witnesses. A run now has one, a few other
+  faults, and up to two aftershocks. The halted node then showed up 3 times in 700 seeds.
+- Each role drew its own fate, so nearly always somebody in reach halted the ledger. Now most roles share a fate, and one or two differ.
+- Only 3 seeds in 1,000 reached `a later header cannot be checked`, as the report of named points showed. The next key was mostly added
+  before the first start, so every snapshot had it. It is now added later, and the snapshot from just before is favoured.
+
+With each fix taken out by `scripts/plant-bugs`:
+
+| Fix taken out | Seeds of the `disaster` theme until it is found |
+|---|---|
+| A cold start waits for auditors | 5 |
+| A header under an unknown key counts | 37 |
+| A halt spreads, and is not taken for "none" | 65 |
+| A damaged `exchange/seen` is refused | 308 |
+
+### Failures that were not the product's
+
+- A batch was published, every disk that held it was lost, and `outcome` then said rejected. The check had excused a rejection only if the header
+  came after the loss. It now does so if either did.
+- In 2 seeds of 1,500, disks from two pasts met, with different committed entries at one place, and a debug assertion in openraft
+  fired. Turning its assertions off would have weakened every other run, so such a run ends there and is counted. What the shipped build does next is untested.
+- 22 of the first 1,000 seeds under the new rule for a cold start never recovered, with sound ledger disks. Followers had been wiped, and
+  the rule waits for an operator then. The simulated one now dismisses an awaited follower, but only if a fault had harmed its disk.
+
 ## What it cannot see
 
-Pauses, real threads, mapped files, TLS, and a majority of old disks. `torture.md` and `review-findings.md` cover those.
+[The README](../simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.
