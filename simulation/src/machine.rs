@@ -195,7 +195,14 @@ impl Workers for Machine {
 
 impl Network for Machine {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
-        Box::pin(async move { Ok(tap(TcpStream::connect(address).await?, self)) })
+        Box::pin(async move {
+            let host = address.split(':').next().unwrap_or(address);
+            if self.record.lock().vacant.contains(host) {
+                sleep(Duration::from_millis(2)).await;
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            Ok(tap(TcpStream::connect(address).await?, self))
+        })
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {

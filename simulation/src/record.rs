@@ -41,6 +41,8 @@ pub struct Record {
     pub losses: Vec<Loss>,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
+    /// Machines that are on, with nothing listening. Any other whose process is down is silent.
+    pub vacant: BTreeSet<String>,
     /// Nodes that somebody is about to show the newest header.
     pub to_show: Vec<String>,
     pub submits: Vec<Submit>,

@@ -89,6 +89,10 @@ impl Writer<'_> {
         Ok(())
     }
 
+    fn last_id(&self) -> u64 {
+        self.world.record.lock().headers.values().last().map_or(0, |(signed, _)| signed.header.id)
+    }
+
     /// The table of stops in `docs/exchange.md`.
     async fn mend(&self, mut stops: UnboundedReceiver<Stop>) -> Result<()> {
         let mut random = self.process.machine.random();
@@ -97,10 +101,8 @@ impl Writer<'_> {
             pause(&mut random, 400).await;
             let Name { id, after, .. } = *stop.file();
             let Some(&(_, place)) = self.world.spooled.lock().get(&id) else { continue };
-            let mut record = self.world.record.lock();
-            let (rows, last) =
-                (record.submits[place].batch.clone(), record.headers[&record.head()].0);
-            let last_id = last.header.id;
+            let (last_id, mut record) = (self.last_id(), self.world.record.lock());
+            let rows = record.submits[place].batch.clone();
             if last_id > id {
                 record.violations.push(format!("id {last_id} was saved after the stop at {stop}"));
             } else if !matches!(stop, Stop::Rejected { .. } | Stop::Overtaken { .. }) {
@@ -127,19 +129,27 @@ impl Writer<'_> {
     /// Takes the id of the spool's next file, or one that it skips.
     async fn intrude(&self) -> Result<()> {
         let mut random = self.process.machine.random();
-        let eagerness = [0.0, 0.1, 0.3][random.random_range(0..3)];
+        let eagerness = [0.0, 0.2, 0.5][random.random_range(0..3)];
         let settings =
             SubmitterSettings { patience: Duration::from_millis(400), ..Default::default() };
         let exchange = Exchange::of(self.process.cluster()?, settings)?;
-        let next = || self.world.spooled.lock().values().next().map(|(name, _)| name.clone());
+        let next = || {
+            let last_id = self.last_id();
+            let waiting = self.world.spooled.lock();
+            waiting.values().map(|(name, _)| name).find(|name| name.after == last_id).cloned()
+        };
+        let mut taken = self.last_id();
         loop {
             let before = next();
             while next() == before {
                 pause(&mut random, 4).await;
             }
             let is_wanted = now() < self.world.shape.storm && random.random_bool(eagerness);
-            let Some(Name { id, after, .. }) = next().filter(|_| is_wanted) else { continue };
-            let id = random.random_range(after + 1..=id);
+            // Behind its own batch it leaves the turn to the spool, which must not take it.
+            let is_free = |name: &Name| is_wanted && name.after != taken;
+            let Some(Name { id, after, .. }) = next().filter(is_free) else { continue };
+            let id = if random.random_bool(0.7) { id } else { after + 1 };
+            taken = id;
             let batch =
                 Batch { kind: Kind::Changes, rows: vec![(0, random.random_range(1..1 << 60))] };
             let sent = submit::Batch { id, after: Some(after), rows: batch.encode() };

@@ -49,6 +49,8 @@ impl Operator<'_> {
             tracing::warn!("the disk of {} is lost", node.name);
             fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
         }
+        // Their replacements are ready, so `restore` does not wait out a time-out at every turn.
+        self.world.record.lock().vacant.extend(ledgers.iter().map(|node| node.name.clone()));
         self.notebook().remedies = Some(Default::default());
         Ok(())
     }

@@ -43,6 +43,7 @@ impl Operator<'_> {
             Ok(restored) => {
                 tracing::warn!("{restored:?}");
                 self.check_restored(restored.at.batch, &remedies);
+                self.world.record.lock().vacant.clear();
                 self.notebook().remedies = None;
                 self.notebook().restores += 1;
                 return Ok(());
