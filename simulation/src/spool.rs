@@ -64,7 +64,7 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
 impl Writer<'_> {
     async fn write(&self) -> Result<()> {
         let mut random = self.process.machine.random();
-        while now() < self.world.shape.storm && !self.process.life.lock().stop.is_cancelled() {
+        while now() < self.world.shape.storm && !self.world.notebook.lock().has_halted_trading {
             // A stop would otherwise bury the run in files.
             let room = 12usize.saturating_sub(self.world.spooled.lock().len());
             for _ in 0..random.random_range(1..7).min(room) {
@@ -138,18 +138,18 @@ impl Writer<'_> {
             let waiting = self.world.spooled.lock();
             waiting.values().map(|(name, _)| name).find(|name| name.after == last_id).cloned()
         };
-        let mut taken = self.last_id();
         loop {
             let before = next();
             while next() == before {
                 pause(&mut random, 4).await;
             }
             let is_wanted = now() < self.world.shape.storm && random.random_bool(eagerness);
-            // Behind its own batch it leaves the turn to the spool, which must not take it.
-            let is_free = |name: &Name| is_wanted && name.after != taken;
+            // Behind what may be its own batch, it leaves the turn to the spool, which must not take it.
+            let uses =
+                |id| self.world.record.lock().submits.iter().filter(|it| it.id == id).count();
+            let is_free = |name: &Name| is_wanted && uses(name.after) <= 1;
             let Some(Name { id, after, .. }) = next().filter(is_free) else { continue };
             let id = if random.random_bool(0.7) { id } else { after + 1 };
-            taken = id;
             let batch =
                 Batch { kind: Kind::Changes, rows: vec![(0, random.random_range(1..1 << 60))] };
             let sent = submit::Batch { id, after: Some(after), rows: batch.encode() };

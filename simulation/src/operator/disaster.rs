@@ -7,14 +7,15 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rootbook_wire::Role;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Operator;
 use crate::machine::now;
-use crate::process::Process;
+use crate::process::{Process, Stage};
 
 const POLL: Duration = Duration::from_millis(2);
-const LONGEST_GAP_MS: u64 = 5000;
+/// How long the exchange is given to learn its outcomes, before the other machines fail too.
+const SETTLING: Duration = Duration::from_secs(4);
 
 impl Operator<'_> {
     pub(super) async fn lose_ledger(&mut self) -> Result<()> {
@@ -29,12 +30,16 @@ impl Operator<'_> {
         self.wait_until_busy(&ledgers[0]).await;
         self.fail(&ledgers[0]).await;
         let exchange = self.world.exchange();
-        if self.random.random_bool(0.5) {
-            // At the first alarm it learns the fate of what it has sent, and sends no more.
-            let _may_hang = timeout(Duration::from_millis(LONGEST_GAP_MS), exchange.stop()).await;
+        if self.random.random_bool(0.7) {
+            self.notebook().has_halted_trading = true;
+            exchange.kill(now());
+            let deadline = now() + SETTLING;
+            while exchange.life.lock().stage != Stage::Done && now() < deadline {
+                sleep(POLL).await;
+            }
         }
         for node in &ledgers[1..] {
-            let longest_ms = *[1, 1, 300, LONGEST_GAP_MS].choose(&mut self.random).expect("some");
+            let longest_ms = *[1, 1, 300, 1500].choose(&mut self.random).expect("some");
             self.pause(0..longest_ms).await;
             self.fail(node).await;
         }
@@ -42,15 +47,13 @@ impl Operator<'_> {
         exchange.kill(now());
 
         self.world.read_ledger_disks();
-        let survivors = *[0, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
+        let survivors = *[0, 1, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
         // The first to fail was switched off, and may have been spared what befell the rest.
-        ledgers[usize::from(self.random.random_bool(0.5))..].shuffle(&mut self.random);
+        ledgers[usize::from(self.random.random_bool(0.7))..].shuffle(&mut self.random);
         for node in &ledgers[survivors..] {
             tracing::warn!("the disk of {} is lost", node.name);
             fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
         }
-        // Their replacements are ready, so `restore` does not wait out a time-out at every turn.
-        self.world.record.lock().vacant.extend(ledgers.iter().map(|node| node.name.clone()));
         self.notebook().remedies = Some(Default::default());
         Ok(())
     }
@@ -83,5 +86,7 @@ impl Operator<'_> {
         node.kill(now());
         node.disk(|disk| *disk = disk.power_cut(self.random.random()));
         others.iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
+        // Or `restore` would wait out a time-out at every turn.
+        self.world.record.lock().vacant.insert(node.name.clone());
     }
 }

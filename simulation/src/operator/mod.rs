@@ -80,6 +80,8 @@ pub struct Notebook {
     chores: Vec<Chore>,
     /// The batch of the last backup that succeeded.
     backed_up: Option<u64>,
+    /// The exchange sends no new batch, and only asks what became of those that it sent.
+    pub has_halted_trading: bool,
     /// There from the loss of the ledger until its restore.
     remedies: Option<Remedies>,
     /// Granted for ever, and not unpinned since.

@@ -44,6 +44,7 @@ impl Operator<'_> {
                 tracing::warn!("{restored:?}");
                 self.check_restored(restored.at.batch, &remedies);
                 self.world.record.lock().vacant.clear();
+                self.notebook().has_halted_trading = false;
                 self.notebook().remedies = None;
                 self.notebook().restores += 1;
                 return Ok(());
