@@ -24,6 +24,7 @@ mod folder;
 mod identity;
 mod platform;
 mod seen;
+mod sent;
 
 // Founding a cluster.
 mod follower_genesis;

@@ -78,7 +78,7 @@ impl Exchange {
         self.noted(self.submitter().outcome(id).await).await
     }
 
-    /// Reads the secret and the signing key. Get a new one after a signing key is retired.
+    /// Reads the secret and the certifying key. Get a new one after `signing-key retire --stolen`.
     pub fn issuer(&self) -> Result<Issuer> {
         Issuer::of(&self.cluster)
     }

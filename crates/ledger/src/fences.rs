@@ -4,15 +4,17 @@
 //! once, from the index of the newest sealed motion, and no attempt passes a fence newer than its
 //! ticket. So delayed copies and retries stop at the fence, and a submit begun after it does not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rootbook_client::submit::Reason;
 use rootbook_client::submit::request::Request;
-use rootbook_protocol::sha256;
+use rootbook_protocol::{Digest, sha256};
 use serde::{Deserialize, Serialize};
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
 pub const MAX_FENCES: usize = 1024;
+/// Each pipeline needs only its newest.
+const MAX_BROKEN_LINKS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
@@ -22,6 +24,18 @@ pub struct Fences {
     /// The highest id whose own fence `floor` replaced. A checkpoint that does not say means any.
     #[serde(default = "any_id")]
     floor_id: u64,
+    /// The newest submits that were rejected, or that repeated a saved batch behind such a one.
+    /// An id below the last saved one has no fence, so only these pass its rejection on.
+    #[serde(default)]
+    broken: VecDeque<Link>,
+}
+
+/// A submit, as the one behind it in a pipeline names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Link {
+    id: u64,
+    ticket: u64,
+    rows: Digest,
 }
 
 fn any_id() -> u64 {
@@ -89,6 +103,19 @@ impl Fences {
             self.floor = fence.index;
             self.by_id.remove(&oldest);
         }
+    }
+
+    /// Lets nothing be saved that is pipelined behind `request`.
+    pub fn break_link(&mut self, request: &Request) {
+        let rows = Digest(request.rows.digest());
+        self.broken.push_front(Link { id: request.id, ticket: request.attempt.ticket, rows });
+        self.broken.truncate(MAX_BROKEN_LINKS);
+    }
+
+    pub fn follows_broken_link(&self, request: &Request, after_rows: Option<Digest>) -> bool {
+        request.after.zip(after_rows).is_some_and(|(after, rows)| {
+            self.broken.contains(&Link { id: after.id, ticket: after.ticket, rows })
+        })
     }
 
     /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.

@@ -35,18 +35,32 @@ impl State {
     /// The state after the verdict on `motion`, which is at `index` of the log.
     pub fn after(&self, index: u64, motion: &Motion, verdict: Verdict) -> Arc<Self> {
         let mut next = self.clone();
+        let submit = submit_in(motion);
+        let rows = submit.as_ref().map(|(request, _)| Digest(request.rows.digest()));
         match verdict {
             Verdict::Publish { id, batch, .. } => {
-                (next.batch, next.last_id, next.last_rows) = (batch, id, rows_of(motion));
+                (next.batch, next.last_id, next.last_rows) = (batch, id, rows);
                 next.fences.drop_below(id);
             }
             Verdict::AlreadySaved { batch } if batch == self.batch => {
-                next.last_rows = rows_of(motion).or(self.last_rows);
+                next.last_rows = rows.or(self.last_rows);
             }
             Verdict::Reject { id, rejection } => next.fences.raise(id, index, Some(rejection)),
             Verdict::Fence { id, .. } => next.fences.raise(id, index, None),
             Verdict::ChangeKey { key } => next.next_key = key,
             Verdict::AlreadySaved { .. } | Verdict::Stopped { .. } | Verdict::Void => {}
+        }
+        if let Some((request, after_rows)) = submit
+            && match verdict {
+                Verdict::Reject { .. } | Verdict::Stopped { .. } => true,
+                // A repeat is "saved" whatever it follows, but must not hide a rejection.
+                Verdict::AlreadySaved { .. } => {
+                    self.fences.follows_broken_link(&request, after_rows)
+                }
+                _ => false,
+            }
+        {
+            next.fences.break_link(&request);
         }
         Arc::new(next)
     }
@@ -58,7 +72,9 @@ impl State {
             Some(Reason::AfterRejected { after: after.id })
         } else if after.id != self.last_id {
             Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
-        } else if after_rows.zip(self.last_rows).is_some_and(|(named, saved)| named != saved) {
+        } else if after_rows.zip(self.last_rows).is_some_and(|(named, saved)| named != saved)
+            || self.fences.follows_broken_link(request, after_rows)
+        {
             reached!("ledger: another writer saved the id that a batch follows");
             Some(Reason::AfterRejected { after: after.id })
         } else {
@@ -82,9 +98,10 @@ impl State {
     }
 }
 
-fn rows_of(motion: &Motion) -> Option<Digest> {
-    let Motion::Submit { request, .. } = motion else { return None };
-    Request::decode(request).ok().map(|request| Digest(request.rows.digest()))
+/// The request, and the rows that it names as those before it.
+fn submit_in(motion: &Motion) -> Option<(Request, Option<Digest>)> {
+    let Motion::Submit { request, after_rows, .. } = motion else { return None };
+    Request::decode(request).ok().map(|request| (request, *after_rows))
 }
 
 fn split(encoded: &[u8]) -> Option<(u64, &[u8])> {

@@ -45,6 +45,10 @@ impl Input {
         Self { stream: Box::new(stream), size: None, decimal_mark: None, ending: Ending::Closed }
     }
 
+    pub fn ending(&self) -> Ending {
+        self.ending
+    }
+
     /// For a copy: how the [`Source`] that it was made from ended.
     pub fn with_ending(self, ending: Ending) -> Self {
         Self { ending, ..self }

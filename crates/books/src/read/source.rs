@@ -12,6 +12,8 @@ use rootbook_host::{Knowledge, writer_of};
 use crate::Cause;
 
 const WRITER_PATIENCE: Duration = Duration::from_secs(5);
+/// Where a writer would not show, a file must have been left alone for this long.
+const STILLNESS: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(5);
 
 /// What the end of the bytes says about their writer.
@@ -26,6 +28,12 @@ pub enum Ending {
 }
 
 impl Ending {
+    /// When a command that `began_ms` got the rows, unless that is now. Waiting only to see that a
+    /// file stays as it is must not date its batch later.
+    pub fn got_ms(self, began_ms: u64) -> Option<u64> {
+        (self == Self::Unknown).then_some(began_ms)
+    }
+
     /// Why CSV must end in a line break, if it must: its last amount may lack digits.
     pub(super) fn doubt(self) -> Option<Cause> {
         match self {
@@ -55,18 +63,40 @@ impl Stamp {
         let about = file.metadata()?;
         Ok(Self { size: about.len(), modified: about.modified()? })
     }
+
+    fn once_still(file: &File) -> io::Result<Self> {
+        let began = Instant::now();
+        let (mut stamp, mut since) = (Self::of(file)?, began);
+        // A file server's clock may be ahead of ours.
+        let mut age = stamp.modified.elapsed().unwrap_or(Duration::ZERO);
+        while age + since.elapsed() < STILLNESS {
+            std::thread::sleep(POLL);
+            let now = Self::of(file)?;
+            if now != stamp && began.elapsed() > WRITER_PATIENCE {
+                return Err(changed());
+            } else if now != stamp {
+                (stamp, since, age) = (now, Instant::now(), Duration::ZERO);
+            }
+        }
+        Ok(stamp)
+    }
 }
 
 impl Source {
-    /// `-` is standard input.
+    /// `-` is standard input. Waits a few seconds for a writer to close the file, or, where the
+    /// system will not say, to stop changing it.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::new(match path == Path::new("-") {
+        let mut source = Self::new(match path == Path::new("-") {
             true => io::stdin().as_fd().try_clone_to_owned()?.into(),
             false => File::open(path)?,
-        })
+        })?;
+        if source.ending == Ending::Unknown {
+            source.as_opened = Some(Stamp::once_still(&source.file)?);
+        }
+        Ok(source)
     }
 
-    /// Waits a few seconds for a writer to close the file.
+    /// Waits only for a writer that shows. That is enough for our own copy, or beside a checksum.
     pub fn new(file: File) -> io::Result<Self> {
         let kind = file.metadata()?.file_type();
         if kind.is_dir() {
@@ -105,7 +135,7 @@ impl Source {
         if writer_of(&self.file) == Knowledge::Has(()) {
             Err(still_open())
         } else if Stamp::of(&self.file)? != as_opened {
-            Err(io::Error::other("it changed as it was read; let its writer finish first"))
+            Err(changed())
         } else {
             Ok(())
         }
@@ -120,6 +150,10 @@ impl Read for Source {
         }
         Ok(length)
     }
+}
+
+fn changed() -> io::Error {
+    io::Error::other("it changed as it was read; let its writer finish first")
 }
 
 fn still_open() -> io::Error {

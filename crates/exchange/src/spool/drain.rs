@@ -175,8 +175,8 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Each batch names the rows of the one before it, so if one fails, the ledger rejects all that
-    /// are behind. But one that is saved already says so whatever it follows, and would let the next
-    /// through. So batches go alone until one with a new id has been saved, and again after each pause.
+    /// are behind. But one that is saved already says so whatever it follows, and a ledger of 0.3.0 then lets
+    /// the next through. So batches go alone until one with a new id has been saved, and after each pause.
     async fn pipeline(&mut self) -> Result<Break> {
         let (mut waiting, mut sent) = (BTreeSet::new(), VecDeque::<Sent>::new());
         let mut depth = 1;

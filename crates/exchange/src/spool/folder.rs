@@ -96,7 +96,7 @@ impl Spool {
             match self.read(name) {
                 Ok((spooled, times)) if spooled == contents => Some(times),
                 Ok(_) => bail!("{name} has been spooled already, with other contents"),
-                Err(Stop::Unfinished { .. }) => None,
+                Err(Stop::Unfinished { .. }) => self.times(name).ok(),
                 Err(stop) => return Err(stop.into()),
             }
         };

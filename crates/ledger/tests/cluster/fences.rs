@@ -188,6 +188,28 @@ async fn a_rejection_passes_on_until_the_caller_has_seen_it() {
     assert_eq!(cluster.submitter.submit(second()).await, cluster.book(2, DEPOSIT));
 }
 
+/// A repeat says "saved" whatever it follows, and once let through the batches behind it.
+#[tokio::test(start_paused = true)]
+async fn a_rejection_passes_through_batches_that_another_writer_has_saved() {
+    for their_first in [1, 2] {
+        let mut cluster = Cluster::start(3).await;
+        for id in their_first..=3 {
+            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
+            assert_eq!(cluster.desk().submit(batch).await, cluster.book(id, DEPOSIT));
+        }
+        let ours = [(1, &[][..]), (2, DEPOSIT), (3, DEPOSIT), (4, DEPOSIT)];
+        let outcomes = join_all(ours.map(|(id, lines)| cluster.submit(id, changes(lines)))).await;
+        assert!(matches!(
+            outcomes[..3],
+            [Outcome::Rejected(_), Outcome::Saved { .. }, Outcome::Saved { .. }]
+        ));
+        assert_eq!(outcomes[3], Outcome::Rejected(Reason::AfterRejected { after: 3 }));
+
+        let again = [2, 3, 4].map(|id| cluster.submit(id, changes(DEPOSIT)));
+        assert_eq!(join_all(again).await[2], cluster.book(4, DEPOSIT));
+    }
+}
+
 /// No fence helps here, since the batch that is named never reached the ledger.
 #[tokio::test(start_paused = true)]
 async fn a_batch_follows_only_the_rows_that_it_names_even_after_a_restart() {

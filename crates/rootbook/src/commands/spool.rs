@@ -9,6 +9,7 @@ use clap::{Args, Subcommand};
 use rootbook_books::{Input, read_batch};
 use rootbook_cluster::stop_signal;
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
+use rootbook_host::{Clock, SystemClock};
 use serde_json::json;
 use tracing::Level;
 
@@ -63,6 +64,7 @@ pub struct Add {
 
 impl Add {
     fn run(self, output: Output) -> Result<ExitCode> {
+        let began_ms = SystemClock.unix_ms();
         let (contents, ending) = read_whole_rows(&self.file, spool::MOST_BATCH_MIB)?;
         let input = Input::from_stream(Cursor::new(contents.clone())).with_ending(ending);
         let batch = read_batch(input.with_decimal_mark(self.notation.mark()), u32::MAX);
@@ -73,8 +75,11 @@ impl Add {
         let name = Name::new(self.id, after, format).context("--id must be above --after")?;
         let name = name.with_decimal_mark(self.notation.mark());
         let spool = spool::Spool::create(&self.spool)?;
-        let adding =
-            Adding { replace: self.replace, closed_ms: self.closed_at.of_batch(), now_ms: None };
+        let adding = Adding {
+            replace: self.replace,
+            closed_ms: self.closed_at.of_batch(),
+            now_ms: ending.got_ms(began_ms),
+        };
         spool.add_with(&name, &contents, adding)?;
 
         let rows = batch.rows.count();

@@ -10,6 +10,7 @@ use rootbook_books::Error::Line;
 use rootbook_books::read_batch;
 use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
+use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::Root;
 use serde_json::json;
 use tokio::time::Instant;
@@ -78,16 +79,23 @@ impl Submit {
 
     async fn submit(&self) -> Result<Verdict> {
         // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
-        let began = Instant::now();
-        let (name, max_rows) = (name_of(&self.file), self.ask.cluster.open()?.max_rows()?);
-        let file = match read_batch(self.notation.open(&self.file)?, max_rows) {
+        let (began, began_ms) = (Instant::now(), SystemClock.unix_ms());
+        let (name, cluster) = (name_of(&self.file), self.ask.cluster.open()?);
+        let (max_rows, input) = (cluster.max_rows()?, self.notation.open(&self.file)?);
+        let got_ms = input.ending().got_ms(began_ms);
+        let file = match read_batch(input, max_rows) {
             Ok(file) => file,
             Err(fault @ Line { .. }) => return self.refuse(format!("{name}: {fault}")).await,
             Err(error) => return Err(error).context(name),
         };
         let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-        let batch = Dated { batch, closed_ms: self.closed_at.of_batch() };
-        let outcome = self.ask.exchange(self.ask.patience())?.submit_since(began, batch).await;
+        let batch = Dated { batch, closed_ms: self.closed_at.of_batch().or(got_ms) };
+        let exchange = self.ask.exchange(self.ask.patience())?;
+        // Trading goes on with a folder that is read-only or full, as it does without `seen`.
+        if let Err(error) = cluster.note_sending(self.ask.id) {
+            note(with_causes(&error));
+        }
+        let outcome = exchange.submit_since(began, batch).await;
         Ok(Verdict::of(outcome, |reason| match reason.row() {
             Some(_) => format!("{name}: {}", file.explain(reason)),
             None => reason.to_string(),
@@ -99,7 +107,8 @@ impl Submit {
         let Ask { cluster, id, .. } = &self.ask;
         let exchange = self.ask.exchange(self.ask.patience().min(PATIENCE_FOR_FAULTY_FILE))?;
         let earlier = exchange.outcome(*id).await;
-        let may_be_saved = cluster.open()?.seen()?.is_some_and(|seen| *id <= seen.header.id);
+        let may_be_saved =
+            matches!(earlier, Outcome::Unknown { .. }) && cluster.open()?.may_have_saved(*id)?;
         Ok(Verdict::of_faulty_file(fault, earlier, may_be_saved))
     }
 }
@@ -116,7 +125,6 @@ impl Verdict {
         on_this_thread(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
-    /// `may_be_saved` if the ledger has ever answered this folder with that id or a later one.
     fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {
         match earlier {
             Outcome::Rejected(_) => Self::Rejected(fault),
@@ -128,7 +136,7 @@ impl Verdict {
             }
             Outcome::Unknown { .. } => Self::Rejected(format!(
                 "{fault}. Nothing was sent, and the ledger is out of reach: if this id was \
-                 submitted before, only `rootbook outcome` says what became of that"
+                 submitted in another way, only `rootbook outcome` says what became of that"
             )),
         }
     }

@@ -55,6 +55,16 @@ fn a_credit_that_was_spooled_before_a_time_is_in_the_books_at_that_time() {
 }
 
 #[test]
+fn a_batch_that_is_written_again_because_it_is_not_whole_keeps_its_time() {
+    let shell = Shell::new();
+    add(&shell, 1, "--closed-at 2020-03-01T12:00:00Z");
+    let checksum = shell.read("s/1.csv.sha256");
+    shell.write("s/1.csv", &CREDIT[..9]);
+    add(&shell, 1, "");
+    assert_eq!(shell.read("s/1.csv.sha256"), checksum);
+}
+
+#[test]
 fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T09:00+09:00"));
     add(&shell, 1, "--closed-at 2020-03-01T12:00:00Z");

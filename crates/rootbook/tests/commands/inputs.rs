@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -39,6 +41,42 @@ fn a_saved_id_is_never_rejected_for_a_fault_on_the_senders_side() {
     shell.run("submit -c c 1.csv --id 2").succeeds();
     up.stop(Signal::TERM);
     is_unknown("-c c spoilt.csv --timeout 1", "may be saved");
+}
+
+/// As after a power cut, which ends the command, spoils its file and takes the ledger down.
+#[test]
+fn a_spoilt_file_is_not_rejected_while_its_first_submit_is_unanswered() {
+    let shell = Shell::with_cluster(ALONE);
+    let up = shell.up();
+    shell.write("1.csv", CREDIT);
+    shell.run("submit -c c 1.csv --id 1").succeeds();
+    fs::remove_file(shell.path("c/exchange/seen")).unwrap();
+    up.stop(Signal::TERM);
+    shell.write("1.csv", CREDIT.replace("125\n", "\0\0\0\0"));
+    assert_eq!(
+        shell.run("submit -c c 1.csv --id 1 --timeout 1 --json").json(2)["outcome"],
+        "unknown"
+    );
+    shell.run("submit -c c 1.csv --id 2 --timeout 1 --json").json(1);
+}
+
+/// A descriptor that can itself write hides any other writer, as another user's file does.
+#[test]
+fn a_writer_that_does_not_show_is_waited_for_while_its_file_grows() {
+    let shell = Shell::new();
+    let mut rows = BOOKS.split_inclusive('\n');
+    let mut writer = File::create(shell.path("slow.csv")).unwrap();
+    writer.write_all(rows.next().unwrap().as_bytes()).unwrap();
+    let file = File::options().read(true).write(true).open(shell.path("slow.csv")).unwrap();
+    let mut root = Command::new(env!("CARGO_BIN_EXE_rootbook"));
+    root.args(["root", "-", "--secret-file"]).arg(shell.path("secret"));
+    let root = root.stdin(file).stdout(Stdio::piped()).spawn().unwrap();
+    for row in rows {
+        std::thread::sleep(Duration::from_millis(200));
+        writer.write_all(row.as_bytes()).unwrap();
+    }
+    let printed = String::from_utf8(root.wait_with_output().unwrap().stdout).unwrap();
+    assert!(printed.starts_with(ROOT), "{printed}");
 }
 
 #[test]
