@@ -199,6 +199,16 @@ impl Cluster {
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
         let others = roster.members().iter().filter(|member| member.name != EXCHANGE);
         let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
+        for name in others.clone().map(|member| member.name.as_str()).chain([ISSUER]) {
+            // A copy that cannot be read is in force nowhere, and this is what mends it.
+            if let Ok(theirs) = self.folder(name).trust() {
+                ensure!(
+                    !revives_key(trust, &theirs),
+                    "trust.json trusts a key that {name}/trust.json has ended, so it is an old \
+                     copy: put the newest in its place"
+                );
+            }
+        }
         for folder in others.map(|member| self.folder(&member.name)) {
             if folder.0.try_exists()? {
                 folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
@@ -219,6 +229,15 @@ impl Cluster {
         let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
         locked.with_context(|| format!("cannot lock {}", path.display()))
     }
+}
+
+/// Whether `new` lets a ledger key sign or certify that `old` does not.
+fn revives_key(new: &Trust, old: &Trust) -> bool {
+    old.ledger_keys.iter().any(|was| {
+        new.ledger_keys.iter().filter(|now| now.key == was.key).any(|now| {
+            now.certifies && !was.certifies || now.last_batch.is_none() && was.last_batch.is_some()
+        })
+    })
 }
 
 /// The exchange stays last, which [shows a roster to be whole](reload::require_whole).

@@ -115,6 +115,9 @@ fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_th
     // With an old trust file too, only a ledger node's folder shows it.
     shell.write("c/ledger-1/signing-key-2.pem", &in_force);
     shell.write("c/trust.json", old_trust);
+    let withdrawn = shell.read("c/ledger-1/trust.json");
+    shell.run("signing-key retire -c c").fails_with("it is an old copy");
+    assert_eq!(shell.read("c/ledger-1/trust.json"), withdrawn);
     shell.run("signing-key add -c c").succeeds();
     for folder in ["offline", "ledger-1"] {
         assert_eq!(shell.read(&format!("c/{folder}/signing-key-2.pem")), in_force);
