@@ -79,7 +79,7 @@ impl Operator<'_> {
         if self.random.random_bool(0.7) {
             let still_hears = self.random.random_bool(0.6);
             let cut = if still_hears { turmoil::partition_oneway } else { turmoil::partition };
-            others.iter().for_each(|other| cut(&*node.name, &*other.name));
+            others.iter().for_each(|other| cut(node.name.as_str(), other.name.as_str()));
             self.pause(0..200).await;
         }
         node.life.lock().is_held = true;
