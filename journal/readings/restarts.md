@@ -14,7 +14,7 @@ None was in the pure rule. All were in what is gathered for it, or in what goes 
 | A node told its peers only what it had been shown since *they* started. It was shown batch 2 first, and could not judge it, since it reached no leader. | **A second header** | The shown node always judged the header itself, within the second that the others listen. | It tells all. What is older contradicts, and does not vouch. |
 | The folders that `restore` writes had no mark of followers, and they stay in the cluster folder. Put back, they awaited nobody. | **A second header** | Every rollback test copied folders of a running ledger. | `restore` writes the marks. |
 | `restore` dropped a later signed header because its holder was named `--absent`. A dismissed witness can still halt a cold start. | **Two batches lost**, with exit 0 | Absent members were always down. | A later header that the ledger signed counts, from anybody. |
-| A restore begins a new log, whose terms start again. At the next restore, a folder from before the first passed for the later log, and hid a surviving one. | **A saved batch lost**, with exit 0 | Some follower always had a batch of the second log. | Without `--last-saved-id`, any log's unproven seals are a refusal. |
+| A restore begins a new log, whose terms start again. At the next restore, a folder from before the first passed for the later log, and hid a surviving one. | **A saved batch lost**, with exit 0 | Some follower always had a batch of the second log. | Without `--last-saved-id`, any log's unproven seals are a refusal. The backup's log excuses no damage. |
 | A ledger that waited for witnesses still gave its newest seal to proof servers. | **A root three batches old called fresh** | Tests of old disks looked only at what is signed. | It answers once it is vouched for. |
 | Only a leader judged the exchange's header, and only while the caller waited. | The ledger stayed `ready` on old disks | The client calls every node until one leads. One test failed once under load. | One task judges every header shown, and tries until it can. It replaces a task for each call. |
 | `exchange/seen` as a link to a missing volume was no header. | Saved without showing it | | A refusal that names the file. |
@@ -35,7 +35,8 @@ The marks have a price: auditors that were named `--absent` must be dismissed to
 
 These were read, and not run.
 
-- A damaged log is excused by any log with a higher last entry, which may be from before an earlier restore. Starting each log above the old terms would end that.
+- A disk from before an earlier restore that is put at `DIR/NAME/data` can still excuse a damaged log. Starting each log above the old terms would end that.
+- `torture` dismisses whoever is called empty, and does not check that a fault emptied it. The simulator does check.
 - An auditor that lost its disk can join through a ledger node that stayed up but was cut off, and then counts as heard.
 - Two processes that write `exchange/seen` at once can leave the older header.
 - Fences do not outlast a restore, so its first step, stopping whatever submits, is what keeps `rejected` final.

@@ -47,9 +47,10 @@ impl OldLogs {
         Ok(())
     }
 
-    /// Fails if damage has cut a log short, and no other goes as far.
-    pub fn require_whole(&self) -> Result<()> {
-        let last = self.0.first().and_then(|(_, log)| log.last);
+    /// Fails if damage has cut a log short, and no other goes as far. The one named `backup` does not
+    /// count for that, since it may be from before an earlier restore.
+    pub fn require_whole(&self, backup: &str) -> Result<()> {
+        let last = self.0.iter().find(|(name, _)| name != backup).and_then(|(_, log)| log.last);
         if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > last) {
             bail!(
                 "{name}'s log is damaged, and batches may have been published past the damage. Bring another disk, or go on with --accept-damaged-log"

@@ -313,7 +313,7 @@ impl Restore<'_> {
             logs.salvage(disk, self.cluster, mirror, testimony).await?;
         }
         if !self.restoring.accepts_damaged_log {
-            logs.require_whole()?;
+            logs.require_whole(&backup.display().to_string())?;
         }
         Ok(logs)
     }

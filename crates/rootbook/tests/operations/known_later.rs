@@ -191,6 +191,8 @@ fn a_log_from_before_an_earlier_restore_does_not_hide_a_later_ones_batches() {
     forget_seen(&site);
     start(&site, &FOLLOWERS);
     site.shell.run("restore -c c first/ledger-1").fails_with("only ledger-2's log holds the ids 4");
+    site.shell.write("c/ledger-2/data/raft/checkpoint", "damaged");
+    site.shell.run("restore -c c first/ledger-1").fails_with("ledger-2's log is damaged");
 }
 
 #[test]
