@@ -27,6 +27,8 @@ export class MockRelay {
   damagesSlices = false;
   withholdsSlices = false;
   keepsHeaders = true;
+  /** A relay of release 0.3.0 does not. */
+  tellsGaps = true;
   /** How many requests for headers it has answered with 410. */
   headersRefused = 0;
   mostCosignaturesAtOnce = Infinity;
@@ -79,7 +81,8 @@ export class MockRelay {
       else this.cosignatures.push(...posted);
       await this.answering;
     }
-    if (call === "uncosigned") {
+    if (call === "uncosigned" && !this.tellsGaps) response.writeHead(404);
+    else if (call === "uncosigned") {
       for (let batch = BigInt(from); batch <= BigInt(url.searchParams.get("to") ?? 0); batch++)
         if (!this.cosignatures.some((one) => one.batch === batch))
           response.write(concat([uint(8, batch), uint(8, batch)]));

@@ -225,12 +225,14 @@ test("posts cosignatures singly to a relay that finds them too large together", 
 test("delivers every cosignature that it makes during one post", async (t) => {
   const { ledger, first, second, start } = await setUp(t);
   let answer = (): void => undefined;
+  first.tellsGaps = false;
   first.answering = new Promise<void>((resolve) => (answer = resolve));
   for (let amount = 2; amount < 122; amount++) ledger.publish([[1, amount]]);
   start();
   await until(() => cosigned(second, 120n));
   answer();
-  await until(() => new Set(first.cosignatures.map(({ batch }) => batch)).size === 121);
+  await until(() => cosigned(first, 120n));
+  assert.equal(new Set(first.cosignatures.map(({ batch }) => batch)).size, 121);
 });
 
 test("after a restart, signs again what a relay lacks, but nothing that it did not replay", async (t) => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rootbook_feed::FeedClient;
 use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
 use rootbook_host::Host;
-use rootbook_protocol::{Cosignature, SigningKey};
+use rootbook_protocol::{Cosignature, PROVABLE_ROOTS, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
@@ -22,6 +22,9 @@ use crate::backlog::Failure;
 
 /// An auditor that has seen a header further ahead than this calls itself stale.
 const FRESH_WITHIN_BATCHES: u64 = 2;
+/// A backlog of small batches can be replayed at thousands a second, while a distant hub answers
+/// one post. A hub of release 0.3.0 cannot say later what it lacks, so it must get them all now.
+pub const MOST_UNSENT: usize = 8192;
 
 /// All that the hubs should know.
 #[derive(Clone)]
@@ -31,7 +34,7 @@ pub struct Outbox {
     pub feed: FeedClient,
     pub key: SigningKey,
     pub progress: watch::Receiver<Progress>,
-    /// The provable roots, oldest first. Older cosignatures are made again when a hub lacks them.
+    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a hub lacks them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
     pub settings: Settings,
 }
@@ -127,8 +130,7 @@ impl Courier {
         let hub = self.hub.dedicated();
         let (mut delivered, mut is_repost) = (None, false);
         loop {
-            let mut unsent = Vec::from_iter(recent.borrow_and_update().iter().map(|(_, one)| *one));
-            unsent.retain(|one| is_repost || Some(one.batch) > delivered);
+            let unsent = lacking(&recent.borrow_and_update(), delivered, is_repost);
             if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
                 delivered = None;
                 sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
@@ -209,6 +211,18 @@ impl Courier {
             sleep(self.outbox.report_period()).await;
         }
     }
+}
+
+/// All after `delivered`, and for a repost the provable roots' too. A hub that was out of touch
+/// gets only those, so that a long absence does not delay the newest.
+fn lacking(
+    recent: &VecDeque<(Accepted, Cosignature)>,
+    delivered: Option<u64>,
+    is_repost: bool,
+) -> Vec<Cosignature> {
+    let provable = recent.len().saturating_sub(PROVABLE_ROOTS as usize);
+    let new = delivered.map_or(provable, |last| recent.partition_point(|(_, it)| it.batch <= last));
+    recent.range(if is_repost { new.min(provable) } else { new }..).map(|(_, one)| *one).collect()
 }
 
 /// A 403 is, since a hub may not have read the roster that admits this auditor yet.

@@ -13,14 +13,14 @@ use std::future::ready;
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
 use rootbook_host::Host;
 use rootbook_protocol::SigningKey;
-use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord, PROVABLE_ROOTS};
+use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
 use rootbook_replica::{Accepted, Follower, Kept, Reader};
 use rootbook_wire::Transport;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use courier::Outbox;
+use courier::{MOST_UNSENT, Outbox};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -111,7 +111,7 @@ impl<R: Kept> Auditor<R> {
             let cosignature = Cosignature::new(&signed.header, form, slices, since, &key);
             recent.send_modify(|recent| {
                 recent.push_back((accepted, cosignature));
-                recent.drain(..recent.len().saturating_sub(PROVABLE_ROOTS as usize));
+                recent.drain(..recent.len().saturating_sub(MOST_UNSENT));
             });
         };
         let watched = outbox.clone();

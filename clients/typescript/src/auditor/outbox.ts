@@ -2,13 +2,15 @@ import { concat } from "../verifier/bytes.js";
 import { FeedError, hasStatus, type Relay } from "./relay.js";
 
 const COSIGNATURES_RESENT = 100;
+/** A backlog can be replayed during one post, and a relay of release 0.3.0 cannot say later what it lacks. */
+const MOST_UNSENT = 8192;
 
-/** The recent cosignatures owed to one relay. Each relay has its own, so a dead one delays no other. */
+/** The cosignatures owed to one relay. Each relay has its own, so a dead one delays no other. */
 export class Outbox {
   private readonly recent: Uint8Array[] = [];
-  /** How many of the newest. */
-  private unsent = 0;
+  private unsent: Uint8Array[] = [];
   private isSending = false;
+  private hasLostTouch = false;
 
   constructor(
     readonly relay: Relay,
@@ -17,12 +19,12 @@ export class Outbox {
 
   add(cosignature: Uint8Array): void {
     if (this.recent.push(cosignature) > COSIGNATURES_RESENT) this.recent.shift();
-    this.unsent++;
+    if (this.unsent.push(cosignature) > MOST_UNSENT) this.unsent.shift();
   }
 
   /** The relay may have restarted and forgotten what it was sent. */
   lostTouch(): void {
-    this.unsent = Infinity;
+    this.hasLostTouch = true;
   }
 
   /** Sends what is owed. After a failure, the next call sends the most recent again. */
@@ -40,9 +42,9 @@ export class Outbox {
   }
 
   private takeOwed(): Uint8Array[] {
-    const owed = this.recent.slice(Math.max(0, this.recent.length - this.unsent));
-    this.unsent = 0;
-    return owed;
+    if (this.hasLostTouch) this.unsent = [...this.recent];
+    this.hasLostTouch = false;
+    return this.unsent.splice(0, COSIGNATURES_RESENT);
   }
 
   private async post(cosignatures: Uint8Array[], signal: AbortSignal): Promise<void> {

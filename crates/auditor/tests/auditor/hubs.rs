@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use rootbook_protocol::{Encoded, Form, LedgerId, Published, SigningKey};
 use rootbook_replica::ACCEPTED_FILE;
-use rootbook_wire::State;
+use rootbook_wire::{State, StatusCode};
 
 use crate::support::*;
 use crate::{FORMS, Rig};
+
+/// A hub of that release cannot say which cosignatures it lacks.
+const AS_IN_0_3_0: Option<(&str, StatusCode)> = Some(("/v1/uncosigned", StatusCode::NOT_FOUND));
 
 #[tokio::test(start_paused = true)]
 async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
@@ -35,9 +38,7 @@ async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
 async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     let mut rig = Rig::new(Form::Blind, 2).await;
     rig.settings.repost_ms = 3_600_000;
-    // As hubs of release 0.3.0 do.
-    let no_such_route = Some(("/v1/uncosigned", 404.try_into().unwrap()));
-    rig.world.hubs.iter().for_each(|hub| hub.lock().refusal = no_such_route);
+    rig.world.hubs.iter().for_each(|hub| hub.lock().refusal = AS_IN_0_3_0);
     rig.start();
     rig.world.hubs[1].lock().is_down = true;
     rig.cosigns(rig.world.grow(140)).await;
@@ -79,9 +80,10 @@ async fn an_auditor_reports_nothing_until_it_has_read_its_headers() {
 #[tokio::test(start_paused = true)]
 async fn a_backlog_that_is_replayed_during_one_slow_post_loses_no_cosignature() {
     let rig = Rig::following(Form::Blind, 1).await;
+    rig.world.hub().refusal = AS_IN_0_3_0;
     rig.world.hub().posting_time = Duration::from_millis(2900);
     rig.cosigns(rig.world.grow(300)).await;
-    until("it has them all", || rig.cosigned() == Vec::from_iter(0..=301)).await;
+    assert_eq!(rig.cosigned(), Vec::from_iter(0..=301));
 }
 
 #[tokio::test(start_paused = true)]
