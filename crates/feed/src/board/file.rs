@@ -3,7 +3,7 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_host::{Disk, reached};
 use rootbook_protocol::{Cosignature, Encoded};
 
 use super::annals;
@@ -12,6 +12,8 @@ use crate::Damage;
 pub(super) const FOLDER: &str = "board";
 pub(super) const WINDOW: &str = "cosignatures";
 const RECORD_BYTES: usize = Cosignature::BYTES + 4;
+/// The least that the kernel fails to read at once.
+const PAGE_BYTES: usize = 4096;
 
 fn encode(cosignatures: &[Cosignature]) -> Vec<u8> {
     let mut out = Vec::with_capacity(cosignatures.len() * RECORD_BYTES);
@@ -23,15 +25,37 @@ fn encode(cosignatures: &[Cosignature]) -> Vec<u8> {
     out
 }
 
-/// Each record, or `None` where it is torn or damaged. One bad record costs no other.
+/// Each record, or `None` where it is torn, damaged or unreadable. One bad record costs no other.
 pub(super) fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<Option<Cosignature>>> {
+    match disk.read(name) {
+        Ok(whole) => Ok(decode(&whole.unwrap_or_default())),
+        Err(_) => read_around_bad_pages(disk, name).map(|bytes| decode(&bytes)),
+    }
+}
+
+/// A bad page becomes zeros, which fail their checksums. Its cosignatures are then asked for again,
+/// and the next write replaces the file.
+fn read_around_bad_pages(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    for (page, offset) in bytes.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
+        if let Err(error) = file.read_at(offset, page) {
+            reached!("board: a page cannot be read");
+            tracing::warn!(%error, name, offset, "cannot read some cosignatures");
+            page.fill(0);
+        }
+    }
+    Ok(bytes)
+}
+
+fn decode(bytes: &[u8]) -> Vec<Option<Cosignature>> {
     let decode = |record: &[u8]| {
         let (encoded, checksum) = record.split_at(Cosignature::BYTES);
         Cosignature::decode(encoded)
             .ok()
             .filter(|_| crc32fast::hash(encoded).to_be_bytes() == checksum)
     };
-    Ok(disk.read(name)?.unwrap_or_default().chunks_exact(RECORD_BYTES).map(decode).collect())
+    bytes.chunks_exact(RECORD_BYTES).map(decode).collect()
 }
 
 pub(super) fn replace(disk: &dyn Disk, name: &str, cosignatures: &[Cosignature]) -> io::Result<()> {
@@ -53,7 +77,7 @@ pub(super) fn append(
 pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     let (disk, mut found) = (data.folder(FOLDER)?, Vec::new());
     for name in annals::names(&*disk)?.into_iter().chain([WINDOW.into()]) {
-        let records = read(&*disk, &name)?;
+        let records = decode(&disk.read(&name)?.unwrap_or_default());
         let end = records.iter().rposition(Option::is_some).unwrap_or(0);
         let bad = (0..end).filter(|&index| records[index].is_none());
         let offsets = bad.map(|index| (index * RECORD_BYTES) as u64);

@@ -41,8 +41,13 @@ impl Site {
     }
 
     async fn restart_after_a_power_cut(&mut self) {
+        self.restart_with(|_| ()).await;
+    }
+
+    async fn restart_with(&mut self, damage: impl FnOnce(&MemoryDisk)) {
         self.disk = self.disk.power_cut(0);
         self.relay.task.abort();
+        damage(&self.disk);
         pass_seconds(1).await;
         self.relay = self.cluster.relay("relay-1", &self.disk);
         pass_seconds(3).await;
@@ -120,4 +125,34 @@ async fn a_relay_says_which_it_lacks_and_counts_a_damaged_one() {
 
     site.post(0..=200).await.unwrap();
     assert_eq!(site.gaps().await, []);
+}
+
+/// One bad sector once failed every later post, and no later cosignature was filed.
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_among_old_ones_costs_only_those_until_they_are_sent_again() {
+    let mut site = Site::new(200).await;
+    site.post(0..=99).await.unwrap();
+    pass_seconds(3).await;
+    site.post(100..=100).await.unwrap();
+    let damage =
+        |disk: &MemoryDisk| disk.set_unreadable("board/000000000000.cosignatures", Some(5000));
+    site.restart_with(damage).await;
+    let gaps = site.gaps().await;
+
+    site.post(0..=100).await.unwrap();
+    pass_seconds(3).await;
+    site.post(101..=200).await.unwrap();
+    site.assert_keeps(0..=200).await;
+    assert_eq!(gaps, [26..=52, 101..=200]);
+}
+
+/// The relay once could not start.
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_among_the_newest_does_not_stop_a_relay() {
+    let mut site = Site::new(200).await;
+    site.post(197..=200).await.unwrap();
+    site.restart_with(|disk| disk.set_unreadable("board/cosignatures", Some(0))).await;
+    assert_eq!(site.gaps().await, [0..=200]);
+    site.post(0..=200).await.unwrap();
+    site.assert_keeps(0..=200).await;
 }
