@@ -130,7 +130,7 @@ def _audit(arguments: argparse.Namespace) -> int:
         settings = Settings(arguments.relay, tls, keyring, key, is_open, arguments.slices)
         with suppress(KeyboardInterrupt):
             Follower(settings, store).run()
-        return _HALTED if store.evidence_path.exists() else 0
+        return 0 if store.evidence() is None else _HALTED
 
 
 def _conform(_: argparse.Namespace) -> int:

@@ -76,7 +76,8 @@ class Store:
 
     def repair_limit(self) -> int | None:
         """The batch that a repair under way must not pass without replaying the next."""
-        return int(self._repair_path.read_text()) if self._repair_path.exists() else None
+        stored = _read_if_there(self._repair_path)
+        return None if stored is None else int(stored)
 
     def begin_repair(self, limit: int) -> None:
         self._replace_durably(self._repair_path, b"%d\n" % limit)
@@ -86,7 +87,7 @@ class Store:
         sync_folder(self.folder)
 
     def evidence(self) -> bytes | None:
-        return self.evidence_path.read_bytes() if self.evidence_path.exists() else None
+        return _read_if_there(self.evidence_path)
 
     def save_evidence(self, evidence: bytes) -> None:
         self._replace_durably(self.evidence_path, evidence)
@@ -99,6 +100,14 @@ class Store:
             os.fsync(file.fileno())
         staged.replace(path)
         sync_folder(self.folder)
+
+
+def _read_if_there(path: Path) -> bytes | None:
+    """`Path.exists` takes some errors for absence, and from Python 3.14 on all of them."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
 
 
 def sync_folder(folder: Path) -> None:
