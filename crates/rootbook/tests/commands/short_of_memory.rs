@@ -5,9 +5,14 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::past::{assert_proves, configure, start};
-use crate::shell::Shell;
+use crate::shell::{Shell, eventually};
 
 const TINY: &str = "settings.replica.store = { memory_mib = 1, fold_cycle_batches = 2 }";
+
+fn has_left_genesis(shell: &Shell, node: &str) -> bool {
+    let segment = fs::read(shell.path(&format!("c/{node}/data/segments/slice-000.segment")));
+    segment.is_ok_and(|bytes| bytes[8..16] != [0; 8])
+}
 
 /// All but the newest few once got 503, while the server said that it was ready. After a restart,
 /// and on a new server, they were gone for good.
@@ -18,12 +23,8 @@ fn all_of_the_latest_roots_are_provable_also_after_a_restart_and_on_a_new_server
     ["ledger-1", "prover-1", "prover-2"].iter().for_each(|node| configure(&shell, node, TINY));
     let [_ledger, server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
     let crowd: String = (0..2000).map(|it| format!("u{it},BTC,1\n")).collect();
-    let has_left_genesis = |node: &&str| {
-        let segment = fs::read(shell.path(&format!("c/{node}/data/segments/slice-000.segment")));
-        segment.is_ok_and(|bytes| bytes[8..16] != [0; 8])
-    };
     let mut newest = 0;
-    while newest < 100 || !["ledger-1", "prover-1"].iter().all(has_left_genesis) {
+    while newest < 100 || !["ledger-1", "prover-1"].iter().all(|it| has_left_genesis(&shell, it)) {
         newest += 1;
         assert!(newest < 1000, "the segments on disk never move on");
         shell.submit(newest, &format!("{crowd}1001,BTC,1")).json(0);
@@ -37,4 +38,30 @@ fn all_of_the_latest_roots_are_provable_also_after_a_restart_and_on_a_new_server
     for server in ["prover-1", "prover-2"] {
         window.clone().step_by(11).for_each(|batch| assert_proves(&shell, batch, server));
     }
+}
+
+/// Release 0.3.0 folded past the window when it was short of memory, as a smaller window does here.
+/// Such a server once refused every proof until more batches came.
+#[test]
+fn a_server_whose_segments_are_too_recent_proves_the_roots_that_it_has() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 0 --slice-bits 2 --provers 1 --auditors 0");
+    let defaults = fs::read_to_string(shell.path("c/prover-1/node.toml")).unwrap();
+    let forgetful = "settings.replica.store = { retained_versions = 3, fold_cycle_batches = 2 }";
+    configure(&shell, "prover-1", forgetful);
+    let [_ledger, server] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
+    let mut newest = 0;
+    while !has_left_genesis(&shell, "prover-1") {
+        newest += 1;
+        assert!(newest < 100, "the segments on disk never move on");
+        shell.submit(newest, "1001,BTC,1").json(0);
+        shell.wait_for_node("prover-1", "ready", Some(newest));
+    }
+    server.stop(Signal::TERM);
+
+    shell.write("c/prover-1/node.toml", &defaults);
+    let _server = shell.start("node c/prover-1");
+    eventually("it proves", || shell.run("prove -c c 1001 BTC").code == Some(0));
+    assert_proves(&shell, newest, "prover-1");
+    assert!(shell.run("status -c c").stdout.contains("holds only the latest"));
 }
