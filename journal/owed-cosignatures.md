@@ -39,7 +39,8 @@ They never ask, so for them a hub's answer has to mean "on disk". The window's f
 and a post waits for its next sync, with 25 ms between two. A cosignature is passed on to proof servers before that. A failing disk
 gives 503, after 2 s at most. The cost to roots of these syncs on a shared disk has not been measured.
 
-An auditor still posts its last 100 again every 10 s, because a hub of 0.3.0 cannot be asked.
+An auditor still posts its last 100 again every 10 s, because a hub of 0.3.0 cannot be asked. For the same reason it keeps up to 8,192
+that a hub has yet to be sent. We first cut that to 100, and such a hub then missed most of a quick backlog.
 
 ## An auditor's lag
 

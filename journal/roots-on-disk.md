@@ -38,7 +38,7 @@ machine was shared and heavily loaded.
 | Now, restarted | 100 | 21 ms | 56 ms | 1.6 ms | 2.07 GB | 99 |
 
 Each is one run. 0.3.0 was the released build, at a load average of about 45 on 32 cores. The other was the development profile, at over 200, so the two
-are no comparison in turn. Both hold about twice `memory_mib`, and we have not found out why.
+are no comparison in turn. Both hold about twice `memory_mib`; [much of the excess is the allocator's](readings/followers.md#where-a-proof-servers-memory-goes).
 
 ## What went wrong
 
