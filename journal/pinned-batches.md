@@ -113,13 +113,29 @@ nothing to apply them to. Only ledger nodes are there for every batch, so they m
 | Pins on relays | A relay can be late or absent too. |
 | **Ledger nodes run the proof servers' keeper, for the scheduled pins** | Copying to a new disk, repair, the scrub, expiry and the alert come with it. |
 
-By arithmetic that is 140 GB at 300 million entries, beside an archive of 3.5 TB. Its effect on roots has not been measured. Genesis has no earlier
-pin, so the keeper holds the segments of batch 0 from its start. If every ledger node restarts after folding has begun and before any has written that pin,
-and no proof server has it, the first day is lost and the alert fires.
+At first every ledger node kept every day's. By arithmetic that is 140 GB at 300 million entries, and 15.6 GB written daily beside the commit path, for
+copies that the proof servers have already. Now `pins/bases.rs` decides from the proof servers' catalogs. Nothing here was timed.
+
+| Choice | Why |
+|---|---|
+| Two bases, not one | The next must be written before the oldest one's deltas go. A rebuild may then replay a week, which is slow and right. |
+| Oldest whose deltas are left, not oldest by date | A small disk prunes the archive long before eight days. |
+| Two copies on proof servers, not one | The runbook lets any proof server be emptied. By then it is too late to copy from it. |
+| An hour's patience while one server has it | Otherwise each restart of a proof server, and each midnight with a short archive, would start a write on every ledger node. |
+| A base goes only when earlier ones are on disk, not when they are planned | After a restart the failed ones look untried, and the only real base would be deleted. |
+
+The price: if every proof server loses its disk at once, the days before need the operator's copy of the pins.
+
+Genesis has no earlier pin. The keeper held its segments open, which a restart undid.
+
+| Option | Why not, or why |
+|---|---|
+| Fold nothing until the pin is written | Changes pile up in memory for minutes, and for ever on a disk with no room for the pin. |
+| Write the pin in `init` | Every load would hash and copy twice as much. |
+| **A hard link to each segment of batch 0, made before folding starts** | It writes nothing, and folding already leaves a file with two names alone. Without hard links the old risk stays. |
 
 ## What is left
 
-- Relays do not copy old cosignatures from one another, so those of a batch last only while a relay that was up then does.
 - Each pin is a whole copy, though most entries do not change in a day.
 - The ledger's pieces move on during a long rebuild of a recent batch. The remaining slices then start from the last pin,
   which is right but replays up to a day.

@@ -127,6 +127,10 @@ impl Disk for Locked {
         self.0.rename(from, to)
     }
 
+    fn link(&self, name: &str, second: &str) -> io::Result<()> {
+        self.0.link(name, second)
+    }
+
     fn swap(&self, one: &str, other: &str) -> io::Result<()> {
         self.0.swap(one, other)
     }

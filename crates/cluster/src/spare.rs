@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::status::status;
 use rootbook_feed::hub::{Backfilled, backfilled};
@@ -57,7 +57,7 @@ impl Cluster {
                 require_copies(1)
             }
             Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
-                Some(gap) => anyhow::bail!("no other proof server is ready for slices {gap}"),
+                Some(gap) => bail!("no other proof server is ready for slices {gap}"),
                 None => Ok(()),
             },
             _ => {
@@ -104,16 +104,24 @@ async fn require_pins_copied(transport: &Transport, node: &Member) -> Result<()>
     }
     let mut answers = Catalog::of_each(transport, node.role).await;
     let own = answers.extract_if(.., |(peer, _)| peer.name() == node.name).next();
-    let others = Vec::from_iter(answers.iter().filter_map(|(_, catalog)| catalog.as_ref().ok()));
+    // Ledger nodes keep only the bases that proof servers lack, so a copy on those counts.
+    let provers = match node.role {
+        Role::Ledger => Catalog::of_each(transport, Role::Prover).await,
+        _ => Vec::new(),
+    };
+    let others = answers.iter().chain(&provers).filter_map(|(_, catalog)| catalog.as_ref().ok());
+    let others = Vec::from_iter(others);
     // Ledger nodes of 0.3.0 keep no pins, and an upgrade must get past them.
-    let is_upgrading = answers.iter().all(|(_, catalog)| {
-        matches!(catalog, Err(CallError::Refused(refusal)) if refusal.status == StatusCode::NOT_FOUND)
-    });
-    // One that does not answer is as good as stopped already.
-    if let Some((_, Ok(own))) = own
-        && let Some(batch) = own.only_copy(&others).filter(|_| !is_upgrading)
-    {
-        anyhow::bail!("history could be lost: only {} has all of pinned batch {batch}", node.name);
+    let keeps_none = |answer: &Result<Catalog, CallError>| {
+        answer.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND))
+    };
+    let (name, own) = (&node.name, own.context("the node has left the roster")?.1);
+    if keeps_none(&own) || answers.iter().all(|(_, answer)| keeps_none(answer)) {
+        return Ok(());
     }
-    Ok(())
+    let own = own.with_context(|| format!("{name} does not say which pins it has"))?;
+    match own.only_copy(&others) {
+        Some(batch) => bail!("history could be lost: only {name} has all of pinned batch {batch}"),
+        None => Ok(()),
+    }
 }

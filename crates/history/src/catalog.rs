@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use rootbook_protocol::{AssetList, Cosignature, DecodeError, Encoded, Published, Reader};
 use rootbook_protocol::{Root, SliceRange};
-use rootbook_wire::{CallError, Peer, Role, Transport};
+use rootbook_wire::{CallError, Peer, Role, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::PastError;
@@ -128,6 +128,8 @@ impl Catalog {
 pub(crate) struct Catalogs {
     /// Proof servers come first, so that ledger nodes are read last.
     heard: Vec<(Peer, Catalog)>,
+    /// How many of those are proof servers.
+    provers: usize,
     pub silent: Vec<(String, Role)>,
 }
 
@@ -136,19 +138,35 @@ impl Catalogs {
         let ask = |role| Catalog::of_each(transport, role);
         let (provers, ledgers) = join(ask(Role::Prover), ask(Role::Ledger)).await;
         let (mut heard, mut silent) = (Vec::new(), Vec::new());
+        let provers_heard = provers.iter().filter(|(_, answer)| answer.is_ok()).count();
         for (role, answers) in [(Role::Prover, provers), (Role::Ledger, ledgers)] {
             for (server, answer) in answers {
                 match answer {
                     Ok(catalog) => heard.push((server, catalog)),
+                    // A ledger node of release 0.3.0 keeps no pin and no order.
+                    Err(error)
+                        if role == Role::Ledger
+                            && error.status() == Some(StatusCode::NOT_FOUND) =>
+                    {
+                        heard.push((server, Catalog::default()));
+                    }
                     Err(_) => silent.push((server.name().to_owned(), role)),
                 }
             }
         }
-        Self { heard, silent }
+        Self { heard, provers: provers_heard, silent }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &(Peer, Catalog)> {
         self.heard.iter()
+    }
+
+    pub fn of_provers(&self) -> impl Iterator<Item = &Catalog> {
+        self.heard[..self.provers].iter().map(|(_, catalog)| catalog)
+    }
+
+    pub fn has_heard_a_ledger_node(&self) -> bool {
+        self.heard.len() > self.provers
     }
 
     /// A batch is lost only if everybody who could have a pin for it has said that it has none.

@@ -3,7 +3,7 @@
 //! A slice at any batch is an earlier copy of it, the *base*, with the deltas since laid over it.
 //! [`Rebuild`] does that merge without a tree, and checks the result against the batch's header.
 //! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
-//! theirs. Ledger nodes keep the daily ones too, so that a base exists with no proof server at all.
+//! theirs. Ledger nodes keep those that the archive needs as bases, if proof servers do not.
 
 mod catalog;
 mod past;

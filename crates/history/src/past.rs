@@ -10,13 +10,14 @@ use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_host::{Host, MemoryDisk, Workers};
 use rootbook_protocol::{Header, SignedHeader};
 use rootbook_wire::Transport;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::catalog::Catalogs;
 use crate::{Front, Rebuild};
 
 /// Time enough for a batch that has closed to be published, even across a change of leader.
 const PUBLISHING: Duration = Duration::from_secs(2);
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(60);
 /// How far a header's time may be ahead of the caller's clock.
 const MOST_SKEW_MS: u64 = 60_000;
 
@@ -127,14 +128,25 @@ impl Past {
         found.ok_or_else(|| PastError::NoSuchBatch(format!("has the id {id}")))
     }
 
-    /// The batch that was in force at an instant: the last that closed before it.
-    pub async fn before(&self, time_ms: u64, now_ms: u64) -> Result<Header, PastError> {
+    /// The batch that was in force at an instant: the last that closed before it. Also says whether
+    /// a later header shows that, which none does while the ledger is idle.
+    pub async fn before(&self, time_ms: u64, now_ms: u64) -> Result<(Header, bool), PastError> {
         let is_before = |header: &Header| header.time_ms < time_ms;
         let mut newest = self.furthest_held().await?;
-        // No later header shows this one to be the last, so another may still be on its way.
-        if is_before(&newest) {
+        // No later header shows this one to be the last. Another may be on its way, or a whole backlog.
+        let began = Instant::now();
+        while is_before(&newest) {
+            if began.elapsed() > BACKLOG_PATIENCE {
+                return Err(PastError::Unavailable(format!(
+                    "the ledger is still saving batches that closed before that time, and is at batch {}: try again later",
+                    newest.batch
+                )));
+            }
             sleep(PUBLISHING).await;
-            newest = self.newest().await?;
+            let earlier = std::mem::replace(&mut newest, self.newest().await?);
+            if newest.batch <= earlier.batch {
+                break;
+            }
         }
         let found = self.last_where(0, newest, is_before).await?;
         let found =
@@ -146,7 +158,7 @@ impl Past {
         {
             return Err(PastError::Misdated { batch });
         }
-        Ok(found)
+        Ok((found, batch <= newest.batch))
     }
 
     /// The last header from `first` to `last` that `holds`, which is true up to some batch only.

@@ -36,6 +36,11 @@ pub trait Disk: Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Gives a file a second name, which must be new. Fails where that cannot be done.
+    fn link(&self, _name: &str, _second: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Opens a file only if it is certain that writing over it would surprise nobody: it has no
     /// other name, and no process has it open or mapped, this one included.
     fn open_unshared(&self, _name: &str) -> io::Result<Option<Arc<dyn File>>> {

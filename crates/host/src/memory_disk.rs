@@ -314,8 +314,11 @@ impl Disk for MemoryDisk {
     }
 
     fn open_unshared(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        let inode = self.powered()?.inode(&self.path(name))?;
-        let is_unshared = Arc::strong_count(&inode.lock().handles) == 1;
+        let state = self.powered()?;
+        let inode = state.inode(&self.path(name))?;
+        let names = state.names.values().filter(|other| Arc::ptr_eq(other, &inode)).count();
+        drop(state);
+        let is_unshared = names == 1 && Arc::strong_count(&inode.lock().handles) == 1;
         is_unshared.then(|| self.open(name)).transpose()
     }
 
@@ -328,6 +331,15 @@ impl Disk for MemoryDisk {
         self.change_names(|state| {
             let inode = state.inode(&self.path(from))?;
             Ok(vec![(self.path(from), None), (self.path(to), Some(inode))])
+        })
+    }
+
+    fn link(&self, name: &str, second: &str) -> io::Result<()> {
+        self.change_names(|state| {
+            if state.names.contains_key(&self.path(second)) {
+                return Err(ErrorKind::AlreadyExists.into());
+            }
+            Ok(vec![(self.path(second), Some(state.inode(&self.path(name))?))])
         })
     }
 

@@ -112,6 +112,10 @@ impl Disk for OsDisk {
         fs::rename(self.path_of(from)?, self.path_of(to)?)
     }
 
+    fn link(&self, name: &str, second: &str) -> io::Result<()> {
+        fs::hard_link(self.path_of(name)?, self.path_of(second)?)
+    }
+
     #[cfg(target_os = "linux")]
     fn swap(&self, one: &str, other: &str) -> io::Result<()> {
         use rustix::fs::{CWD, RenameFlags, renameat_with};

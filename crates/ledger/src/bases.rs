@@ -1,4 +1,5 @@
-//! The daily pins that a ledger node keeps, from which any batch in its archive can be rebuilt.
+//! The pins that a ledger node keeps when proof servers do not, so that any batch in its archive can
+//! be rebuilt.
 //!
 //! Its segments move on within minutes, and proof servers may be late, away or new. Only ledger
 //! nodes are there for every batch.
@@ -6,10 +7,10 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use rootbook_feed::{Board, LiveTrust};
+use rootbook_feed::{Archive, Board, LiveTrust};
 use rootbook_history::{Duty, Keeper, PinSettings, Pins};
-use rootbook_host::Host;
-use rootbook_replica::Reader;
+use rootbook_host::{Host, Lane};
+use rootbook_replica::{Reader, keep_genesis};
 use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
 
 use crate::Settings;
@@ -22,8 +23,17 @@ pub async fn open(
     transport: &Transport,
     trust: &LiveTrust,
     (reader, board): (Reader, Board),
+    archive: &Archive,
     settings: &Settings,
 ) -> io::Result<(Pins, Keeper)> {
+    if let Some(head) = archive.head() {
+        let (data, slicing) = (host.disk.clone(), head.header().slicing);
+        if let Err(error) =
+            host.workers.run(Lane::Disk, move || keep_genesis(&*data, slicing)).await
+        {
+            tracing::info!(%error, "any segments of batch 0 are held only while this process runs");
+        }
+    }
     let pins = Pins::open(host, trust.clone()).await?;
     // A pin outlives its period by this, and is no base once the delta after it has gone.
     let of_use_ms = settings.feed.archive.keep_ms.saturating_sub(settings.pins.every_ms);

@@ -132,7 +132,8 @@ pub async fn run_on(
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
     reached!("ledger start: opens its log");
     let live = (replica.reader(), board.clone());
-    let (pins, keeper) = bases::open(&host, &transport, &trust, live, &settings).await?;
+    let (pins, keeper) =
+        bases::open(&host, &transport, &trust, live, &history.archive, &settings).await?;
     let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let port = transport.listen().await?;

@@ -33,7 +33,7 @@ pub use pieces::Pieces;
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
-pub use segments::oldest_segment;
+pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis};
 pub use settings::{Hashing, Settings};
 pub use stage::{StageError, Staged, Update};
 

@@ -1,16 +1,45 @@
 //! What a node's segments say before its tree is restored.
 
+use std::io;
+
 use rootbook_host::Disk;
 use rootbook_protocol::{OpenRecord, Slicing};
-use rootbook_store::{Error, Store};
+use rootbook_store::{Error, Piece, Store};
 
 use crate::SEGMENTS_FOLDER;
 
 /// The batch of a ledger node's oldest segment, from which a restore replays. Fails unless every
 /// slice has a segment that can be read. Blocks.
 pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<u64, Error> {
-    let folder = data.folder(SEGMENTS_FOLDER).map_err(Error::Io)?;
-    let store = Store::new(folder, slicing, slicing.all(), Default::default());
+    let store = store(data, slicing)?;
     let older = |oldest: u64, slice| Ok(oldest.min(store.piece::<OpenRecord>(slice)?.batch()));
     slicing.all().slices().try_fold(u64::MAX, older)
+}
+
+/// Keeps the segments that are still at batch 0 on disk, through folding and restarts, until
+/// [`release_genesis`]. It copies nothing. Call it before folding starts. Blocks.
+pub fn keep_genesis(data: &dyn Disk, slicing: Slicing) -> Result<(), Error> {
+    let store = store(data, slicing)?;
+    let kept = slicing.all().slices().map(|slice| store.keep_genesis::<OpenRecord>(slice));
+    // One damaged slice must not cost the others.
+    kept.fold(Ok(()), Result::and)
+}
+
+/// What [`keep_genesis`] kept of each slice. Blocks.
+pub fn genesis_segments(
+    data: &dyn Disk,
+    slicing: Slicing,
+) -> io::Result<Vec<Result<Piece<OpenRecord>, Error>>> {
+    let store = store(data, slicing)?;
+    Ok(slicing.all().slices().filter_map(|slice| store.genesis(slice).transpose()).collect())
+}
+
+/// Blocks.
+pub fn release_genesis(data: &dyn Disk, slicing: Slicing) -> io::Result<()> {
+    let store = store(data, slicing)?;
+    slicing.all().slices().try_for_each(|slice| store.release_genesis(slice))
+}
+
+fn store(data: &dyn Disk, slicing: Slicing) -> io::Result<Store> {
+    Ok(Store::new(data.folder(SEGMENTS_FOLDER)?, slicing, slicing.all(), Default::default()))
 }

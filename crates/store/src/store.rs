@@ -59,6 +59,33 @@ impl Store {
         Piece::open(file, self.slicing, slice)
     }
 
+    /// Durably gives a segment that is at batch 0 a second name, so that its file outlasts folding.
+    pub fn keep_genesis<R: Hashable>(&self, slice: usize) -> Result<(), Error> {
+        if self.piece::<R>(slice)?.batch() > 0 {
+            return Ok(());
+        }
+        match self.disk.link(&file_name(slice), &genesis_name(slice)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(Error::Io(error)),
+            _ => Ok(self.disk.sync()?),
+        }
+    }
+
+    /// What [`Self::keep_genesis`] kept of a slice.
+    pub fn genesis<R: Hashable>(&self, slice: usize) -> Result<Option<Piece<R>>, Error> {
+        match self.disk.open(&genesis_name(slice)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => Piece::open(file?, self.slicing, slice).map(Some),
+        }
+    }
+
+    /// A crash may undo it.
+    pub fn release_genesis(&self, slice: usize) -> io::Result<()> {
+        match self.disk.remove(&genesis_name(slice)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Reads a slice's whole segment and builds its tree, at the segment's batch. The caller then
     /// checks the slice's subtree against that batch's header.
     ///
@@ -103,4 +130,8 @@ impl Store {
         };
         Budget::new(&self.settings, load)
     }
+}
+
+fn genesis_name(slice: usize) -> String {
+    format!("{}.genesis", file_name(slice))
 }

@@ -44,7 +44,7 @@ pub fn recover(
     let mut pins = BTreeMap::new();
     for &batch in &batches {
         // Without its front, a pin's slices wait to be found again when the front is fetched.
-        if let Ok(Found::Sound { contents, is_twice }) = note::read(&**disk, &front_name(batch))
+        if let Found::Sound { contents, is_twice } = note::read(&**disk, &front_name(batch))?
             && let Ok((promised_ms, front)) = Pin::decode_note(&contents)
         {
             let pin = Pin::new(disk.clone(), to_write.clone(), front);

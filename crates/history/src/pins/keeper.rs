@@ -19,6 +19,8 @@ use rootbook_wire::{Peer, Transport};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::bases::Need;
+use super::genesis::Genesis;
 use super::schedule::Schedule;
 use super::settings::pause;
 use super::standing::{Round, Standing};
@@ -27,7 +29,7 @@ use crate::catalog::Catalogs;
 use crate::rebuild::Stored;
 use crate::{Catalog, Front, Past};
 
-/// While a proof server is silent, the pause before the next round starts at this and doubles.
+/// While an order may be unknown, the pause before the next round starts at this and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 /// Why a node keeps pins.
@@ -35,7 +37,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 pub enum Duty {
     /// A proof server's: the scheduled pins and the ordered ones, for its key range.
     Proofs(Option<SliceRange>),
-    /// A ledger node's: the scheduled pins, as bases. It only remembers orders, for new servers.
+    /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers orders, for
+    /// new servers.
     Bases,
 }
 
@@ -50,7 +53,7 @@ pub struct Keeper {
     pub(super) needs_sweep: AtomicBool,
     pub(super) to_scrub: Notify,
     duty: Duty,
-    reader: Reader,
+    pub(super) reader: Reader,
     board: Board,
     clock: Arc<dyn Clock>,
     /// Follows the headers, since scheduled pins are dated by them.
@@ -60,9 +63,9 @@ pub struct Keeper {
     failing: Gauge,
     /// The batches that should be pinned, each with the schedule's promise for it.
     wanted: Mutex<BTreeMap<u64, u64>>,
-    /// The live store's segments of batch 0, from the start until that batch's pin is written. It
-    /// has no earlier pin to be made from, and folding does not wait.
-    pub(super) genesis: Mutex<Vec<Arc<dyn Stored>>>,
+    /// On a ledger node, for each scheduled batch that the last round judged.
+    needs: Mutex<BTreeMap<u64, Need>>,
+    pub(super) genesis: Genesis,
 }
 
 impl Keeper {
@@ -80,7 +83,8 @@ impl Keeper {
             Duty::Bases => (None, Sources::ItselfThenHubs),
         };
         let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
-        let (needs_sweep, (wanted, genesis)) = (AtomicBool::new(true), Default::default());
+        let (needs_sweep, (wanted, needs)) = (AtomicBool::new(true), Default::default());
+        let genesis = Genesis::new(&host);
         let failing = host.metrics.gauge("pins_failing", "Pinned batches that cannot be written.");
         let schedule_clock = RetentionClock::new(&host, "pins.clock", settings.keep_ms);
         let orders_clock = RetentionClock::new(&host, "orders.clock", settings.keep_ms);
@@ -100,6 +104,7 @@ impl Keeper {
             orders_clock,
             failing,
             wanted,
+            needs,
             genesis,
         }
     }
@@ -107,7 +112,9 @@ impl Keeper {
     /// Runs until it is dropped.
     pub async fn run(self) {
         let _ = self.reader.subscribe().wait_for(Option::is_some).await;
-        *self.genesis.lock() = self.segments(0);
+        let newest = self.reader.newest().map(|newest| *newest.published().header());
+        let slicing = newest.expect("a batch has been published").slicing;
+        self.genesis.hold(slicing, self.segments(0)).await;
         let tend = self.tend().boxed();
         join_all([tend, self.sync().boxed(), self.write().boxed(), self.scrub().boxed()]).await;
     }
@@ -123,14 +130,15 @@ impl Keeper {
                 match advanced {
                     Ok(()) => {
                         let is_whole = |pin: Arc<Pin>| pin.missing(self.range).is_empty();
+                        let is_spare = self.needs.lock().get(&0) == Some(&Need::Spare);
                         if !schedule.marks.contains_key(&0)
+                            || is_spare
                             || self.pins.get(0).is_some_and(is_whole)
                         {
-                            self.genesis.lock().clear();
+                            self.genesis.release().await;
                         }
-                        let marks = Some(schedule.marks.clone());
-                        self.pins.0.outlook.send_modify(|outlook| outlook.marks = marks);
-                        self.expire(now_ms).await;
+                        self.show(&schedule);
+                        self.expire(&schedule, now_ms).await;
                     }
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
                 }
@@ -144,6 +152,16 @@ impl Keeper {
         }
     }
 
+    fn show(&self, schedule: &Schedule) {
+        self.pins.0.outlook.send_modify(|outlook| {
+            let before = outlook.marks.replace(schedule.marks.clone());
+            let is_new = before.is_none_or(|before| !before.keys().eq(schedule.marks.keys()));
+            if is_new && self.duty == Duty::Bases {
+                self.pins.0.to_sync.notify_one();
+            }
+        });
+    }
+
     /// The newest header, and the time for orders. It takes the exchange's clock and ours to end a pin.
     async fn now(&self) -> Option<(Header, u64)> {
         let newest = *self.reader.newest()?.published().header();
@@ -152,10 +170,15 @@ impl Keeper {
     }
 
     async fn want(&self, schedule: &Schedule, now_ms: u64) {
-        let orders = self.pins.0.orders.lock().clone().into_values();
-        let ordered = orders.filter(|order| self.duty != Duty::Bases && order.until_ms > now_ms);
-        let ordered = ordered.map(|order| (order.batch, 0));
-        let wanted: BTreeMap<_, _> = ordered.chain(schedule.marks.clone()).collect();
+        let mut wanted = schedule.marks.clone();
+        if self.duty == Duty::Bases {
+            let needs = self.needs.lock();
+            wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
+        } else {
+            for order in self.pins.0.orders.lock().values().filter(|it| it.until_ms > now_ms) {
+                wanted.entry(order.batch).or_insert(0);
+            }
+        }
         let before = std::mem::replace(&mut *self.wanted.lock(), wanted.clone());
         for (batch, promised_ms) in wanted {
             let pin = match (self.pins.get(batch), self.reader.pin(batch)) {
@@ -213,11 +236,13 @@ impl Keeper {
         }
     }
 
-    async fn expire(&self, now_ms: u64) {
+    async fn expire(&self, schedule: &Schedule, now_ms: u64) {
         let (pins, duty, wanted) = (self.pins.clone(), self.duty, self.wanted.lock().clone());
+        let (marks, needs) = (schedule.marks.clone(), self.needs.lock().clone());
         let has_ended = move |batch| match duty {
             _ if wanted.contains_key(&batch) => false,
             Duty::Proofs(_) => pins.standing(batch) == Standing::Unpinned,
+            Duty::Bases if marks.contains_key(&batch) => needs.get(&batch) == Some(&Need::Spare),
             Duty::Bases => pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms),
         };
         for batch in self.pins.all().iter().map(|pin| pin.batch()).filter(|&it| has_ended(it)) {
@@ -238,6 +263,7 @@ impl Keeper {
     /// Learns what this node missed: orders, batches that are no longer recent, and cosignatures.
     async fn sync(&self) {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
+        let mut short_since = BTreeMap::new();
         loop {
             let asked_ms = self.now().await.map_or(0, |(_, now_ms)| now_ms);
             let catalogs = self.past.catalogs().await;
@@ -249,6 +275,10 @@ impl Keeper {
             let orders = catalogs.iter().flat_map(|(_, catalog)| catalog.orders.clone());
             if let Err(error) = self.pins.take_orders(orders.collect()).await {
                 tracing::warn!(%error, "cannot save the orders to pin");
+            }
+            if self.duty == Duty::Bases {
+                let needs = self.bases_needed(&catalogs, &mut short_since).await;
+                *self.needs.lock() = needs;
             }
             self.fetch_fronts(&catalogs).await;
             for (server, catalog) in catalogs.iter() {

@@ -4,7 +4,9 @@
 //! live store's segments, another server's copy, or an earlier pin. So pinning on time, catching up
 //! and repair are one procedure, and none of them holds a version of the live tree.
 
+mod bases;
 mod folder;
+mod genesis;
 mod keeper;
 mod note;
 mod pin;

@@ -15,7 +15,7 @@ use crate::catalog::Catalogs;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Pinned,
-    /// A proof server that did not answer may have an order for it.
+    /// A node that did not answer may have an order for it.
     Unknown,
     Unpinned,
 }
@@ -48,16 +48,18 @@ fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> Stand
 pub struct Round {
     /// No later than the first question.
     asked_ms: u64,
-    /// `None` for a proof server that was silent.
+    /// `None` for a node that was silent.
     orders: Vec<Option<BTreeMap<u64, Order>>>,
 }
 
 impl Round {
-    /// Ledger nodes only copy the proof servers' orders, so a silent one hides none.
+    /// Each ledger node copies the proof servers' orders, and may alone have them if those have new or
+    /// old disks. So one of them must answer.
     pub fn new(asked_ms: u64, catalogs: &Catalogs) -> Self {
         let by_batch = |orders: &[Order]| orders.iter().map(|it| (it.batch, *it)).collect();
         let heard = catalogs.iter().map(|(_, catalog)| Some(by_batch(&catalog.orders)));
-        let silent = catalogs.silent.iter().filter(|(_, role)| *role == Role::Prover);
+        let is_awaited = |role| role == Role::Prover || !catalogs.has_heard_a_ledger_node();
+        let silent = catalogs.silent.iter().filter(|(_, role)| is_awaited(*role));
         Self { asked_ms, orders: heard.chain(silent.map(|_| None)).collect() }
     }
 

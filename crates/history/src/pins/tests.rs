@@ -172,3 +172,15 @@ fn losing_both_copies_of_the_orders_loses_no_pin() {
     ["pins/orders", "pins/orders.copy"].into_iter().for_each(|copy| data.flip_bit(copy, 50));
     assert_eq!(recovered(), Order { batch: 7, revision: 0, until_ms: Order::FOR_EVER });
 }
+
+/// The pin was once made again without its cosignatures, and saved over them.
+#[test]
+fn a_front_that_cannot_be_read_is_not_taken_for_none() {
+    let data = MemoryDisk::default();
+    Books::random(3, 0).write(&data).unwrap();
+    let disk = data.folder(folder::FOLDER).unwrap();
+    data.set_unreadable("pins/7.front", Some(0));
+    assert!(reopen(&data).is_some());
+    data.set_unreadable("pins/7.front.copy", Some(0));
+    assert!(folder::recover(&disk, &Arc::default()).is_err());
+}

@@ -62,7 +62,7 @@ impl Keeper {
         if stored.is_empty() {
             stored = self.segments(pin.batch());
         }
-        stored.extend(self.genesis.lock().iter().cloned());
+        stored.extend(self.genesis.segments());
         for earlier in self.pins.all().iter().filter(|other| other.batch() < pin.batch()) {
             let held = slices.iter().filter(|&&slice| earlier.holds(slice));
             stored.extend(held.map(|&slice| Arc::new(earlier.file(slice)) as Arc<dyn Stored>));

@@ -1,5 +1,6 @@
 //! A regulator asks about batches that have left the latest roots.
 
+mod bases;
 mod outages;
 
 use std::fs;
@@ -408,7 +409,7 @@ fn users_cannot_take_the_files_that_a_server_needs() {
 #[test]
 fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_knows() {
     let shell = cluster(2, "--auditors 0");
-    let _ledger = start(&shell, "ledger-1");
+    let ledger = start(&shell, "ledger-1");
     let first = start(&shell, "prover-1");
     submit(&shell, 1..=1);
     let pin_for = |period: &str| {
@@ -419,8 +420,14 @@ fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_kno
     assert_eq!(pin_for("1day"), long);
 
     first.stop(Signal::TERM);
+    // The ledger node's copy of the order would give it away.
+    ledger.stop(Signal::TERM);
+    fs::remove_dir_all(shell.path("c/ledger-1/data/pins")).unwrap();
+    let _ledger = shell.start("node c/ledger-1");
+    let dismiss = || shell.run("dismiss -c c prover-1,prover-2").code == Some(0);
+    eventually("the ledger goes on without its proof servers", dismiss);
     let _second = start(&shell, "prover-2");
-    assert_eq!(pin_for("1day"), long, "the ledger node has the order too");
+    assert!(pin_for("1day") < long);
     let first = start(&shell, "prover-1");
     wait_for_pin(&shell, 1, 2);
     eventually("the other has taken the longer order", || {

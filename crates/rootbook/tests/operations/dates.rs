@@ -23,7 +23,7 @@ fn a_header_from_the_future_is_no_proof_that_the_one_before_was_the_last() {
         let workers = Arc::new(Threads::new(1).unwrap());
         let past = Past::new(workers, cluster.transport().unwrap(), trust);
         let closed_ms = past.header(1).await.unwrap().header.time_ms;
-        assert_eq!(past.before(closed_ms, closed_ms).await.unwrap().batch, 0);
+        assert_eq!(past.before(closed_ms, closed_ms).await.unwrap().0.batch, 0);
         let refused = past.before(closed_ms, closed_ms - HOUR_MS).await;
         assert!(matches!(refused, Err(PastError::Misdated { batch: 1 })), "{refused:?}");
     });

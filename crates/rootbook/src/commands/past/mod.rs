@@ -95,8 +95,8 @@ impl BatchFlags {
             (.., Some(at)) => {
                 let now = Timestamp::now();
                 ensure!(*at <= now, "--at: {at} is still to come");
-                let found = past.before(unix_ms(*at), unix_ms(now)).await?;
-                if !past.newest().await.is_ok_and(|newest| newest.batch > found.batch) {
+                let (found, is_final) = past.before(unix_ms(*at), unix_ms(now)).await?;
+                if !is_final {
                     note(
                         "no later batch is published yet, so one that is still in a spool may have closed before that time too",
                     );

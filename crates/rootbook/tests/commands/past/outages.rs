@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
 use super::*;
 use crate::shell::ROOT;
@@ -12,7 +13,7 @@ fn wait_until(time_ms: u64) {
 }
 
 /// Submits until no segment of these nodes is at `batch` or before. Gives the last id.
-fn fold_past(shell: &Shell, nodes: &[&str], batch: u64, mut id: u64) -> u64 {
+pub fn fold_past(shell: &Shell, nodes: &[&str], batch: u64, mut id: u64) -> u64 {
     let is_past = |node: &&str| {
         (0..4).all(|slice| {
             let segment = shell.path(&format!("c/{node}/data/segments/slice-{slice:03}.segment"));
@@ -140,14 +141,73 @@ fn a_scheduled_batch_with_no_base_anywhere_raises_the_alert() {
 fn the_only_server_that_has_a_pin_is_no_spare() {
     let shell = cluster(2, "--auditors 0");
     configure(&shell, "prover-2", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
-    let [_ledger, _first, second] =
+    let [_ledger, first, second] =
         ["ledger-1", "prover-1", "prover-2"].map(|node| start(&shell, node));
     wait_for_pin(&shell, 0, 1);
     let refused = shell.run("can-stop -c c prover-1 --json").json(1);
     assert!(refused["reason"].as_str().unwrap().contains("pinned batch 0"), "{refused}");
+    // One late answer once passed for having no pin.
+    first.signal(Signal::STOP);
+    shell.run("can-stop -c c prover-1 --json").json(1);
+    first.signal(Signal::CONT);
 
     second.stop(Signal::TERM);
     configure(&shell, "prover-2", FORGETFUL);
     let _second = start(&shell, "prover-2");
     shell.run("can-stop -c c prover-1 --wait 60").succeeds();
+}
+
+/// It once said "not pinned", since every proof server had answered.
+#[test]
+fn a_server_that_has_lost_its_orders_calls_no_batch_unpinned_while_the_ledger_is_silent() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
+    configure(&shell, "prover-1", FORGETFUL);
+    let [ledger, _relay, _auditor, server] =
+        ["ledger-1", "relay-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    pin_next(&shell, 1);
+    submit(&shell, 2..=8);
+    shell.wait_for_node("prover-1", "ready", Some(8));
+    server.stop(Signal::TERM);
+    fs::remove_dir_all(shell.path("c/prover-1/data/pins")).unwrap();
+    ledger.stop(Signal::TERM);
+
+    let _server = shell.start("node c/prover-1");
+    // By then it knows the schedule, and has asked for orders.
+    eventually("it has pinned genesis again", || {
+        shell.path("c/prover-1/data/pins/0.front").exists()
+    });
+    shell.run("prove -c c 1001 BTC --batch 1 --from prover-1").fails_with("cannot tell whether");
+
+    let _ledger = start(&shell, "ledger-1");
+    wait_for_pin(&shell, 1, 1);
+    assert_proves(&shell, 1, "prover-1");
+}
+
+/// It once gave whichever batch the ledger had reached after two seconds.
+#[test]
+fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
+    let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
+    let _ledger = start(&shell, "ledger-1");
+    shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
+    let close = |id: u64, at: &str| {
+        shell.run(&format!("submit -c c --id {id} --closed-at {at} credit.csv")).succeeds();
+    };
+    let (mut last, mut longest_gap) = (0, Duration::ZERO);
+    let asked = std::thread::scope(|scope| {
+        let mut previous = Instant::now();
+        let asking = scope.spawn(|| shell.run("totals -c c --at 2020-03-02T00:00:00Z --json"));
+        let began = previous;
+        while began.elapsed() < Duration::from_secs(5) {
+            last += 1;
+            close(last, "2020-03-01T12:00:00Z");
+            longest_gap =
+                longest_gap.max(std::mem::replace(&mut previous, Instant::now()).elapsed());
+        }
+        close(last + 1, "2020-03-02T12:00:00Z");
+        asking.join().unwrap()
+    });
+    // A starved machine can make the ledger look idle, and the command must then say so.
+    let looked_idle = longest_gap > Duration::from_secs(1) && asked.stderr.contains("in a spool");
+    assert!(asked.json(0)["batch"] == last || looked_idle, "{last} came last: {}", asked.stdout);
 }

@@ -1,0 +1,180 @@
+//! Which scheduled pins a ledger node keeps, as bases for the batches in the archive.
+//!
+//! The oldest whose deltas are left serves for every later batch, and the next must be ready when
+//! those deltas go. Proof servers normally have both, and then a ledger node writes nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rootbook_host::Knowledge;
+use tokio::time::Instant;
+
+use super::Keeper;
+use crate::catalog::Catalogs;
+
+/// One to replay from, and its successor.
+const BASES: usize = 2;
+/// The runbook lets any one proof server lose its disk.
+const SAFE_COPIES: usize = 2;
+/// An hour of a day: longer than a proof server takes to write a pin, or to restart.
+const PATIENCES_IN_A_PERIOD: u64 = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// Whatever is here may go.
+    Spare,
+    /// Nothing is begun, and nothing goes.
+    Wait,
+    Write,
+}
+
+/// What is known of one scheduled batch.
+#[derive(Clone, Copy, Debug)]
+struct Mark {
+    /// At any hub.
+    next_delta: Knowledge<()>,
+    /// How many proof servers have said that they hold the slice that fewest hold.
+    copies: usize,
+    /// Whether they have had too few for longer than they should need.
+    is_overdue: bool,
+    here: Here,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Here {
+    Whole,
+    Unwritten,
+    /// The last try to write it failed.
+    Stuck,
+}
+
+/// `marks` come oldest first.
+fn decide(marks: &[Mark]) -> Vec<Need> {
+    // Of the marks so far from which a replay leads here: those that are safe, those that may yet
+    // be, and whether a proof server has any.
+    let (mut safe, mut hoped_for, mut is_in_reach) = (0, 0, false);
+    let need = |mark: &Mark| {
+        let replays = mark.next_delta == Knowledge::Has(());
+        if !replays {
+            (safe, hoped_for, is_in_reach) = (0, 0, false);
+        }
+        is_in_reach |= replays && mark.copies > 0;
+        // Without its deltas it is no base, and only its last copy is worth keeping.
+        let enough = if mark.next_delta == Knowledge::HasNone { 1 } else { SAFE_COPIES };
+        let is_copied = mark.copies >= enough;
+        let need = if is_copied || safe >= BASES {
+            Need::Spare
+        } else if hoped_for >= BASES || (is_in_reach && !mark.is_overdue) {
+            Need::Wait
+        } else {
+            Need::Write
+        };
+        safe += usize::from(replays && (is_copied || mark.here == Here::Whole));
+        hoped_for += usize::from(replays && (is_copied || mark.here != Here::Stuck));
+        need
+    };
+    marks.iter().map(need).collect()
+}
+
+impl Keeper {
+    /// `short_since` is the caller's memory of when each batch was first seen with too few copies.
+    pub(super) async fn bases_needed(
+        &self,
+        catalogs: &Catalogs,
+        short_since: &mut BTreeMap<u64, Instant>,
+    ) -> BTreeMap<u64, Need> {
+        let scheduled = self.pins.0.outlook.borrow().marks.clone();
+        let (Some(scheduled), Some(newest)) = (scheduled, self.reader.newest()) else {
+            return BTreeMap::new();
+        };
+        let slices = { newest }.published().header().slicing.all();
+        let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
+        let replays = join_all(scheduled.keys().map(|&batch| self.past.replays_from(batch))).await;
+
+        let (earlier, troubles) = (std::mem::take(short_since), self.pins.troubles());
+        let mark = |((&batch, &until_ms), replays): (_, Result<bool, _>)| {
+            let pins = || catalogs.of_provers().filter_map(|catalog| catalog.pin(batch));
+            let lasting = || pins().filter(|pin| pin.until_ms >= until_ms);
+            let copies_of = |slice| lasting().filter(|pin| pin.holds(slice)).count();
+            let copies = slices.slices().map(copies_of).min().expect("there is a slice");
+            let since = earlier.get(&batch).copied().unwrap_or_else(Instant::now);
+            short_since.extend((copies < SAFE_COPIES).then_some((batch, since)));
+            let here = match self.pins.get(batch) {
+                Some(pin) if pin.missing(None).is_empty() => Here::Whole,
+                _ if troubles.contains_key(&batch) => Here::Stuck,
+                _ => Here::Unwritten,
+            };
+            let next_delta = Knowledge::of(replays.map(|replays| replays.then_some(())));
+            Mark { next_delta, copies, is_overdue: since.elapsed() >= patience, here }
+        };
+        let marks = Vec::from_iter(scheduled.iter().zip(replays).map(mark));
+        scheduled.into_keys().zip(decide(&marks)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Here::*;
+    use super::Need::*;
+    use super::*;
+
+    fn mark(copies: usize, here: Here) -> Mark {
+        Mark { next_delta: Knowledge::Has(()), copies, is_overdue: false, here }
+    }
+
+    #[test]
+    fn proof_servers_that_are_writing_or_restarting_cost_a_ledger_node_nothing() {
+        for copies in [[2, 2, 2], [2, 2, 0], [2, 0, 0], [1, 1, 0]] {
+            assert!(!decide(&copies.map(|copies| mark(copies, Unwritten))).contains(&Write));
+        }
+        assert_eq!(decide(&[mark(2, Whole); 3]), [Spare; 3]);
+    }
+
+    #[test]
+    fn it_keeps_the_two_oldest_bases_that_can_be_had() {
+        let decide = |here: [Here; 4]| decide(&here.map(|here| mark(0, here)));
+        assert_eq!(decide([Unwritten; 4]), [Write, Write, Wait, Wait]);
+        assert_eq!(decide([Whole; 4]), [Write, Write, Spare, Spare]);
+        assert_eq!(decide([Stuck, Stuck, Stuck, Unwritten]), [Write; 4]);
+        assert_eq!(decide([Unwritten, Unwritten, Unwritten, Whole]), [Write, Write, Wait, Wait]);
+    }
+
+    #[test]
+    fn a_base_that_one_proof_server_alone_keeps_is_copied_in_the_end() {
+        let alone = Mark { is_overdue: true, ..mark(1, Unwritten) };
+        assert_eq!(decide(&[alone; 3]), [Write, Write, Wait]);
+    }
+
+    #[test]
+    fn a_base_whose_deltas_have_gone_stands_in_for_no_other() {
+        let gone = |copies| Mark { next_delta: Knowledge::HasNone, ..mark(copies, Whole) };
+        let later = mark(0, Unwritten);
+        assert_eq!(decide(&[gone(1), gone(0), later, later]), [Spare, Write, Write, Write]);
+    }
+
+    #[test]
+    fn silence_never_lets_a_base_go() {
+        let mut each = Vec::new();
+        for next_delta in [Knowledge::Has(()), Knowledge::HasNone, Knowledge::Unknown] {
+            for (copies, here) in (0..3).flat_map(|it| [(it, Whole), (it, Unwritten), (it, Stuck)])
+            {
+                each.push(Mark { next_delta, ..mark(copies, here) });
+            }
+        }
+        let count = each.len();
+        for at in 0..count.pow(3) {
+            let marks = [1, count, count * count].map(|step| each[at / step % count]);
+            let heard = decide(&marks);
+            for place in 0..marks.len() {
+                let (mut silent_hub, mut silent_server) = (marks, marks);
+                silent_hub[place].next_delta = Knowledge::Unknown;
+                silent_server[place].copies = marks[place].copies.saturating_sub(1);
+                for unheard in [silent_hub, silent_server] {
+                    let mut needs = decide(&unheard).into_iter().zip(&heard);
+                    assert!(needs.all(|(now, &was)| now != Spare || was == Spare), "{unheard:?}");
+                }
+            }
+        }
+    }
+}
