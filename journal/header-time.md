@@ -69,8 +69,8 @@ until the caller has taken the outcome, which no timing can change.
 | A new version of the request. | Ledger nodes would have to stop together. |
 | Name the whole chain, by hashing each name into the next. | A program that resends its last few batches after a crash would be rejected. |
 
-So one case is left: another writer saves two ids in a burst, the first with other rows and the second with the very rows of ours. Our third
-then follows the batch that it names.
+That left one case: another writer saves two ids in a burst, the first with other rows and the second with the very rows of ours. Our third
+then followed the batch that it names. [A later reading](readings/exchange.md) closed it.
 
 ## Measured
 

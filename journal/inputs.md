@@ -15,9 +15,9 @@ A fault on a line is not enough either. A retry may read a file that a power cut
 | Note each attempt in `exchange/` before sending | Exact, but adds a sync to every batch. |
 | **Ask `outcome` for 2 s. With no answer, go by `exchange/seen`** | Chosen. |
 
-Asking ends any other submit of that id, as a rejection by the ledger does. One case is left: the first submit was never
-answered, the ledger is still out of reach, and the file has been spoilt since. That says `rejected`, with a reason that
-says to ask `outcome`.
+Asking ends any other submit of that id, as a rejection by the ledger does. That left one case: the first submit was never
+answered, the ledger is still out of reach, and the file has been spoilt since. [A later reading](readings/exchange.md) closed it,
+by noting each attempt after all.
 
 ## A file that is still being written
 
@@ -34,7 +34,7 @@ Half a batch is a valid batch, down to half an amount.
 These were argued, not built. The question is asked again at the end of the file, with its size and time, for a writer
 that came meanwhile. The kernel will not answer for another user's file, and NFS and SMB deny leases for their own reasons.
 That is "unknown", not "no writer": such a file is held to a pipe's rule, so no amount is cut, though a cut between rows can
-pass. Only the spool's checksum closes that. The tests reach "unknown" through a descriptor that can itself write; no
+pass if its writer [stalls](readings/exchange.md). Only the spool's checksum closes that. The tests reach "unknown" through a descriptor that can itself write; no
 network file system was tried.
 
 ## Accounts that look like others
