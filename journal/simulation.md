@@ -100,6 +100,39 @@ With each fix taken out by `scripts/plant-bugs`:
 - 22 of the first 1,000 seeds under the new rule for a cold start never recovered, with sound ledger disks. Followers had been wiped, and
   the rule waits for an operator then. The simulated one now dismisses an awaited follower, but only if a fault had harmed its disk.
 
+## The operator
+
+The runbook's faults need a sequence of commands, so an operator draws chores at random. It reads each refusal as a person would, and
+gives only the flag that is asked for. Rows for `--batch` are the exception: they would rescue any restore, so they are withheld for
+batches that the relays should have.
+
+| Fix taken out | Found as | First at |
+|---|---|---|
+| `restore` asks the operator about a seal that only a log holds | A rejected batch was applied. | The 73rd `runbook` seed |
+| A hub with a new disk copies its history | No restore is possible. | The 15th |
+
+Both seeds ran just before `e45cbc4`, with each fix switched off at run time. The first took three attempts:
+
+| How the ledger was lost | Result |
+|---|---|
+| At a random time after a submit, with the network cut both ways | 40 restores in 600 seeds of all themes, and none replayed a log. |
+| A few disk calls into a submit, often cut one way, and three times as often | 680 seeds missed it. In 126 disasters the exchange was told of a rejection, and saved nothing later, only 8 times. |
+| The exchange also halts at the first failure, and asks the outcome of all that it sent | Found. |
+
+A patient exchange hides that fault, since it sends the voided batch again and gets it saved.
+
+With no fix taken out, 400 `runbook` seeds at that point had 2,634 chores, 341 restores and one failure. That and two from other runs were the
+operator's, and none was the product's:
+
+- A disk that was lost while it copied the log looks damaged, and `restore` rightly asks for `--accept-damaged-log`. The operator gave
+  that only for disks that a fault had harmed, and now also for those that it has replaced.
+- It removed an outdated backup while the failed command's last jobs still wrote there.
+- It counted the one expected refusal of an outdated backup as a failure, after a restore that had used up its time. A host that is down
+  answers nothing in `turmoil`, so each of `restore`'s looks at the old ledger took a time-out. Those addresses now refuse.
+
+No seed has yet had the second writer win between two of a spool's pipelined batches in the way that only `rootbook-after-rows` stops.
+`search` lists that point as never reached.
+
 ## What it cannot see
 
 [The README](../simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.

@@ -13,6 +13,10 @@ pub const BACKUP: &str = "backup";
 
 impl Operator<'_> {
     pub(super) async fn back_up(&mut self) -> Result<()> {
+        // Not at the failure itself, when that command's last jobs may still write there.
+        if std::mem::take(&mut self.notebook().is_backup_outdated) {
+            fs::remove_dir_all(BACKUP)?;
+        }
         self.verify_backup().await?;
         let published = self.world.record.lock().head();
         match self.cluster.back_up(Path::new(BACKUP), PATIENCE).await {
@@ -28,7 +32,7 @@ impl Operator<'_> {
             Err(error) => {
                 if format!("{error:#}").contains("take a new one in an empty folder") {
                     self.notebook().backed_up = None;
-                    fs::remove_dir_all(BACKUP)?;
+                    self.notebook().is_backup_outdated = true;
                 }
                 Err(error)
             }

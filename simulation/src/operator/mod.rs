@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::MutexGuard;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -80,6 +80,8 @@ pub struct Notebook {
     chores: Vec<Chore>,
     /// The batch of the last backup that succeeded.
     backed_up: Option<u64>,
+    /// The next backup must start in an empty folder.
+    is_backup_outdated: bool,
     /// The exchange sends no new batch, and only asks what became of those that it sent.
     pub has_halted_trading: bool,
     /// There from the loss of the ledger until its restore.
@@ -90,7 +92,7 @@ pub struct Notebook {
     cosigned: BTreeSet<u64>,
     /// A revocation that was begun must be finished.
     revoking: Option<String>,
-    /// Followers that the operator has started with no data.
+    /// Nodes that the operator has started with no data.
     pub newcomers: BTreeSet<String>,
     pub restores: u64,
     pub chores_done: u64,
@@ -169,6 +171,7 @@ impl Operator<'_> {
     async fn check_the_rest(&mut self) -> Result<()> {
         sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
         let backed_up = self.back_up().await;
+        ensure!(!self.notebook().is_backup_outdated, "it starts again in an empty folder");
         self.in_the_end(backed_up.context("no backup can be taken"))?;
         let checked = self.check_pins().await;
         self.in_the_end(checked)

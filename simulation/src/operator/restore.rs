@@ -86,7 +86,9 @@ impl Operator<'_> {
     async fn heed(&mut self, refusal: &str, remedies: &mut Remedies) -> Result<()> {
         let word_after = |words: &str| refusal.split_once(words)?.1.split([' ', ';', '.']).next();
         let number_after = |words| word_after(words)?.trim_end_matches(',').parse::<u64>().ok();
-        let harmed = self.world.record.lock().harmed.clone();
+        // A new disk whose copying was cut short looks damaged too.
+        let mut harmed = self.world.record.lock().harmed.clone();
+        harmed.extend(self.notebook().newcomers.clone());
         let damaged = self.nodes(Role::Ledger).into_iter();
         let mut damaged =
             damaged.filter(|it| harmed.contains(&it.name) && refusal.contains(&it.name));
@@ -101,9 +103,8 @@ impl Operator<'_> {
             let empty = word_after("an empty disk on ").into_iter().flat_map(|it| it.split(','));
             remedies.absent.extend(empty.map(String::from));
             if now() > self.world.shape.storm + 3 * CALM {
-                let newcomers = self.notebook().newcomers.clone();
-                let lost = harmed.union(&newcomers).filter(|name| refusal.contains(*name));
-                remedies.absent.extend(lost.cloned());
+                let followers = harmed.iter().filter(|name| !name.starts_with("ledger"));
+                remedies.absent.extend(followers.filter(|name| refusal.contains(*name)).cloned());
             }
         } else if let Some(first) = number_after("no relay gives the delta of batch ") {
             let last = number_after("knows of batch ").context("it names no last batch")?;
