@@ -197,7 +197,7 @@ pub enum Operate {
     /// Change members' TLS keys, or the cluster's authority. No node restarts
     #[command(subcommand)]
     Certificates(certificates::Certificates),
-    /// In a folder that 0.3.0 made, give the monitor, the backup and the web tier keys of their own
+    /// Give a folder from 0.3.0 a separate key for each job
     SplitKeys(split_keys::SplitKeys),
 }
 
