@@ -133,6 +133,13 @@ operator's, and none was the product's:
 No seed has yet had the second writer win between two of a spool's pipelined batches in the way that only `rootbook-after-rows` stops.
 `search` lists that point as never reached.
 
+### Runs
+
+Just before `b81547a`, about 1,720 seeds of all themes, 1,000 more disasters and 100 with key ranges had no unexcused second header and no wrong
+answer. Two left a backup that could not be brought up to date. Two disasters tripped other debug assertions in openraft, in `worker.rs` and
+`following_handler`. Both came after most disks had gone back, and may be terms that were used twice, but that is not shown, so they still fail a search.
+At `e9b613a`, 420 new seeds pass, and reach 53 of the 66 named points.
+
 ## What it cannot see
 
 [The README](../simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.
