@@ -239,6 +239,30 @@ def test_overlapping_submits_keep_their_order(books: Books) -> None:
     assert books.cluster.balance(books.account, "BTC", batches[-1]) == "5"
 
 
+@pytest.mark.parametrize("timeout", [30, 0], ids=["rejected", "unknown"])
+def test_nothing_is_saved_behind_a_stop_and_a_repeat(books: Books, timeout: float) -> None:
+    first, rows = books.id, Changes([(books.account, "BTC", 1)])
+    for id in (first, first + 1):
+        assert isinstance(books.exchange.submit(rows, id=id, after=id - 1), Saved)
+
+    async def submit_all() -> tuple[Outcome, ...]:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            return await asyncio.gather(
+                exchange.submit(Changes(), id=first, after=first - 1, timeout=timeout),
+                exchange.submit(rows, id=first + 1, after=first),
+                exchange.submit(rows, id=first + 2, after=first + 1),
+            )
+
+    outcomes = asyncio.run(submit_all())
+    if timeout:
+        assert outcomes[0] == Rejected("saved_with_other_rows", {"batch": books.batch})
+        assert isinstance(outcomes[1], Saved)
+        assert outcomes[2] == Rejected("after_rejected", {"after": first + 1})
+    else:
+        assert all(isinstance(outcome, Unknown) for outcome in outcomes)
+    assert books.cluster.status()["id"] == first + 1
+
+
 def test_threads_that_send_one_batch_get_one_answer(books: Books) -> None:
     with ThreadPoolExecutor(4) as pool:
         [outcome] = set(pool.map(books.submit, ["1"] * 4))

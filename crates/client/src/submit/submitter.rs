@@ -95,6 +95,16 @@ struct Progress {
     ticket: Option<u64>,
     /// The newest term whose leader has put it in the log.
     ordered_in: Option<u64>,
+    ending: Ending,
+}
+
+/// The outcome of the first submit of a pipeline, up to this one, that was not saved.
+#[derive(Clone, Copy, Default)]
+enum Ending {
+    AllSaved,
+    Rejected,
+    #[default]
+    Unknown,
 }
 
 impl Submitter {
@@ -139,8 +149,10 @@ impl Submitter {
         });
         let shared = self.0.clone();
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let submit = Submit { shared: &shared, batch, closed_ms, predecessor, progress };
-            shared.patiently(submit.run(began)).await
+            let mut submit = Submit { shared: &shared, batch, closed_ms, predecessor, progress };
+            let outcome = shared.patiently(submit.run(began)).await;
+            submit.pass_on(&outcome).await;
+            outcome
         }));
         Pending { task, _is_pending: is_pending }
     }
@@ -229,7 +241,7 @@ struct Submit<'a> {
 }
 
 impl Submit<'_> {
-    async fn run(mut self, began: Instant) -> Outcome {
+    async fn run(&mut self, began: Instant) -> Outcome {
         let (shared, id) = (self.shared, self.batch.id);
         // In this order, so that the small call does not queue behind the large one.
         let (mut leader, mut early) =
@@ -248,15 +260,26 @@ impl Submit<'_> {
         }
         loop {
             let attempt = Attempt { ticket, term: leader.ticket.term };
-            let after = match self.wait_for_turn(attempt).await {
-                Turn::Now(after) => after,
+            let (after, may_be_followed) = match self.wait_for_turn(attempt).await {
+                Turn::Now(after) => (after, true),
+                // A saved id can only be a repeat, and its rows are still to be compared.
+                Turn::BehindRejected(after) => match shared.fence(id).await {
+                    Outcome::Saved { .. } => (Some(after), false),
+                    too_low @ Outcome::Rejected(Reason::IdTooLow { .. }) => return too_low,
+                    _ => return Outcome::Rejected(Reason::AfterRejected { after: after.id }),
+                },
+                Turn::BehindUnknown => {
+                    let cause = "an earlier batch in the pipeline has no outcome".into();
+                    return Outcome::Unknown { cause };
+                }
                 Turn::WithNewerLeader => {
                     leader = shared.finder.search(id, attempt.term + 1).await;
                     continue;
                 }
             };
             let request = Request { id, attempt, after, rows: self.batch.rows.clone() };
-            match shared.settle(&leader, id, self.send(&leader, request, early.take())).await {
+            let answer = self.send(&leader, request, early.take(), may_be_followed);
+            match shared.settle(&leader, id, answer).await {
                 Some(full @ Outcome::Rejected(Reason::DiskFull)) => match shared.fence(id).await {
                     // Saved since the leader looked. Next time it compares the rows.
                     Outcome::Saved { .. } => sleep(shared.settings.retry_pause).await,
@@ -267,6 +290,20 @@ impl Submit<'_> {
             }
             leader = shared.finder.find(id).await;
         }
+    }
+
+    async fn pass_on(&mut self, outcome: &Outcome) {
+        let mut before = Ending::AllSaved;
+        if let Some(Running { progress, .. }) = &mut self.predecessor {
+            while progress.changed().await.is_ok() {}
+            before = progress.borrow().ending;
+        }
+        let ending = match (before, outcome) {
+            (_, Outcome::Rejected(_)) => Ending::Rejected,
+            (Ending::AllSaved, Outcome::Unknown { .. }) => Ending::Unknown,
+            _ => before,
+        };
+        self.progress.send_modify(|progress| progress.ending = ending);
     }
 
     /// Behind a predecessor the ticket cannot be foretold, and its round trip delays nothing.
@@ -294,17 +331,22 @@ impl Submit<'_> {
         !is_clear(leader) && !is_clear(&self.shared.finder.find(self.batch.id).await)
     }
 
-    /// Waits until the predecessor is in this leader's log, or has ended.
+    /// Waits until the predecessor is in this leader's log, or has ended. The ledger passes on only
+    /// the rejections that are in its log, so any other is passed on here.
     async fn wait_for_turn(&mut self, attempt: Attempt) -> Turn {
         let Some(Running { id, progress, .. }) = &mut self.predecessor else {
             return Turn::Now(self.batch.after.map(|id| After { id, ticket: attempt.ticket }));
         };
         let ended = progress.wait_for(|seen| seen.ordered_in >= Some(attempt.term)).await.is_err();
-        let Progress { ticket, ordered_in } = *progress.borrow();
-        if ordered_in > Some(attempt.term) && !ended {
-            return Turn::WithNewerLeader;
+        let Progress { ticket, ordered_in, ending } = *progress.borrow();
+        let after = After { id: *id, ticket: ticket.unwrap_or(attempt.ticket) };
+        match ending {
+            _ if ordered_in > Some(attempt.term) && !ended => Turn::WithNewerLeader,
+            _ if ordered_in >= Some(attempt.term) => Turn::Now(Some(after)),
+            Ending::AllSaved => Turn::Now(Some(after)),
+            Ending::Rejected => Turn::BehindRejected(after),
+            Ending::Unknown => Turn::BehindUnknown,
         }
-        Turn::Now(Some(After { id: *id, ticket: ticket.unwrap_or(attempt.ticket) }))
     }
 
     fn call(&self, leader: &Peer, body: Body) -> Call {
@@ -321,6 +363,7 @@ impl Submit<'_> {
         Leader { peer, .. }: &Leader,
         request: Request,
         early: Option<EarlyUpload>,
+        may_be_followed: bool,
     ) -> Result<Answer, CallError> {
         // The status line comes once the request is in the log, and the body once it is decided.
         let sent = match early.and_then(|early| early.finish(peer, &request)) {
@@ -330,8 +373,11 @@ impl Submit<'_> {
         match sent {
             Ok(reply) => {
                 let term = request.attempt.term;
-                self.progress.send_modify(|progress| progress.ordered_in = Some(term));
                 let forecast = Forecast::read(peer, term, &reply);
+                // With none, it is in no log: a leader whose disk is full answers repeats so.
+                if forecast.is_some() && may_be_followed {
+                    self.progress.send_modify(|progress| progress.ordered_in = Some(term));
+                }
                 let answer = reply.json().await?;
                 *self.shared.forecast.lock() = forecast.filter(|_| answer != Answer::Retry);
                 Ok(answer)
@@ -347,4 +393,6 @@ impl Submit<'_> {
 enum Turn {
     Now(Option<After>),
     WithNewerLeader,
+    BehindRejected(After),
+    BehindUnknown,
 }

@@ -13,7 +13,7 @@ use rootbook_wire::Body;
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, MAX_ROWS};
 
 const DEPOSIT: &[Line] = &[(1, "BTC", 5)];
 const OVERDRAFT: &[Line] = &[(1, "BTC", -101)];
@@ -207,6 +207,29 @@ async fn a_rejection_passes_through_batches_that_another_writer_has_saved() {
 
         let again = [2, 3, 4].map(|id| cluster.submit(id, changes(DEPOSIT)));
         assert_eq!(join_all(again).await[2], cluster.book(4, DEPOSIT));
+    }
+}
+
+/// The ledger cannot pass on what it has never seen, so the submitter must.
+#[tokio::test(start_paused = true)]
+async fn a_submit_that_never_reached_the_log_stops_the_batches_behind_a_repeat() {
+    for is_dropped in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        for id in 1..=2 {
+            let batch = Batch { id, after: None, rows: changes(DEPOSIT) };
+            assert_eq!(cluster.desk().submit(batch).await, cluster.book(id, DEPOSIT));
+        }
+        let too_many = cluster.submit(1, changes(&vec![(1, "BTC", 1); MAX_ROWS as usize + 1]));
+        let [repeat, last] = [2, 3].map(|id| cluster.submit(id, changes(DEPOSIT)));
+        if is_dropped {
+            drop(too_many);
+            assert!(matches!(last.await, Outcome::Unknown { .. }));
+        } else {
+            assert_eq!(too_many.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+            assert!(matches!(repeat.await, Outcome::Saved { batch: 2, .. }));
+            assert_eq!(last.await, Outcome::Rejected(Reason::AfterRejected { after: 2 }));
+        }
+        assert_eq!(cluster.submit(3, changes(&[])).await, cluster.book(3, &[]));
     }
 }
 

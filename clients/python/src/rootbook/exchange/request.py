@@ -22,8 +22,6 @@ class Request:
     table: bytes
     chunks: bytes
     closed_ms: int
-    after_table: bytes | None = None
-    """The table of the batch that it must follow, if that batch's own submit had not ended."""
 
     @classmethod
     def of(cls, rows: Rows, id: int, after: int | None, closed_ms: int) -> "Request":
@@ -31,10 +29,7 @@ class Request:
         return cls(check_id(id), after, len(rows), *rows.encode(), closed_ms)
 
     def headers(self) -> dict[str, str]:
-        headers = {"Content-Type": "application/octet-stream", "rootbook-time": str(self.closed_ms)}
-        if self.after_table is not None:
-            headers["rootbook-after-rows"] = digest(self.after_table).hex()
-        return headers
+        return {"Content-Type": "application/octet-stream", "rootbook-time": str(self.closed_ms)}
 
     def encode(self, ticket: int, term: int) -> bytes:
         after = (False, 0, 0) if self.after is None else (True, self.after, ticket)

@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Coroutine
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass
 from datetime import datetime
 from typing import Self
 
@@ -28,13 +28,22 @@ _STOPPED_BY_ANY_FENCE = 0
 _Answer = SignedHeader | Rejected
 
 
+@dataclass(eq=False, slots=True)
+class _Place:
+    """A submit, as the one behind it in the queue sees it."""
+
+    id: int
+    ending: type[Outcome] = Unknown
+    """`Saved` only if this one and all before it were."""
+
+
 class AsyncExchange:
     """A connection to the ledger of a cluster folder, for one event loop."""
 
     def __init__(self, cluster: str | os.PathLike[str]) -> None:
         self._nodes = Nodes(Folder(cluster))
         self._turn = asyncio.Lock()
-        self._under_way: list[Request] = []
+        self._under_way: list[_Place] = []
 
     async def __aenter__(self) -> Self:
         return self
@@ -58,20 +67,19 @@ class AsyncExchange:
 
         `closed_at` is when the exchange closed the batch, by default now. Submits that overlap go
         one at a time, in the order in which they began, and one that is `after` another is saved
-        only behind that one's rows. The outcome of one that is cancelled is unknown.
+        only if that one and all before it were. The outcome of one that is cancelled is unknown.
         """
         # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
         began, closed_ms = time.monotonic(), unix_ms(closed_at)
 
         async def submitting() -> Outcome:
             request = Request.of(rows, id, after, closed_ms)
-            before = (other.table for other in reversed(self._under_way) if other.id == after)
-            request = replace(request, after_table=next(before, None))
-            self._under_way.append(request)
+            before = next((one for one in reversed(self._under_way) if one.id == after), None)
+            self._under_way.append(place := _Place(id))
             try:
-                return await self._settle(self._submit(request, began), timeout)
+                return await self._settle(self._in_turn(request, began, before, place), timeout)
             finally:
-                self._under_way.remove(request)
+                self._under_way.remove(place)
 
         return submitting()
 
@@ -79,31 +87,49 @@ class AsyncExchange:
         """Says that the id is saved, with whatever rows, or else ends every submit of it."""
         return await self._settle(self._outcome(check_id(id)), timeout)
 
-    async def _settle(self, asking: Coroutine[object, object, _Answer], timeout: float) -> Outcome:
+    async def _settle(
+        self, asking: Coroutine[object, object, _Answer | Unknown], timeout: float
+    ) -> Outcome:
         try:
             async with asyncio.timeout(timeout):
                 answer = await asking
         except TimeoutError:
             return Unknown(self._nodes.troubles())
+        if isinstance(answer, Unknown):
+            return answer
         if isinstance(answer, Rejected):
             await self._nodes.answered(None)
             return answer
         await self._nodes.answered(answer)
         return Saved(answer.batch, answer.post_root)
 
-    async def _submit(self, request: Request, began: float) -> _Answer:
+    async def _in_turn(
+        self, request: Request, began: float, before: _Place | None, place: _Place
+    ) -> _Answer | Unknown:
         async with self._turn:
+            earlier = Saved if before is None else before.ending
+            if earlier is Unknown:
+                return Unknown("an earlier batch in the queue has no outcome")
+            # A saved id can only be a repeat, and its rows are still to be compared.
+            if earlier is Rejected and isinstance(await self._outcome(request.id), Rejected):
+                answer: _Answer = Rejected("after_rejected", {"after": request.after})
+            else:
+                answer = await self._submit(request, began)
+            place.ending = Rejected if isinstance(answer, Rejected) else earlier
+            return answer
+
+    async def _submit(self, request: Request, began: float) -> _Answer:
+        ticket = await self._nodes.find_leader(request.id)
+        if _fenced_since(ticket, began):
             ticket = await self._nodes.find_leader(request.id)
-            if _fenced_since(ticket, began):
-                ticket = await self._nodes.find_leader(request.id)
-            # Every attempt carries this one number, so that a fence on one stops them all.
-            number = _STOPPED_BY_ANY_FENCE if _fenced_since(ticket, began) else ticket.number
-            waits = pauses()
-            while True:
-                with suppress(Undecided):
-                    return await self._attempt(request, number, ticket)
-                await asyncio.sleep(next(waits))
-                ticket = await self._nodes.find_leader(request.id)
+        # Every attempt carries this one number, so that a fence on one stops them all.
+        number = _STOPPED_BY_ANY_FENCE if _fenced_since(ticket, began) else ticket.number
+        waits = pauses()
+        while True:
+            with suppress(Undecided):
+                return await self._attempt(request, number, ticket)
+            await asyncio.sleep(next(waits))
+            ticket = await self._nodes.find_leader(request.id)
 
     async def _attempt(self, request: Request, number: int, ticket: Ticket) -> _Answer:
         # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
