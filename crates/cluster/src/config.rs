@@ -67,7 +67,9 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let config: Self = fields::from_toml(text)?;
+        let mut config: Self = fields::from_toml(text)?;
+        // `--settings` of 0.3.0 printed it for people to copy. It has nothing left to set.
+        config.settings.remove("clock_doubt_ms");
         config.check().map(|()| config)
     }
 

@@ -234,3 +234,12 @@ fn an_auditor_needs_no_exchange_in_its_roster() {
     let _up = shell.up();
     shell.wait_for_node("auditor-1", "ready", Some(0));
 }
+
+/// `--settings` of 0.3.0 printed it, for people to copy.
+#[test]
+fn a_setting_that_no_longer_does_anything_stops_no_node() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let (file, defaults) = ("c/ledger-1/node.toml", shell.run(NODE).succeeds());
+    shell.write(file, shell.read(file) + "[settings]\nclock_doubt_ms = 600000\n");
+    assert_eq!(shell.run(NODE).succeeds(), defaults);
+}
