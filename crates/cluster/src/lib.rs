@@ -37,6 +37,7 @@ mod seat;
 mod certificates;
 mod issuing;
 mod members;
+mod old_copies;
 mod pins;
 mod provers;
 mod signing;

@@ -129,7 +129,8 @@ impl Cluster {
             Some(batch) => batch,
             None => {
                 // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
-                let (roster, _) = self.without_auditor(revoking, newest().await?)?;
+                let (roster, trust) = self.without_auditor(revoking, newest().await?)?;
+                self.require_up_to_date(&roster, &trust)?;
                 for hub in roster.hubs().map(|hub| self.folder(&hub.name)) {
                     if files::is_there(&hub.0)? {
                         hub.write_roster(&roster)?;
@@ -153,12 +154,16 @@ impl Cluster {
                 "--same-as: there is no other auditor named {other}"
             );
         }
-        let mut gone = Vec::new();
+        let (mut gone, copies) = (Vec::new(), self.copies_of_trust(&old));
         for auditor in &mut trust.auditors {
             let is_named = auditor.name == *name
                 || old.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
             if is_named && key.is_none_or(|key| key == auditor.key) {
-                auditor.last_batch = auditor.last_batch.into_iter().chain([last_batch]).min();
+                // A run that was cut short may have handed out an earlier end.
+                let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);
+                let ends = listed.filter(|it| it.key == auditor.key).map(|it| it.last_batch);
+                auditor.last_batch =
+                    ends.chain([auditor.last_batch, Some(last_batch)]).flatten().min();
                 auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
                 gone.push(auditor.key.0);
             }
@@ -197,18 +202,9 @@ impl Cluster {
 
     /// The exchange's own copies go last, so an unfinished change shows as not made.
     pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        self.require_up_to_date(roster, trust)?;
         let others = roster.members().iter().filter(|member| member.name != EXCHANGE);
         let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
-        for name in others.clone().map(|member| member.name.as_str()).chain([ISSUER]) {
-            // A copy that cannot be read is in force nowhere, and this is what mends it.
-            if let Ok(theirs) = self.folder(name).trust() {
-                ensure!(
-                    !revives_key(trust, &theirs),
-                    "trust.json trusts a key that {name}/trust.json has ended, so it is an old \
-                     copy: put the newest in its place"
-                );
-            }
-        }
         for folder in others.map(|member| self.folder(&member.name)) {
             if folder.0.try_exists()? {
                 folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
@@ -229,15 +225,6 @@ impl Cluster {
         let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
         locked.with_context(|| format!("cannot lock {}", path.display()))
     }
-}
-
-/// Whether `new` lets a ledger key sign or certify that `old` does not.
-fn revives_key(new: &Trust, old: &Trust) -> bool {
-    old.ledger_keys.iter().any(|was| {
-        new.ledger_keys.iter().filter(|now| now.key == was.key).any(|now| {
-            now.certifies && !was.certifies || now.last_batch.is_none() && was.last_batch.is_some()
-        })
-    })
 }
 
 /// The exchange stays last, which [shows a roster to be whole](reload::require_whole).

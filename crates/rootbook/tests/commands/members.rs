@@ -153,3 +153,30 @@ fn a_member_that_comes_later_has_as_private_a_folder_as_the_founders() {
         assert_eq!(mode & 0o777, 0o700, "{folder}");
     }
 }
+
+#[test]
+fn an_old_trust_file_or_roster_undoes_no_change() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 6");
+    let made = shell.run("auditor keygen outside --name maker --json").json(0);
+    let enrol = format!("enrol --name maker --require 4 --key {}", made["key"].as_str().unwrap());
+    let (trust, roster) = ("c/trust.json", "c/exchange/roster.toml");
+    let handed_out = || ["c/relay-1/trust.json", "c/relay-1/roster.toml"].map(|it| shell.read(it));
+    for (change, stale) in [
+        ("revoke --name auditor-6 --last-batch 9", &[trust, roster][..]),
+        ("revoke --name auditor-6 --last-batch 5", &[trust]),
+        ("revoke --name auditor-6 --last-batch 5 --same-as auditor-2", &[trust]),
+        ("revoke --name auditor-5 --last-batch 9", &[roster]),
+        (&enrol, &[trust]),
+    ] {
+        let old = Vec::from_iter(stale.iter().map(|file| (*file, shell.read(file))));
+        let put_back = || old.iter().for_each(|(file, text)| shell.write(file, text));
+        shell.run(&format!("auditor {change} -c c")).succeeds();
+        let newest = handed_out();
+        put_back();
+        shell.run("split-keys -c c").fails_with("an old copy");
+        assert_eq!(handed_out(), newest, "{change}");
+        // That is also what a change leaves when it is cut short, and a repeat finishes it.
+        shell.run(&format!("auditor {} -c c", change.replace("batch 9", "batch 10"))).succeeds();
+        assert_eq!(handed_out(), newest, "{change}");
+    }
+}
