@@ -18,6 +18,17 @@ The same follows from a rename, a changed link, or a mount over the folder. Four
 Every call on a folder makes the same check first. Without that, a file in a removed folder read as "no such file", and asking for a
 subfolder made a new `data/` that no lock covered. A folder is held open, since a new one could otherwise get its inode's number.
 
+## A removed folder ends the node
+
+At first followers took a lost folder for a failing disk, and waited for it. [A run on separate machines](outside-check.md#fourth-round) removed `data/` under
+a proof server, which then stayed `joining` for good. It did not exit, so nothing restarted it.
+
+| Option | Why not |
+|---|---|
+| Have each loop that retries a write give up on this error | There are several, and the next one written would forget. |
+| Exit whenever a folder's path leads elsewhere | A moved or hidden folder can come back. An auditor that restarted without it would forget which headers it had cosigned. |
+| **Exit once a folder's link count is zero** | Chosen. That folder cannot come back. The disk says so in one place, and the node ends there, whatever its role. |
+
 ## Cost
 
 3,000 writes of 4 KiB with a sync each, in turn with and without the check, on a shared 32-core machine at a load of 13. The path had

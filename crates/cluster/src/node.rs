@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rootbook_host::{Host, reached};
 use rootbook_wire::{Role, Transport};
 use tokio::sync::watch;
@@ -142,8 +142,11 @@ impl Node {
         };
         tracing::info!(name = self.config.name, role = %self.config.role, "starting");
         tracing::trace!("logging at every level");
+        let removal = host.disk.removal();
         tokio::select! {
             ended = part.play(host, transport, watched_trust, shutdown.clone()) => ended?,
+            // Roles wait for a failing disk, but only a new start can make a folder again.
+            reason = removal => bail!("{reason}: start the node again"),
             () = overdue => tracing::warn!("some work was still running, and is abandoned"),
         }
         tracing::info!("stopped");

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, pending};
 
 /// One folder. Names hold no `/`.
 pub trait Disk: Send + Sync {
@@ -28,6 +29,12 @@ pub trait Disk: Send + Sync {
     /// How many more files can be made: the free inodes, where those can run out.
     fn free_files(&self) -> io::Result<u64> {
         Ok(u64::MAX)
+    }
+
+    /// Ends, with the reason, once a call has found that this folder or a subfolder was removed.
+    /// One that was renamed or mounted over may come back, but no call on a removed one can succeed again.
+    fn removal(&self) -> BoxFuture<'static, String> {
+        Box::pin(pending())
     }
 
     /// Gives each of two files the other's name, in one step. Fails with `Unsupported`, and does

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::SetOnce;
 
 use crate::mapping::Mapping;
 use crate::named::Named;
@@ -17,6 +19,8 @@ pub struct OsDisk {
     folder: Named,
     /// The top folder's lock, which lasts as long as any subfolder is in use.
     lock: Arc<fs::File>,
+    /// Shared with the top folder and all its subfolders.
+    removal: Arc<SetOnce<String>>,
 }
 
 impl OsDisk {
@@ -29,11 +33,20 @@ impl OsDisk {
             Named::open(std::path::absolute(path)?).or_else(|_| Named::open(path.into()))?;
         let lock = folder.handle.try_clone()?;
         lock.try_lock().map_err(|error| lock_failure(path, error))?;
-        Ok(Self { folder, lock: Arc::new(lock) })
+        Ok(Self { folder, lock: Arc::new(lock), removal: Arc::default() })
     }
 
     fn path_of(&self, name: &str) -> io::Result<PathBuf> {
-        self.folder.check().map(|()| self.folder.path.join(name))
+        self.check().map(|()| self.folder.path.join(name))
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.folder.check().inspect_err(|_| {
+            if self.folder.handle.metadata().is_ok_and(|own| own.nlink() == 0) {
+                let reason = format!("{} was removed while in use", self.folder.path.display());
+                let _first_only = self.removal.set(reason);
+            }
+        })
     }
 
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<OsFile>> {
@@ -133,7 +146,7 @@ impl Disk for OsDisk {
 
     fn sync(&self) -> io::Result<()> {
         self.folder.handle.sync_all()?;
-        self.folder.check()
+        self.check()
     }
 
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
@@ -141,7 +154,12 @@ impl Disk for OsDisk {
         make_folder(&path)?;
         let folder = Named::open(path)?;
         inherit_owner(&folder.handle, &folder.path)?;
-        Ok(Arc::new(Self { folder, lock: self.lock.clone() }))
+        Ok(Arc::new(Self { folder, lock: self.lock.clone(), removal: self.removal.clone() }))
+    }
+
+    fn removal(&self) -> BoxFuture<'static, String> {
+        let removal = self.removal.clone();
+        Box::pin(async move { removal.wait().await.clone() })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -72,3 +72,24 @@ fn an_auditor_cosigns_nothing_while_its_folder_is_away() {
     fs::rename(&away, &data).unwrap();
     shell.wait_for_node("auditor-1", "ready", Some(2));
 }
+
+/// Followers waited for ever for a folder that could not come back, and so were never restarted.
+#[test]
+fn a_follower_stops_once_a_folder_is_removed_and_then_rejoins() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let start = |name: &str| shell.start(&format!("node c/{name}"));
+    let _ledger = start("ledger-1");
+    let losses = [("relay-1", "data/archive"), ("prover-1", "data"), ("auditor-1", "data")];
+    let mut nodes = losses.map(|(name, _)| start(name));
+    shell.submit(1, "1001,BTC,1").json(0);
+
+    for (((name, folder), node), id) in losses.into_iter().zip(&mut nodes).zip(2..) {
+        shell.wait_for_node(name, "ready", Some(id - 1));
+        let folder = shell.path(&format!("c/{name}/{folder}"));
+        eventually("it is gone", || fs::remove_dir_all(&folder).is_ok());
+        shell.submit(id, "1001,BTC,1").json(0);
+        eventually(&format!("{name} stops"), || !node.is_running());
+        assert_eq!(std::mem::replace(node, start(name)).wait(), Some(1));
+        shell.wait_for_node(name, "ready", Some(id));
+    }
+}

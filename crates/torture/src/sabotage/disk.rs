@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use rootbook_host::{Disk, File};
 use rustix::io::Errno;
 
@@ -50,6 +51,10 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    fn removal(&self) -> BoxFuture<'static, String> {
+        self.real.removal()
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.saboteur.maybe_fail()?;
         self.change_name(None, name, |unsynced| {
