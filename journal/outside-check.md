@@ -224,3 +224,59 @@ the recorder was cut off, or overlapping faults left no majority that held a tre
 
 **Most disks old,** as in the second round, was tried after seed 7 at `e6f2fd2`. The nodes now say `joining` while they wait. `submit` and `outcome` said `unknown`, and when the relays
 returned, three ledger nodes halted and two had no leader.
+
+## Fourth round
+
+The manual had gained promises about close times, copied history, old cosignatures, backups and cold starts. The list went from 30 rules to 32.
+
+| Promise | Before | Now |
+|---|---|---|
+| A header's time is the close | Within 5 s of the span of all submits of the id, rejected ones too. A ledger that dated batches on arrival passed unless one waited longer than that. | Equal to a stated close, or to the previous header's later time. |
+| Replayed batches are cosigned | Only the last batch had to have every cosignature. | Every batch on every hub, back to each auditor's last `since` (`CosignatureMissing`). Earlier stretches are excused, since an auditor's disk may have been wiped. |
+| Replaced hubs copy all history | Only headers. | Every relay gives every batch (`HistoryLost`). |
+| A backup is the newest, or fails | Only the backup after the faults. | Every backup, with a new one begun 20 s after the last all through the run. |
+
+### The run of `fb0db96`
+
+It was made once, with seed 8: 20 million entries and 600 s at the full rates, on 22 virtual machines with 79 cores. Five ledger nodes, three proof servers and
+three relays had a machine each, and 30 auditors shared ten. One proof server had 1,200 MiB throughout, where it asked for 3,598. The signing key was changed and retired.
+As before, the timetable of faults is not in this repository.
+
+| | |
+|---|---|
+| Faults | 159 |
+| Leader killed, paused, stopped | 6, 7, 12 |
+| Any process killed, paused, stopped | 15, 12, 9 |
+| Power cuts: one machine, all relays, all ledger nodes, everything | 4, 1, 1, 1 |
+| Partitions: one-way, two-way; a lossy link | 4, 5; 1 |
+| Disks: slow, full, wiped, rolled back, damaged, removed under a running node | 4, 13, 10, 9, 9, 9 |
+| Clock jumps | 24 |
+| Relays replaced in turn, and how long `can-stop` took for each | 3: 2.5, 8.3 and 24.6 s |
+| Batches, changes | 1,851, 62,579,130 |
+| Proofs, and those that said `stale` | 10,018,079, 870,203 |
+| Requests refused with 503, and unanswered | 398,079, 48,806 |
+| Receipts, backups, cosignatures in the archive | 1,548, 12, 54,517 |
+| Longest gap in roots, in proofs | 33.7 s, 17.5 s |
+| Violations | **105**, all `NoRecovery` |
+
+No root, proof, receipt or time was wrong, and no log had a panic or the secret. Users sent about 10.5 of the 12 million requests planned.
+
+**A follower whose `data/` was removed never came back.** `prover-2` lost its folder at 514 s, and was still "waiting for its disk" at the end. It proved none of the
+100 roots or 3 pins, had no cosignatures and was not `ready`, which makes 105. Six other followers had met the same fault, and recovered only because a later fault happened to restart them.
+The wait came with that day's check for lost files, whose test moved a folder away and back, and never removed one. [A node now exits](lost-files.md#a-removed-folder-ends-the-node).
+
+**"Stop the leader" stopped up to three nodes.** Each machine asked its own node whether it led, and a hand-over was quicker than the others' questions. The longest gap began so, and ran on into the power cut of everything.
+
+### Afterwards
+
+`prover-2` was restarted by hand. Then all five ledger disks and two relays' were put back ten batches. The third relay, the proof servers and the auditors were down, and `exchange/seen` was away.
+So the relays agreed with the ledger, and only the auditors could tell.
+
+| Step | Result |
+|---|---|
+| Other rows under a lost id | `unknown`. Every ledger node was `joining` at the old batch, and named the auditors. |
+| The auditors return | All five ledger nodes halted at the old batch, and the submit was `unknown` again. |
+| `restore` by the runbook, from the run's backup | It asked for the roster to be copied, and then reached the last saved root. The two runs and the restart took about 4 minutes. |
+| Go on | The last id was `saved`, the other rows were rejected, and five more batches followed. All 41 nodes were `ready`, every hub had the original headers, and receipts gave the right balances. |
+
+**Not reached.** No machine was destroyed, no certificate changed under load, and `dismiss` was not used. `restore` had no surviving ledger disk.
