@@ -86,3 +86,10 @@ def test_the_folders_files_may_have_a_byte_order_mark_and_crlf(tmp_path: Path) -
         path.write_text(path.read_text(), "utf-8-sig", newline="\r\n")
     assert Issuer(folder).link("1001") == expected == rootbook("link", "-c", folder, "1001")
     Exchange(folder).close()
+
+
+def test_a_wrong_secret_issues_no_key(tmp_path: Path) -> None:
+    folder = init(tmp_path)
+    (folder / "issuer/secret").write_text("11" * 32)
+    with pytest.raises(Refused, match="does not match secret-check"):
+        Issuer(folder)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rootbook_protocol::{Secret, SigningKey, Trust};
+use rootbook_protocol::{Digest, Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
 
 use crate::files::{self, Readers};
@@ -20,6 +20,7 @@ pub const CERTIFICATE: &str = "cert.pem";
 pub const KEY: &str = "key.pem";
 pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
+const SECRET_CHECK: &str = "secret-check";
 pub const DATA: &str = "data";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -77,11 +78,23 @@ impl Folder {
         self.write(TRUST, serde_json::to_string_pretty(trust)? + "\n", Readers::Anyone)
     }
 
+    /// Any 64 digits pass for a secret, and keys from the wrong ones prove that nobody holds
+    /// anything. A folder of 0.3.0 has nothing to check them by.
     pub fn secret(&self) -> Result<Secret> {
-        read_secret(&self.file(SECRET))
+        let (secret, check) = (read_secret(&self.file(SECRET))?, self.file(SECRET_CHECK));
+        if files::is_there(&check)? {
+            ensure!(
+                files::parse(&check, |text| text.trim().parse::<Digest>())?
+                    == Digest::of(&secret.0),
+                "{} does not match {SECRET_CHECK}: copy both from a ledger node",
+                self.file(SECRET).display()
+            );
+        }
+        Ok(secret)
     }
 
     pub fn write_secret(&self, secret: &Secret) -> Result<()> {
+        self.write(SECRET_CHECK, format!("{}\n", Digest::of(&secret.0)), Readers::Owner)?;
         self.write(SECRET, secret.to_hex() + "\n", Readers::Owner)
     }
 

@@ -127,6 +127,7 @@ impl Issuing<'_> {
             flags.out.is_some() || !self.output.json,
             "--json prints one object, so give --out for the list, or use --format jsonl instead"
         );
+        flags.spare(file)?;
         // One asset more than a link takes, so that too many are refused and not left out.
         let gather = |all: Accounts| all.gather(MOST_ASSETS + 1, &env::temp_dir(), SORTING_BYTES);
         let accounts = Input::open(file).and_then(Accounts::read).and_then(gather);

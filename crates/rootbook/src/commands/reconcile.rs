@@ -53,6 +53,7 @@ impl Reconcile {
     }
 
     async fn compare(self, output: Output) -> Result<ExitCode> {
+        self.accounts.iter().chain([&self.file]).try_for_each(|file| self.listing.spare(file))?;
         let exchange = Exchange::open(&self.cluster.path)?;
         let mut loading = Loading { show_progress: true, ..Loading::default() };
         loading.scratch = self.scratch.unwrap_or(loading.scratch);

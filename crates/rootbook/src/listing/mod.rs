@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 
@@ -111,6 +111,15 @@ pub struct Listing {
 }
 
 impl ListingFlags {
+    /// Refuses an `--out` that is this input, which may be the only dump of its batch.
+    pub fn spare(&self, input: &Path) -> Result<()> {
+        let paths = self.out.as_ref().map(|out| (out.canonicalize(), input.canonicalize()));
+        if let Some((Ok(out), Ok(read))) = paths {
+            ensure!(out != read, "--out would replace {}, so name another file", input.display());
+        }
+        Ok(())
+    }
+
     /// Writes the header, to `--out` or else to standard output.
     pub fn start(&self, columns: &[&str]) -> Result<Listing> {
         let format = self.format.or(self.out.as_deref().map(Format::named_by));

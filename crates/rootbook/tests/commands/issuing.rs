@@ -91,3 +91,30 @@ fn no_link_sends_a_proof_key_to_a_page_in_plain_http() {
     let refusal = issuer.link("http://web.example", &account, &[]).unwrap_err();
     assert!(refusal.to_string().contains("plain HTTP"));
 }
+
+/// A key from any other secret is certified all the same, and proves that its account holds nothing.
+#[test]
+fn a_secret_with_a_wrong_digit_issues_no_key_and_faults_no_dump() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let _up = shell.up();
+    for (file, command, code) in [
+        ("c/issuer/secret", "key -c c 1001", 1),
+        ("c/exchange/secret", "reconcile -c c books.csv", 2),
+    ] {
+        shell.run(command).succeeds();
+        shell.write(file, shell.read(file).replacen('0', "1", 1));
+        let refusal = shell.run(&format!("{command} --json")).json(code).to_string();
+        assert!(refusal.contains("does not match secret-check"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_list_never_replaces_the_file_that_it_is_made_from() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let (_up, books) = (shell.up(), shell.read("books.csv"));
+    for (command, code) in [("key -c c --accounts", 1), ("reconcile -c c", 2)] {
+        let refusal = shell.run(&format!("{command} books.csv --out ./books.csv --json"));
+        assert!(refusal.json(code).to_string().contains("--out would replace"));
+        assert_eq!(shell.read("books.csv"), books);
+    }
+}

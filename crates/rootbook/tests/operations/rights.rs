@@ -61,7 +61,10 @@ fn assert_readers_are_limited(site: &Site) {
 /// `issuer/` alone makes keys that users of both releases accept, and can sign no header.
 fn assert_issuer_is_limited(site: &Site) {
     let shell = &site.shell;
-    assert_eq!(shell.list("c/issuer"), ["certifying-key-1.pem", "secret", "trust.json"]);
+    assert_eq!(
+        shell.list("c/issuer"),
+        ["certifying-key-1.pem", "secret", "secret-check", "trust.json"]
+    );
     assert!(shell.list("c/exchange").iter().all(|file| !file.starts_with("signing-key")));
     site.copy("c/issuer", "web");
     shell.write("key", shell.run("key -c web kim").succeeds());

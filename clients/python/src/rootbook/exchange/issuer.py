@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from ipaddress import ip_address
 from pathlib import Path
@@ -118,10 +119,21 @@ def _newest_first(folder: Path, prefix: str) -> list[Path]:
 
 
 def _secret(folder: Path) -> bytes:
+    """Keys from a wrong secret would prove that nobody holds anything."""
+    secret = _hex_file(folder / "secret")
+    with suppress(FileNotFoundError):  # A folder of 0.3.0 has nothing to check it by.
+        require(
+            _hex_file(folder / "secret-check") == digest(secret),
+            f"{folder / 'secret'} does not match secret-check: copy both from a ledger node",
+        )
+    return secret
+
+
+def _hex_file(path: Path) -> bytes:
     try:
-        return hex_bytes((folder / "secret").read_text("utf-8-sig").strip(), 32)
+        return hex_bytes(path.read_text("utf-8-sig").strip(), 32)
     except (Refused, UnicodeDecodeError):
-        raise Refused(f"{folder / 'secret'} is not 64 hex digits") from None
+        raise Refused(f"{path} is not 64 hex digits") from None
 
 
 def _is_private(url: str) -> bool:
