@@ -84,7 +84,14 @@ fn state() -> State {
         4,
         Some(Rejection::of(&request(Kind::Changes, 1), Reason::Overdraft { row: 0 })),
     );
-    State { batch: 3, last_id: 6, last_rows: None, next_key: PublicKey([1; 32]), max_rows: 1000, fences }
+    State {
+        batch: 3,
+        last_id: 6,
+        last_rows: None,
+        next_key: PublicKey([1; 32]),
+        max_rows: 1000,
+        fences,
+    }
 }
 
 /// The heads of log entries, and the state in a checkpoint.
@@ -99,7 +106,11 @@ pub const LEDGER_RECORDS: Target = Target {
             Verdict::ChangeKey { key },
             Verdict::Void,
         ];
-        let submit = Motion::Submit { time_ms: 5, after_rows: Some(rootbook_protocol::Digest([4; 32])), request: Bytes::new() };
+        let submit = Motion::Submit {
+            time_ms: 5,
+            after_rows: Some(rootbook_protocol::Digest([4; 32])),
+            request: Bytes::new(),
+        };
         let motions =
             [submit, Motion::Fence { id: 7 }, Motion::ChangeKey { key }].map(Motion::encode);
         let seals = verdicts.map(|verdict| Seal { position: POSITION, verdict }.encode());
@@ -112,7 +123,11 @@ pub const LEDGER_RECORDS: Target = Target {
         let _ = (State::batch_of(input), Seal::published_batch(input));
         let command = Command { head: Bytes::copy_from_slice(input), ..Command::default() };
         match Record::decode(Some(command)) {
-            Some(Record::Seal(seal)) => survives(&state().after(seal.position.index, &Motion::Fence { id: 7 }, seal.verdict)),
+            Some(Record::Seal(seal)) => survives(&state().after(
+                seal.position.index,
+                &Motion::Fence { id: 7 },
+                seal.verdict,
+            )),
             Some(Record::Motion(motion)) => {
                 assert!(Record::decode(Some(motion.encode())).is_some())
             }
