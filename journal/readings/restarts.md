@@ -33,10 +33,4 @@ The marks have a price: auditors that were named `--absent` must be dismissed to
 
 ## Left
 
-These were read, and not run.
-
-- A disk from before an earlier restore that is put at `DIR/NAME/data` can still excuse a damaged log. Starting each log above the old terms would end that.
-- `torture` dismisses whoever is called empty, and does not check that a fault emptied it. The simulator does check.
-- An auditor that lost its disk can join through a ledger node that stayed up but was cut off, and then counts as heard.
-- Two processes that write `exchange/seen` at once can leave the older header.
-- Fences do not outlast a restore, so its first step, stopping whatever submits, is what keeps `rejected` final.
+Five suspicions were read, and not run. [The second reading](restarts-again.md) settled them.

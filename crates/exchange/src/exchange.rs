@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use rootbook_client::submit::{Dated, Outcome, Submitter, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_wire::Transport;
@@ -24,8 +23,6 @@ pub struct Exchange {
     pub(crate) cluster: Cluster,
     pub(crate) transport: Transport,
     submitter: Submitter,
-    /// Held while `seen` is written, so that an older header never replaces a newer.
-    writing_seen: Arc<Mutex<()>>,
     /// Started by the first call, since opening needs no runtime.
     watcher: Arc<OnceLock<AbortOnDropHandle<()>>>,
 }
@@ -46,8 +43,7 @@ impl Exchange {
     pub fn of(cluster: Cluster, settings: SubmitterSettings) -> Result<Self> {
         let transport = cluster.transport()?;
         let submitter = cluster.submitter_on(transport.clone(), settings)?;
-        let (writing_seen, watcher) = Default::default();
-        Ok(Self { cluster, transport, submitter, writing_seen, watcher })
+        Ok(Self { cluster, transport, submitter, watcher: Arc::default() })
     }
 
     /// Starts to submit `batch` now, and rides through changes of leader. Calling this again before
@@ -100,7 +96,6 @@ impl Exchange {
     }
 
     fn keep_seen(&self) -> Result<()> {
-        let _writing = self.writing_seen.lock();
         self.submitter.newest_header().map_or(Ok(()), |seen| self.cluster.keep_seen(seen))
     }
 }

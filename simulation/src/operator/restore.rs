@@ -97,6 +97,9 @@ impl Operator<'_> {
             remedies.gives_last_saved_id = true;
         } else if refusal.contains("--accept-damaged-log") {
             remedies.accepts_damaged_log |= damaged.next().is_some();
+        } else if let Some(name) = word_after("if neither is, that of ") {
+            let outvoted = self.nodes(Role::Ledger).into_iter().find(|node| node.name == name);
+            outvoted.map_or(Ok(()), |node| fs::remove_dir_all(node.data()))?;
         } else if refusal.contains("cannot read what is left of") {
             damaged.try_for_each(|node| fs::remove_dir_all(node.data()))?;
         } else if refusal.contains("--absent") {

@@ -47,13 +47,12 @@ impl OldLogs {
         Ok(())
     }
 
-    /// Fails if damage has cut a log short, and no other goes as far. The one named `backup` does not
-    /// count for that, since it may be from before an earlier restore.
-    pub fn require_whole(&self, backup: &str) -> Result<()> {
-        let last = self.0.iter().find(|(name, _)| name != backup).and_then(|(_, log)| log.last);
-        if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > last) {
+    /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it may
+    /// be from before an earlier restore, after which terms start again.
+    pub fn require_whole(&self) -> Result<()> {
+        if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > log.last) {
             bail!(
-                "{name}'s log is damaged, and batches may have been published past the damage. Bring another disk, or go on with --accept-damaged-log"
+                "{name}'s log is damaged, and batches may have been published past the damage. Bring every disk that is left, and then go on with --accept-damaged-log"
             );
         }
         Ok(())
@@ -83,6 +82,27 @@ impl OldLogs {
                 "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, with --last-saved-id",
                 ids.join(", ")
             );
+        }
+        Ok(())
+    }
+
+    /// Fails if another log has a rival to one of `name`'s seals that no header proves. Terms cannot
+    /// settle that, for the same reason.
+    pub fn require_no_rival(
+        &self,
+        (name, unproven): (&str, &[Sealed]),
+        newest: &Header,
+        testimony: &Testimony,
+    ) -> Result<()> {
+        for (other, log) in self.standing(newest, testimony) {
+            let is_rival = |one: &&Sealed| {
+                unproven.iter().any(|own| own.batch == one.batch && own.header != one.header)
+            };
+            if let Some(Sealed { batch, .. }) = log.sealed.iter().find(is_rival) {
+                bail!(
+                    "{name} and {other} sealed batch {batch} differently. Bring the exchange's `seen`. Or take away the disk that is from before an earlier restore, and if neither is, that of {other}"
+                );
+            }
         }
         Ok(())
     }

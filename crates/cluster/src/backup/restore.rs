@@ -192,6 +192,8 @@ impl Restore<'_> {
         }
         let published = self.last_published(sealed, shown);
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
+        let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
+        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &testimony)?;
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(mirror, &feed, name, replayed).await?;
@@ -313,7 +315,7 @@ impl Restore<'_> {
             logs.salvage(disk, self.cluster, mirror, testimony).await?;
         }
         if !self.restoring.accepts_damaged_log {
-            logs.require_whole(&backup.display().to_string())?;
+            logs.require_whole()?;
         }
         Ok(logs)
     }

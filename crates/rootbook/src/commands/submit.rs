@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rootbook_books::Error::Line;
 use rootbook_books::read_batch;
@@ -12,6 +12,7 @@ use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::Root;
+use rootbook_wire::Role;
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -81,6 +82,7 @@ impl Submit {
         // The file may be slow to come, and whoever gives up on us meanwhile asks `outcome`.
         let (began, began_ms) = (Instant::now(), SystemClock.unix_ms());
         let (name, cluster) = (name_of(&self.file), self.ask.cluster.open()?);
+        let roster = cluster.roster()?;
         let (max_rows, input) = (cluster.max_rows()?, self.notation.open(&self.file)?);
         let got_ms = input.ending().got_ms(began_ms);
         let file = match read_batch(input, max_rows) {
@@ -91,6 +93,11 @@ impl Submit {
         let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
         let batch = Dated { batch, closed_ms: self.closed_at.of_batch().or(got_ms) };
         let exchange = self.ask.exchange(self.ask.patience())?;
+        // The fence of that `outcome` is lost in a restore, which keeps none of the ledger nodes' keys.
+        ensure!(
+            cluster.roster()?.with_role(Role::Ledger).any(|node| roster.admit(&node.key).is_some()),
+            "the ledger's keys were all replaced while {name} was read, as by a restore, so it was not sent"
+        );
         // Trading goes on with a folder that is read-only or full, as it does without `seen`.
         if let Err(error) = cluster.note_sending(self.ask.id) {
             note(with_causes(&error));

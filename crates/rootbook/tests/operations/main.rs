@@ -4,6 +4,7 @@
 #[allow(dead_code, reason = "other tests use the rest")]
 mod shell;
 
+mod across_restores;
 mod auditor_keys;
 mod backup;
 mod dates;

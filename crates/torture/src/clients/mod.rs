@@ -4,6 +4,7 @@ mod exchange;
 mod operator;
 mod users;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
 use rootbook_checker::WINDOW;
 use rootbook_checker::record::{Event, Micros, NodeStatus};
 use rootbook_client::status::status;
@@ -42,6 +44,8 @@ pub struct Survey {
 pub struct Clients {
     pub recorder: Recorder,
     pub survey: watch::Sender<Survey>,
+    /// The members whose disks a fault has wiped, rolled back or damaged.
+    pub harmed: Mutex<BTreeSet<String>>,
     workload: Workload,
     rates: Rates,
     /// No partition cuts this one.
@@ -68,6 +72,7 @@ impl Clients {
         Ok(Self {
             recorder,
             survey: watch::Sender::default(),
+            harmed: Mutex::default(),
             workload,
             rates,
             transport: cluster.transport()?,

@@ -1,6 +1,6 @@
 //! Watches every node's status, every hub's headers and every proof server's cosignatures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -52,10 +52,9 @@ impl Clients {
             awaited: BTreeMap<String, String>,
         }
         let tend = async |ledger: Peer| {
-            let Waiting { mut awaited } = ledger.get("/v1/status").timeout(TIMEOUT).json().await?;
-            awaited.retain(|_, why| why == "empty");
-            if !awaited.is_empty() {
-                let names = Vec::from_iter(awaited.into_keys());
+            let Waiting { awaited } = ledger.get("/v1/status").timeout(TIMEOUT).json().await?;
+            let names = wiped(awaited, &self.harmed.lock());
+            if !names.is_empty() {
                 eprintln!("dismissing {} for {}", names.join(","), ledger.name());
                 ledger.post_json("/v1/witnesses/dismiss", &names).timeout(TIMEOUT).send().await?;
             }
@@ -148,5 +147,23 @@ impl Clients {
         let count = cosignatures.len();
         self.recorder.event(Event::Attested { node: name.clone(), batch, header, cosignatures })?;
         Ok(Some(count))
+    }
+}
+
+/// One that is called empty with no fault to blame has lost its disk to a bug, which must show.
+fn wiped(awaited: BTreeMap<String, String>, harmed: &BTreeSet<String>) -> Vec<String> {
+    let wiped = awaited.into_iter().filter(|(name, why)| why == "empty" && harmed.contains(name));
+    wiped.map(|(name, _)| name).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_member_that_a_fault_has_emptied_is_dismissed() {
+        let awaited = [("wiped", "empty"), ("unharmed", "empty"), ("down", "silent")];
+        let awaited = awaited.map(|(name, why)| (name.into(), why.into())).into();
+        assert_eq!(wiped(awaited, &["wiped".into(), "down".into()].into()), ["wiped"]);
     }
 }

@@ -75,8 +75,11 @@ impl Fault<'_> {
     /// Gives the nodes that were struck, or nothing if too many ledger disks are spoiled already.
     pub async fn run(&mut self) -> Result<Option<Vec<String>>> {
         let (stage, node) = (self.stage, &self.victim.clone());
-        if self.kind.spoils_a_disk() && !stage.may_spoil(node) {
-            return Ok(None);
+        if self.kind.spoils_a_disk() {
+            if !stage.may_spoil(node) {
+                return Ok(None);
+            }
+            stage.clients.harmed.lock().insert(node.clone());
         }
         let (alone, data, calm) = (from_ref(node), stage.data(node), Orders::default());
         match self.kind {

@@ -1,12 +1,15 @@
 """What the exchange keeps in its part of a cluster folder."""
 
+import base64
+import fcntl
 import logging
 import os
 import ssl
 import tempfile
+import time
 import tomllib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,6 +22,9 @@ from ..trust import Trust
 from ..wire import decode
 
 log = logging.getLogger(__name__)
+
+_LOCK_SECONDS = 5.0
+_BEFORE_ED25519_KEY = bytes.fromhex("302a300506032b6570032100")
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +61,12 @@ class Folder:
             raise OSError(f"ca.pem, cert.pem or key.pem in {self.path}: {error}") from error
         return context
 
+    def own_key(self) -> str:
+        """In hex, as the roster lists it."""
+        certificate = self.read("cert.pem").partition("-----BEGIN CERTIFICATE-----")[2]
+        encoded = base64.b64decode(certificate.partition("-----END")[0])
+        return encoded.partition(_BEFORE_ED25519_KEY)[2][:32].hex()
+
     def seen(self) -> SignedHeader | None:
         """A damaged file is an error. It may have held the only sign of a rolled-back ledger."""
         try:
@@ -80,19 +92,36 @@ class Folder:
     def keep_seen(self, header: SignedHeader) -> None:
         """Never fails: the batch is saved whether or not its header can be kept."""
         try:
-            if later(self.seen(), header) is not header:
-                return
-            descriptor, staged = tempfile.mkstemp(prefix=".seen-", dir=self.path)
-            try:
-                with os.fdopen(descriptor, "w") as file:
-                    print(header.encoded.hex(), file=file, flush=True)
-                    os.fsync(descriptor)
-                Path(staged).replace(self.path / "seen")
-            finally:
-                Path(staged).unlink(missing_ok=True)
-            sync_folder(self.path)
+            with self._lock_seen():
+                if later(self.seen(), header) is header:
+                    self._write_seen(header)
         except OSError as error:
             log.warning("cannot write %s: %s", self.path / "seen", error)
+
+    def _write_seen(self, header: SignedHeader) -> None:
+        descriptor, staged = tempfile.mkstemp(prefix=".seen-", dir=self.path)
+        try:
+            with os.fdopen(descriptor, "w") as file:
+                print(header.encoded.hex(), file=file, flush=True)
+                os.fsync(descriptor)
+            Path(staged).replace(self.path / "seen")
+        finally:
+            Path(staged).unlink(missing_ok=True)
+        sync_folder(self.path)
+
+    @contextmanager
+    def _lock_seen(self) -> Iterator[None]:
+        """Goes on without the lock in the end, since its holder may be paused."""
+        deadline = time.monotonic() + _LOCK_SECONDS
+        with ExitStack() as held:
+            with suppress(OSError):
+                lock = held.enter_context((self.path / ".seen.lock").open("a"))
+                while time.monotonic() < deadline:
+                    with suppress(BlockingIOError):
+                        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                        break
+                    time.sleep(0.001)
+            yield
 
     def _members(self, role: str) -> list[dict[str, object]]:
         with self._roster_faults():

@@ -3,7 +3,7 @@
 import asyncio
 import io
 import json
-from collections.abc import Coroutine, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import repeat
@@ -49,6 +49,7 @@ class Nodes:
     def __init__(self, folder: Folder) -> None:
         self._folder = folder
         self._nodes, self._tls, self._seen = folder.ledger_nodes(), folder.tls(), folder.seen()
+        self._key = folder.own_key()
         self._session: aiohttp.ClientSession | None = None
         self._leader: Node | None = None
         self._term: int | None = None
@@ -62,6 +63,16 @@ class Nodes:
         """The last thing that went wrong with each node since the last answer."""
         found = (f"{name}: {why}" for name, why in sorted(self._troubles.items()))
         return "; ".join(found) or "no node answered in time"
+
+    def watch_for_restore(self) -> Callable[[], bool]:
+        """Tells whether a key has been taken up that the roster does not list now.
+
+        Only a restore brings one with no notice, and it loses the fences.
+        """
+        key, roster = self._key, ""
+        with suppress(OSError, ValueError):
+            roster = self._folder.read("roster.toml")
+        return lambda: self._key != key and self._key not in roster
 
     async def answered(self, header: SignedHeader | None) -> None:
         self._troubles.clear()
@@ -153,6 +164,7 @@ class Nodes:
         """Nodes move and certificates change, perhaps while the files are half copied."""
         try:
             self._nodes, self._tls = self._folder.ledger_nodes(), self._folder.tls()
+            self._key = self._folder.own_key()
             if (kept := self._folder.seen()) is not None:
                 self._seen = later(self._seen, kept)
         except OSError as error:

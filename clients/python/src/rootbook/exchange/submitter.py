@@ -4,7 +4,7 @@ import asyncio
 import json
 import os
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
@@ -26,6 +26,14 @@ _TOO_LARGE, _DISK_FULL = 413, 507
 _STOPPED_BY_ANY_FENCE = 0
 
 _Answer = SignedHeader | Rejected
+
+
+@dataclass(frozen=True, slots=True)
+class _Start:
+    """What tells whether `outcome` may have ended a submit since it began."""
+
+    time: float
+    was_restored: Callable[[], bool]
 
 
 @dataclass(eq=False, slots=True)
@@ -70,7 +78,8 @@ class AsyncExchange:
         only if that one and all before it were. The outcome of one that is cancelled is unknown.
         """
         # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
-        began, closed_ms = time.monotonic(), unix_ms(closed_at)
+        began = _Start(time.monotonic(), self._nodes.watch_for_restore())
+        closed_ms = unix_ms(closed_at)
 
         async def submitting() -> Outcome:
             request = Request.of(rows, id, after, closed_ms)
@@ -104,7 +113,7 @@ class AsyncExchange:
         return Saved(answer.batch, answer.post_root)
 
     async def _in_turn(
-        self, request: Request, began: float, before: _Place | None, place: _Place
+        self, request: Request, began: _Start, before: _Place | None, place: _Place
     ) -> _Answer | Unknown:
         async with self._turn:
             earlier = Saved if before is None else before.ending
@@ -112,24 +121,25 @@ class AsyncExchange:
                 return Unknown("an earlier batch in the queue has no outcome")
             # A saved id can only be a repeat, and its rows are still to be compared.
             if earlier is Rejected and isinstance(await self._outcome(request.id), Rejected):
-                answer: _Answer = Rejected("after_rejected", {"after": request.after})
+                answer: _Answer | Unknown = Rejected("after_rejected", {"after": request.after})
             else:
                 answer = await self._submit(request, began)
-            place.ending = Rejected if isinstance(answer, Rejected) else earlier
+            place.ending = earlier if isinstance(answer, SignedHeader) else type(answer)
             return answer
 
-    async def _submit(self, request: Request, began: float) -> _Answer:
+    async def _submit(self, request: Request, began: _Start) -> _Answer | Unknown:
         ticket = await self._nodes.find_leader(request.id)
         if _fenced_since(ticket, began):
             ticket = await self._nodes.find_leader(request.id)
         # Every attempt carries this one number, so that a fence on one stops them all.
         number = _STOPPED_BY_ANY_FENCE if _fenced_since(ticket, began) else ticket.number
         waits = pauses()
-        while True:
+        while not began.was_restored():
             with suppress(Undecided):
                 return await self._attempt(request, number, ticket)
             await asyncio.sleep(next(waits))
             ticket = await self._nodes.find_leader(request.id)
+        return Unknown("the exchange's key was replaced meanwhile, as by a restore")
 
     async def _attempt(self, request: Request, number: int, ticket: Ticket) -> _Answer:
         # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
@@ -166,9 +176,9 @@ class AsyncExchange:
         return answer
 
 
-def _fenced_since(ticket: Ticket, began: float) -> bool:
+def _fenced_since(ticket: Ticket, began: _Start) -> bool:
     ago = ticket.fenced_ms_ago
-    return ago is not None and ago < 1000 * (time.monotonic() - began)
+    return ago is not None and ago < 1000 * (time.monotonic() - began.time)
 
 
 def _read(answer: dict[str, object]) -> _Answer:

@@ -1,0 +1,119 @@
+//! What was begun before a restore, or left by an earlier one, and turns up after it.
+
+use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::sync::Barrier;
+
+use rootbook_cluster::Cluster;
+use rustix::process::Signal;
+
+use crate::shell::eventually;
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
+
+const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
+
+/// Saves `rows` as id 1, and loses all that knows of it but the log in `c/ledger-2`. Each of the
+/// `restarts` before that raises the term.
+fn save_in_one_log(site: &Site, restarts: u32, rows: &str) {
+    let stop = |names: [&str; 3]| names.map(|name| site.stop(name, Signal::TERM));
+    for _ in 0..restarts {
+        stop(LEDGERS);
+        site.shell.write(
+            "c/ledger-2/node.toml",
+            site.shell.read("node.toml") + "\n[settings]\ncheckpoint_ms = 3_600_000\n",
+        );
+        LEDGERS.iter().for_each(|name| site.start(name));
+        site.wait_until_level();
+    }
+    site.copy("c/ledger-2/data/archive", "archive");
+    stop(FOLLOWERS);
+    site.shell.submit(1, rows).json(0);
+    site.shell.wait_for_node("ledger-2", "ready", Some(1));
+    stop(LEDGERS);
+    for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
+        fs::remove_dir_all(site.shell.path(lost)).unwrap();
+    }
+    site.rename("archive", "c/ledger-2/data/archive");
+    fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    FOLLOWERS.iter().for_each(|name| site.start(name));
+}
+
+/// `c/ledger-1/data` is from before a restore that dropped its batch 1, and has the higher term.
+/// Only `c/ledger-2/data` has the batch 1 that was saved since.
+fn with_logs_from_before_and_after_a_restore() -> Site {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    site.copy("c/ledger-2/node.toml", "node.toml");
+    save_in_one_log(&site, 5, "eve,BTC,9");
+    site.rename("c/ledger-2", "first");
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    save_in_one_log(&site, 1, "kim,BTC,1");
+    site.rename("first", "c/ledger-1");
+    site
+}
+
+#[test]
+fn a_disk_from_before_an_earlier_restore_excuses_no_damaged_log() {
+    let site = with_logs_from_before_and_after_a_restore();
+    site.shell.write("c/ledger-2/data/raft/checkpoint", "damaged");
+    site.shell.run("restore -c c b --last-saved-id 1").fails_with("ledger-2's log is damaged");
+}
+
+#[test]
+fn a_restore_does_not_choose_between_two_logs_that_sealed_one_batch_differently() {
+    let site = with_logs_from_before_and_after_a_restore();
+    let line = "restore -c c b --last-saved-id 1";
+    site.shell.run(line).fails_with("sealed batch 1 differently");
+    site.rename("c/ledger-1", "first");
+    site.shell.run(line).succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+}
+
+#[test]
+fn a_submit_that_was_called_rejected_while_it_read_its_rows_does_not_apply_after_a_restore() {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    let mut submit = Command::new(THIS_BUILD);
+    submit.args("submit -c c - --id 1 --json".split(' ')).current_dir(site.shell.path(""));
+    let mut submit = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut rows = submit.stdin.take().unwrap();
+    rows.write_all(b"account,asset,change\neve,BTC,9\n").unwrap();
+    eventually("it reads", || rustix::io::ioctl_fionread(&rows).unwrap() == 0);
+    assert_eq!(site.shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
+
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    drop(rows);
+    let said = String::from_utf8(submit.wait_with_output().unwrap().stdout).unwrap();
+    assert!(said.contains("unknown") && said.contains("restore"), "{said}");
+    site.assert_sound();
+}
+
+#[test]
+fn of_two_who_write_seen_at_once_the_later_header_stays() {
+    let site = Site::running(SMALL);
+    let open = || Cluster::open(&site.shell.path("c")).unwrap();
+    let headers = [(); 2].map(|()| {
+        site.pay(1);
+        open().seen().unwrap().unwrap()
+    });
+    for _ in 0..50 {
+        fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+        let together = &Barrier::new(2);
+        std::thread::scope(|scope| {
+            for (cluster, header) in headers.map(|header| (open(), header)) {
+                scope.spawn(move || {
+                    together.wait();
+                    cluster.keep_seen(header).unwrap();
+                });
+            }
+        });
+        assert_eq!(open().seen().unwrap().unwrap().header.batch, 2);
+    }
+}
