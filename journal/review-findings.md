@@ -117,5 +117,4 @@ The rest were settled by reading.
   cosignatures say so.
 - Nodes that share a machine each keep to their `memory_share`, so old roots can be proved from disk while the machine has room.
 - A hub that was out of touch gets only the last 100 cosignatures of an auditor of 0.3.0, which [cannot ask](owed-cosignatures.md) what it lacks.
-- A follower that has followed a thief stops once the key is retired. Starting it afresh has not been tried.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.

@@ -32,6 +32,11 @@ header again, hand over to that key, and certify a false absence with it. Now th
 is a receipt at a batch that itself hands over, under a trust file that was edited to leave out the key that signed it.
 A verifier of 0.3.0 stays open to this until it is replaced.
 
+"No thief's key can have" was wrong too. Until the key is retired, auditors follow a thief's handover like any other, and
+[their cosignatures then confirmed it for ever](readings/followers-again.md). So the exception no longer holds for a key that is marked as
+stolen. An operator whose auditors followed a thief knows that it is. We first allowed the exception only where the trust file lists no key
+in use. That would have covered an ordinary `retire` too, but a released vector lists such a key and expects the handover to hold.
+
 ## Certificates: the operator must say that the key is stolen
 
 A released credential is a proof key and a signature by the old key. The thief can make the same bytes for another

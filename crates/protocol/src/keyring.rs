@@ -55,7 +55,8 @@ impl Keyring {
         self.after_confirmed(handovers, |_| false)
     }
 
-    /// Also follows a retired key's handover to a key that `is_confirmed`.
+    /// Also follows a retired key's handover to a key that `is_confirmed`. A stolen key's never
+    /// is, since auditors may have followed its thief before they knew.
     pub(crate) fn after_confirmed(
         mut self,
         handovers: &[SignedHeader],
@@ -70,7 +71,8 @@ impl Keyring {
             if self.knows(key_id) {
                 self.check(signed)?;
                 self.introduce(key_id, next_key);
-                if !self.holds(next_key) && is_confirmed(&next_key) {
+                let is_stolen = self.with_id(key_id).any(|known| !known.certifies);
+                if !is_stolen && !self.holds(next_key) && is_confirmed(&next_key) {
                     self.learn(next_key);
                 }
             }

@@ -160,8 +160,8 @@ impl Trust {
     pub fn check(&self, attested: &Attested) -> Result<Trusted, TrustError> {
         self.validate()?;
         let Attested { header: signed, handovers, cosignatures } = attested;
-        // Auditors cosign no header under a thief's key, so they confirm the key that this one
-        // holds. Its id is not enough: a thief who found a key with that id could sign it again.
+        // Auditors who cosigned this header confirm the key that it holds. Its id is not enough:
+        // a thief who found a key with that id could sign it again.
         let is_confirmed = |key: &PublicKey| {
             *key == signed.header.next_key
                 && signed.is_signed_by(key)

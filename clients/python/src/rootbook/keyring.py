@@ -52,7 +52,9 @@ class Keyring:
             if keyring._with_id(handover.key_id):
                 keyring.check_header(handover)
                 keyring = keyring.after(handover)
-                if is_confirmed(handover.next_key):
+                # Auditors may have followed a stolen key's thief before they knew.
+                is_stolen = any(not known.certifies for known in keyring._with_id(handover.key_id))
+                if not is_stolen and is_confirmed(handover.next_key):
                     keyring = keyring._with_key(handover.next_key)
         return keyring
 

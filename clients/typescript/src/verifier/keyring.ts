@@ -23,17 +23,20 @@ export class LedgerKeys {
     return isRetired ? this : this.withKey(header.nextKey);
   }
 
-  /** @param cosigned A header that a trusted auditor has cosigned, which confirms any handover to its signer. */
+  /** @param cosigned A header that a trusted auditor has cosigned, which confirms a handover to its signer. */
   *withHandovers(handovers: readonly Header[], cosigned: Header | null = null): Steps<LedgerKeys> {
     let keyring = new LedgerKeys(this.ledger, this.keys);
     for (const [index, handover] of handovers.entries()) {
       const { batch, keyId, nextKey } = handover;
       demand(yield* isHandover(handover), "a listed handover does not change the key");
       demand(batch > (handovers[index - 1]?.batch ?? -1n), "the handovers' batches do not rise");
-      if ((yield* keyring.keysWithId(keyId)).length === 0) continue;
+      const signers = yield* keyring.keysWithId(keyId);
+      if (signers.length === 0) continue;
       demand(yield* keyring.trustsHeader(handover), `the handover at batch ${batch} is not trusted`, "untrusted");
       const isConfirmed =
         cosigned !== null &&
+        // Auditors may have followed a stolen key's thief before they knew.
+        signers.every(({ certifies }) => certifies) &&
         // The whole key: a thief who found one with its id could sign the header again.
         equal(nextKey, cosigned.nextKey) &&
         equal(yield* keyIdOf(nextKey), cosigned.keyId) &&

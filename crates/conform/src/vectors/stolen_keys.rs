@@ -16,7 +16,41 @@ pub fn cases() -> Vec<Case> {
     let mut cases = receipts();
     cases.extend([true, false].map(auditor_meets_a_handover));
     cases.extend([false, true].map(auditor_meets_a_handover_to_a_retired_key));
+    cases.push(a_thiefs_chain_that_auditors_followed());
     cases
+}
+
+/// They cosigned it before the key was retired, and could not know.
+fn a_thiefs_chain_that_auditors_followed() -> Case {
+    let (scene, thief) = (Scene::new(), key(THIEF).public());
+    let receipt = scene.receipt(&credential("1001", SECRET, RETIRED), "BTC");
+    let handover = Header { next_key: thief, ..scene.handover.header };
+    let header = Header {
+        key_id: thief.id(),
+        next_key: thief,
+        previous: handover.hash(),
+        ..scene.head.header
+    };
+    let cosign_again = |one: Cosignature| {
+        let auditor = (0..=u8::MAX).map(key).find(|it| it.public() == one.auditor);
+        let auditor = auditor.expect("each auditor's key is from a seed");
+        Cosignature::new(&header, one.form, one.slices, one.since, &auditor)
+    };
+    let cosignatures: Vec<Cosignature> =
+        serde_json::from_value(receipt["cosignatures"].clone()).expect("a receipt has them");
+    let stolen = json!({"key": key(RETIRED).public(), "last_batch": 1, "certifies": false});
+    let keys = json!([stolen, {"key": key(CURRENT).public()}]);
+    let edits = [
+        ("/trust/ledger_keys", keys),
+        ("/receipt/handovers", json!([handover.sign(&key(RETIRED))])),
+        ("/receipt/header", json!(header.sign(&key(THIEF)))),
+        (
+            "/receipt/cosignatures",
+            json!(Vec::from_iter(cosignatures.into_iter().map(cosign_again))),
+        ),
+    ];
+    let name = "stolen key: the thief's own header, cosigned before the key was retired";
+    Case::single(name, request(&receipt, &edits), Expected::Refused)
 }
 
 #[rustfmt::skip]
