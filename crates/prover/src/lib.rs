@@ -81,11 +81,17 @@ pub async fn run(
     let oldest_wanted =
         move || reader.window().map_or(0, |held| held.end().saturating_sub(PROVABLE_ROOTS));
     let keeping_up = async {
-        tokio::join!(
-            prover.catch_up(&feed),
-            prover.handovers.keep_current(&prover.reader, &feed),
-            board.follow_hubs(&transport, settings.feed, oldest_wanted),
-        )
+        let copying = || board.follow_hubs(&transport, settings.feed, oldest_wanted.clone());
+        let catching_up = async {
+            tokio::select! {
+                biased;
+                () = prover.catch_up(&feed) => {}
+                never = copying() => match never {},
+            }
+            // Over again, since only now does the board know which batches it must not let go.
+            copying().await
+        };
+        tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
     };
     let answer_user = {
         let prover = prover.clone();

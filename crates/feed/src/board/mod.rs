@@ -92,6 +92,7 @@ impl Board {
         };
         let (disk, records) = host.workers.run(Lane::Disk, read).await?;
         let mut window = Window::new(settings.keep_batches, archive.is_some());
+        window.wanted_from = archive.as_ref().map_or(0, |it| oldest_wanted(it, &settings));
         let is_enrolled = |one: &Cosignature| trust.borrow().auditor_of(one).is_some();
         records.into_iter().flatten().filter(is_enrolled).for_each(|one| window.add(one));
         let (added, window) = (watch::Sender::new(window.end()), Mutex::new(window));
@@ -122,7 +123,9 @@ impl Board {
         let mut verdict =
             if cosignatures.len() == offered { Ok(()) } else { Err(Unaccepted::Stranger) };
         {
-            let window = self.0.window.lock();
+            let from = self.0.archive.as_ref().map(|it| oldest_wanted(it, &self.0.settings));
+            let mut window = self.0.window.lock();
+            window.wanted_from = from.unwrap_or(window.wanted_from);
             cosignatures.retain(|one| window.wants(one));
         }
         // In short jobs, so that a long list never holds a thread that a root is waiting for.
@@ -223,7 +226,7 @@ impl Board {
     }
 
     /// Copies from every hub in the roster, those that join later too. `from` gives the oldest
-    /// batch of interest at each reconnection. Drop the future to stop it.
+    /// batch of interest, which may move. Drop the future to stop it.
     pub async fn follow_hubs(
         &self,
         transport: &Transport,
@@ -248,7 +251,7 @@ impl Board {
         }
     }
 
-    async fn follow(&self, hub: &Peer, settings: ClientSettings, from: impl Fn() -> u64) {
+    async fn follow(&self, hub: &Peer, settings: ClientSettings, from: impl Fn() -> u64 + Sync) {
         let stall = Duration::from_millis(settings.stall_ms);
         loop {
             let mut trust = self.0.trust.clone();
@@ -257,7 +260,7 @@ impl Board {
                 biased;
                 // Start over, for those of a new auditor that were turned away until now.
                 Ok(()) = trust.changed() => {}
-                Err(error) = self.copy(hub, stall, from()) => {
+                Err(error) = self.copy(hub, stall, &from) => {
                     tracing::debug!(hub = hub.name(), %error, "lost a stream of cosignatures");
                     sleep(Duration::from_millis(settings.retry_ms)).await;
                 }
@@ -265,11 +268,18 @@ impl Board {
         }
     }
 
-    async fn copy(&self, hub: &Peer, stall: Duration, from: u64) -> Result<Infallible, CallError> {
-        let call = hub.get(&format!("/v1/cosignatures?from={from}")).timeout(stall);
+    async fn copy(
+        &self,
+        hub: &Peer,
+        stall: Duration,
+        from: &(impl Fn() -> u64 + Sync),
+    ) -> Result<Infallible, CallError> {
+        let call = hub.get(&format!("/v1/cosignatures?from={}", from())).timeout(stall);
         let mut frames = Frames::new(call.send().await?, stall);
         loop {
             if let (FrameKind::Cosignatures, payload) = frames.next().await? {
+                let wanted_from = from();
+                self.0.window.lock().wanted_from = wanted_from;
                 let added =
                     self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
                 if added == Err(Unaccepted::Forged) {
@@ -278,4 +288,9 @@ impl Board {
             }
         }
     }
+}
+
+/// A hub's auditors may be behind it or ahead of it.
+fn oldest_wanted(archive: &Archive, settings: &BoardSettings) -> u64 {
+    archive.head().map_or(0, |head| head.batch().saturating_sub(settings.keep_batches as u64 / 2))
 }

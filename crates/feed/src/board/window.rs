@@ -1,7 +1,10 @@
 //! The cosignatures in memory, bounded for each auditor so that none can push out another's.
+//!
+//! Those for batches far ahead of the node's own are bounded apart. They may be of a chain that a
+//! thief signed, and must not push out the same auditor's word on the true one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 
 use rootbook_protocol::{Cosignature, PublicKey};
 
@@ -14,6 +17,8 @@ pub(super) const PER_AUDITOR_AND_BATCH: usize = 64;
 pub(super) struct Window {
     keep_batches: usize,
     has_annals: bool,
+    /// The `keep_batches` from this one on are never pushed out.
+    pub(super) wanted_from: u64,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
     arrived: BTreeMap<u64, Cosignature>,
     arrivals: u64,
@@ -44,30 +49,38 @@ impl Window {
     pub(super) fn wants(&self, new: &Cosignature) -> bool {
         let Some(batches) = self.by_auditor.get(&new.auditor) else { return true };
         let Some(kept) = batches.get(&new.batch) else {
-            return batches.len() < self.keep_batches
-                || batches.keys().next() < Some(&new.batch)
-                || (self.has_annals && !self.filed.has(new));
+            let (side, most) = self.side_of(new.batch);
+            let newer = batches.range(side).filter(|it| *it.0 > new.batch);
+            return newer.count() < most || (self.has_annals && !self.filed.has(new));
         };
         let claim = |one: &Cosignature| (one.header, one.form, one.slices);
         kept.len() < PER_AUDITOR_AND_BATCH
             && kept.iter().all(|arrival| claim(&self.arrived[arrival]) != claim(new))
     }
 
+    /// The batches that share a bound with `batch`, and how many of them are kept.
+    fn side_of(&self, batch: u64) -> ((Bound<u64>, Bound<u64>), usize) {
+        match self.wanted_from.saturating_add(self.keep_batches as u64) {
+            far if batch < far => ((Bound::Unbounded, Bound::Excluded(far)), self.keep_batches),
+            far => ((Bound::Included(far), Bound::Unbounded), self.keep_batches.div_ceil(2)),
+        }
+    }
+
     pub(super) fn add(&mut self, new: Cosignature) {
         if !self.wants(&new) {
             return;
         }
+        let (side, most) = self.side_of(new.batch);
         let batches = self.by_auditor.entry(new.auditor).or_default();
         batches.entry(new.batch).or_default().push(self.arrivals);
         self.arrived.insert(self.arrivals, new);
         self.arrivals += 1;
-        if batches.len() > self.keep_batches {
-            for arrival in batches.pop_first().into_iter().flat_map(|(_, oldest)| oldest) {
-                if self.has_annals {
-                    self.unfiled.insert(arrival);
-                } else {
-                    self.arrived.remove(&arrival);
-                }
+        let oldest = batches.range(side).rev().skip(most).map(|(batch, _)| *batch);
+        for arrival in Vec::from_iter(oldest).iter().filter_map(|it| batches.remove(it)).flatten() {
+            if self.has_annals {
+                self.unfiled.insert(arrival);
+            } else {
+                self.arrived.remove(&arrival);
             }
         }
     }

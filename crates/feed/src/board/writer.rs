@@ -7,10 +7,12 @@ use std::io;
 use std::time::Duration;
 
 use rootbook_host::{Lane, reached};
+use rootbook_protocol::Cosignature;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Board, annals, file};
+use super::{Board, GROUP_BATCHES, annals, file};
+use crate::Archive;
 
 /// A hub's auditors wait for its syncs. This lets one batch's cosignatures share a few.
 const HUB_PAUSE: Duration = Duration::from_millis(25);
@@ -133,7 +135,7 @@ impl Board {
             self.0.window.lock().filed.forget_before(oldest);
             let disk = self.0.disk.clone();
             let add = move || annals::add(&*disk, &mut unfiled, oldest).map(|()| unfiled);
-            let filed = self.0.workers.run(Lane::Disk, add).await?;
+            let filed = of_own_headers(archive, self.0.workers.run(Lane::Disk, add).await?).await;
             let mut window = self.0.window.lock();
             filed.iter().for_each(|one| window.filed.insert(one));
         }
@@ -144,9 +146,7 @@ impl Board {
 
     /// Learns what the annals hold, newest first.
     async fn survey(&self) {
-        if self.0.archive.is_none() {
-            return;
-        }
+        let Some(archive) = &self.0.archive else { return };
         let names = loop {
             let disk = self.0.disk.clone();
             match self.0.workers.run(Lane::Background, move || annals::names(&*disk)).await {
@@ -158,22 +158,42 @@ impl Board {
             let (disk, first) = (self.0.disk.clone(), annals::first_batch_of(&name));
             let read =
                 self.0.workers.run(Lane::Background, move || file::read(&*disk, &name)).await;
+            let filed = match read {
+                Ok(records) => {
+                    of_own_headers(archive, records.into_iter().flatten().collect()).await
+                }
+                // Nobody can be given these, so their auditors are asked for them again.
+                Err(error) => {
+                    reached!("board: a file of the annals cannot be read");
+                    tracing::warn!(%error, first, "cannot read a file of cosignatures");
+                    Vec::new()
+                }
+            };
             {
                 let mut window = self.0.window.lock();
-                match read {
-                    Ok(records) => {
-                        records.iter().flatten().for_each(|one| window.filed.insert(one))
-                    }
-                    // Nobody can be given these, so their auditors are asked for them again.
-                    Err(error) => {
-                        reached!("board: a file of the annals cannot be read");
-                        tracing::warn!(%error, first, "cannot read a file of cosignatures");
-                    }
-                }
+                filed.iter().for_each(|one| window.filed.insert(one));
                 window.surveyed_from = first;
             }
             sleep(SURVEY_PAUSE).await;
         }
         self.0.window.lock().surveyed_from = Some(0);
     }
+}
+
+/// Those that are known to be about the archive's headers. An auditor that has followed a thief has
+/// cosigned others for the same batches. Any that are left out in doubt are asked for again.
+async fn of_own_headers(archive: &Archive, mut all: Vec<Cosignature>) -> Vec<Cosignature> {
+    all.sort_by_key(|one| one.batch);
+    let mut own = Vec::new();
+    for group in all.chunk_by(|one, next| one.batch / GROUP_BATCHES == next.batch / GROUP_BATCHES) {
+        let (first, last) = (group[0].batch, group[group.len() - 1].batch);
+        let Ok(headers) = archive.headers(first, (last - first + 1) as usize).await else {
+            continue;
+        };
+        let hashes = Vec::from_iter(headers.iter().map(|signed| signed.header.hash()));
+        let is_own =
+            |one: &&Cosignature| hashes.get((one.batch - first) as usize) == Some(&one.header);
+        own.extend(group.iter().filter(is_own));
+    }
+    own
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use rootbook_feed::hub::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
 use rootbook_host::MemoryDisk;
-use rootbook_protocol::{Cosignature, Form};
+use rootbook_protocol::{Cosignature, Form, Header};
 use rootbook_wire::{CallError, StatusCode};
 
 use crate::support::*;
@@ -155,4 +155,31 @@ async fn a_bad_sector_among_the_newest_does_not_stop_a_relay() {
     assert_eq!(site.gaps().await, [0..=200]);
     site.post(0..=200).await.unwrap();
     site.assert_keeps(0..=200).await;
+}
+
+/// As after it followed a thief's chain, and then joined afresh. The true ones were once dropped:
+/// by a relay as repeats, and by a proof server as too old.
+#[tokio::test(start_paused = true)]
+async fn an_auditors_word_on_a_longer_chain_does_not_shut_out_its_true_word() {
+    let site = Site::new(100).await;
+    let (header, key) = (site.chain.signed(1).header, auditor_key(1));
+    let astray = |batch| {
+        let header = Header { batch, id: 999, ..header };
+        Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &key)
+    };
+    let astray = Vec::from_iter((1..=600).map(astray));
+    let board = site.cluster.board(&MemoryDisk::new()).await;
+    let (following, transport) = (board.clone(), site.cluster.transport("prover-1"));
+    tokio::spawn(async move { following.follow_hubs(&transport, Default::default(), || 98).await });
+    post_cosignatures(&site.cluster.peer("auditor-1", "relay-1"), &astray).await.unwrap();
+    pass_seconds(3).await;
+    assert!(site.gaps().await[0].contains(&97), "it asks for those that it has filed");
+
+    site.post(1..=100).await.unwrap();
+    pass_seconds(3).await;
+    assert_eq!(board.cosignatures(&site.chain.signed(100).header), [site.cosign(100)]);
+    let relay = site.cluster.peer("prover-1", "relay-1");
+    for batch in 1..=100 {
+        assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&site.cosign(batch)));
+    }
 }
