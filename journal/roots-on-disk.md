@@ -48,5 +48,5 @@ and a real file's sync fails once its name has changed. The test with real proce
 ## What is left
 
 - At 300 million entries a slice has 4.7 million, so such a proof should take about a second, and one with tags in every slice a minute. That was not
-  measured. A holder of a key range is given 2 s.
+  measured. Holders of key ranges and `prove` [wait for it](readings/followers-again.md#waiting-for-a-root-on-disk), and the page gives up after 20 s.
 - Segments that 0.3.0 folded past the window stay too recent until more batches come. The server is not ready meanwhile.

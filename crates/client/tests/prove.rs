@@ -49,6 +49,8 @@ struct Mock {
     cosigners: usize,
     /// Instead, all of them come a moment after each question, so only a caller that waits gets any.
     is_early: bool,
+    /// How long each proof takes.
+    delay: Duration,
 }
 
 const HONEST: Mock = Mock {
@@ -58,6 +60,7 @@ const HONEST: Mock = Mock {
     ledger_key: 0,
     cosigners: 3,
     is_early: false,
+    delay: Duration::ZERO,
 };
 
 impl Mock {
@@ -79,6 +82,9 @@ impl Mock {
         if let Some(refusal) = self.refusal {
             return Err(refusal("no"));
         }
+        if request.uri().path() == "/healthz" {
+            return Ok(Vec::new());
+        }
         let asset = "BTC".parse().unwrap();
         let tag = SECRET.tag(&account(), &asset);
         let leaf = Leaf { path: tag.path(), value_hash: value_hash(&tag, Amount::ONE, &asset) };
@@ -94,6 +100,7 @@ impl Mock {
             return Ok(self.attested(root, heard as u8).encode());
         }
         let asked = ProofRequest::decode(&read_body(request, 100).await?).unwrap().tags[0];
+        tokio::time::sleep(self.delay).await;
         let walk = PathProof { siblings: Vec::new(), end: Some(leaf) };
         let balances = vec![if asked == tag { self.claimed } else { Amount::ZERO }];
         let proof = Proof::join(&[(asked.path(), walk)]);
@@ -173,6 +180,18 @@ async fn a_silent_server_does_not_use_up_the_wait_for_cosignatures() {
     let servers = vec![silent, Mock { is_early: true, ..HONEST }.start().await];
     let client = ProofClient::new(servers, trust()).with_patience(patience);
     assert_eq!(prove(client, "BTC", None).await.unwrap().statement.cosigners, 3);
+}
+
+/// A root on disk can take longer than a call's time-out, and once failed every time.
+#[tokio::test]
+async fn an_old_root_is_waited_for_while_its_server_lives() {
+    let timeout = Duration::from_secs(2);
+    let never_accepts = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", never_accepts.local_addr().unwrap());
+    let silent = ProofServer::new(Arc::new(Tcp), &url, None).unwrap().with_timeout(timeout / 10);
+    let slow = Mock { delay: 2 * timeout, ..HONEST }.start().await.with_timeout(timeout);
+    let client = ProofClient::new(vec![silent, slow], trust()).with_patience(30 * timeout);
+    assert_eq!(prove(client, "BTC", Some(BATCH)).await.unwrap().receipt.batch, BATCH);
 }
 
 #[tokio::test]

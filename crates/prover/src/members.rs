@@ -17,7 +17,7 @@ pub async fn handle(
         (&Method::GET, "/v1/status") => Ok(reply::json(&prover.status(transport.name()).await)),
         (&Method::POST, SHARES_PATH) => {
             caller.require(&[Role::Prover])?;
-            serve_share(&prover, request).await
+            serve_share(prover, request).await
         }
         _ => prover.pinned.pins.handle(caller, request).await,
     }

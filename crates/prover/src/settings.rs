@@ -97,9 +97,10 @@ pub struct RoutingSettings {
     pub hedge_ms: u64,
     /// How long a holder that failed or was slow is asked last.
     pub shun_ms: u64,
-    /// All the asking for one request. Then it gets 503.
+    /// How long a holder may be silent. One that is at work on its share says so.
     pub timeout_ms: u64,
     /// Calls under way to each holder, each on a connection of its own. More wait their turn.
+    /// As many again may be waiting for its disk.
     pub calls_at_once: NonZero<u8>,
 }
 

@@ -9,6 +9,7 @@ use rootbook_protocol::{
     Asset, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement,
     Trust, TrustError,
 };
+use rootbook_wire::CallError;
 use tokio::time::{Instant, sleep};
 
 pub use address::require_private;
@@ -62,6 +63,10 @@ impl ProveError {
         }
     }
 
+    fn is_time_out(&self) -> bool {
+        matches!(self, Self::Fetch { error: FetchError::Failed(CallError::TimedOut), .. })
+    }
+
     fn may_pass(&self) -> bool {
         matches!(
             self,
@@ -84,6 +89,8 @@ struct Question<'a> {
     assets: &'a [Asset],
     request: ProofRequest,
     deadline: Instant,
+    /// Set once no server has had a named batch at hand. It may have to come from a disk.
+    is_patient: bool,
 }
 
 impl ProofClient {
@@ -121,7 +128,7 @@ impl ProofClient {
         let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };
         request.validate().map_err(|_| ProveError::AssetCount { asked: assets.len() })?;
         let deadline = Instant::now() + self.patience;
-        let mut question = Question { credential, assets, request, deadline };
+        let mut question = Question { credential, assets, request, deadline, is_patient: false };
         // An answer is kept while it lacks only cosignatures. Asking afresh each turn would chase
         // a root that is always newer than slow auditors.
         let mut answers = vec![None; self.servers.len()];
@@ -147,6 +154,13 @@ impl ProofClient {
                 }
             }
             is_first_round = false;
+            let may_be_on_disk = batch.is_some() && failures.iter().any(ProveError::is_time_out);
+            if may_be_on_disk
+                && stale.is_none()
+                && !std::mem::replace(&mut question.is_patient, true)
+            {
+                continue;
+            }
             let fresh_is_due = answers.iter().flatten().any(|answer| !answer.stale);
             let is_worth_waiting =
                 fresh_is_due || (stale.is_none() && failures.iter().any(ProveError::may_pass));
@@ -165,11 +179,12 @@ impl ProofClient {
         question: &Question<'_>,
         kept: &mut Option<ProofAnswer>,
     ) -> Result<ProvenJointly, ProveError> {
-        let Question { credential, assets, request, deadline } = question;
+        let Question { credential, assets, request, deadline, is_patient } = question;
         let failed = |error| ProveError::Fetch { url: server.url().into(), error };
         let invalid = |error| ProveError::Invalid { url: server.url().into(), error };
         let answer = match kept.take() {
             Some(answer) => answer,
+            None if *is_patient => server.fetch_patiently(request).await.map_err(failed)?,
             None => server.fetch_caught_up(request).await.map_err(failed)?,
         };
         let batch = answer.batch;

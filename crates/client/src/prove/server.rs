@@ -12,6 +12,8 @@ use super::require_private;
 
 const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Well above a proof from disk with tags in every slice, at 300 million entries.
+const LONGEST_PROOF: Duration = Duration::from_secs(600);
 
 /// One proof server. Cheap to clone; clones share kept-alive connections, one for each call at once.
 #[derive(Clone)]
@@ -98,6 +100,27 @@ impl ProofServer {
     /// before the call.
     pub async fn fetch_caught_up(&self, request: &ProofRequest) -> Result<ProofAnswer, FetchError> {
         self.post("/v1/proofs?catch_up=true", request).await
+    }
+
+    /// Like [`Self::fetch_caught_up`], but waits for as long as the server shows that it is alive.
+    pub(super) async fn fetch_patiently(
+        &self,
+        request: &ProofRequest,
+    ) -> Result<ProofAnswer, FetchError> {
+        let silence = async {
+            loop {
+                match self.peer.get("/healthz").timeout(self.timeout).send_unchecked().await {
+                    Ok(_) => tokio::time::sleep(self.timeout).await,
+                    Err(error) => return error,
+                }
+            }
+        };
+        let patient = self.clone().with_timeout(LONGEST_PROOF);
+        tokio::select! {
+            biased;
+            answer = patient.fetch_caught_up(request) => answer,
+            error = silence => Err(error.into()),
+        }
     }
 
     /// A batch's header, or the newest, with its cosignatures. The server waits up to `wait` for

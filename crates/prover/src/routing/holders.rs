@@ -4,14 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::Either;
 use parking_lot::Mutex;
 use rootbook_protocol::SliceRange;
-use rootbook_wire::{CallError, Member, Peer, Refusal, Role, Roster, Transport};
+use rootbook_wire::{CallError, Member, Peer, Refusal, Role, Roster, StatusCode, Transport};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-use super::share::{Question, Share};
+use super::share::{Question, Share, after_heartbeats};
 use crate::RoutingSettings;
+use crate::gate::Gate;
+
+/// How many fit in the time that a holder may be silent.
+const HEARTBEATS: u32 = 4;
 
 pub struct Holders {
     pub(super) settings: RoutingSettings,
@@ -31,10 +36,13 @@ impl Holders {
         if !Arc::ptr_eq(&roster, &known.0) {
             let others =
                 roster.with_role(Role::Prover).filter(|it| it.name != self.transport.name());
+            let calls_at_once = self.settings.calls_at_once.get().into();
             let holder = |member: &Member| Holder {
                 peer: self.transport.peer(&member.name),
                 slices: member.slices(),
-                calls: Arc::new(Semaphore::new(self.settings.calls_at_once.get().into())),
+                calls: Arc::new(Semaphore::new(calls_at_once)),
+                long_calls: Gate::new(calls_at_once, "calls that wait for a holder's disk"),
+                silence: Duration::from_millis(self.settings.timeout_ms),
                 shun: Duration::from_millis(self.settings.shun_ms),
                 health: Mutex::default(),
             };
@@ -61,6 +69,9 @@ pub(super) struct Holder {
     peer: Peer,
     slices: Option<SliceRange>,
     calls: Arc<Semaphore>,
+    /// Counted apart, so that roots on disk never keep those in memory waiting.
+    long_calls: Gate,
+    silence: Duration,
     shun: Duration,
     health: Mutex<Health>,
 }
@@ -87,22 +98,35 @@ impl Holder {
     }
 
     /// Nothing in the share is checked.
-    pub async fn ask(&self, question: &Question, deadline: Instant) -> Result<Share, Refusal> {
+    pub async fn ask(&self, question: &Question) -> Result<Share, Refusal> {
+        let deadline = Instant::now() + self.silence;
         let place = timeout_at(deadline, self.calls.clone().acquire_owned()).await;
         let place = place.map_err(|_| Refusal::unavailable("too many calls to it are waiting"))?;
-        let call = question.call(&self.peer, self.health.lock().stuck_at.is_none());
+        let may_wait = self.health.lock().stuck_at.is_none();
+        let call = question.call(&self.peer, may_wait, self.silence / HEARTBEATS);
         let call = call.timeout(deadline.saturating_duration_since(Instant::now()));
         // A call that is dropped closes its connection. On a task of its own it outlives a faster
         // rival, so that a slow moment does not turn into a storm of handshakes.
         let answer = tokio::spawn(async move {
             let _place = place;
-            call.bytes(Share::LIMIT_BYTES).await
+            match call.send().await? {
+                reply if reply.status() == StatusCode::ACCEPTED => Ok(Either::Right(reply)),
+                reply => reply.bytes(Share::LIMIT_BYTES).await.map(Either::Left),
+            }
         });
-        match answer.await.map_err(Refusal::unavailable)? {
-            Ok(bytes) => Share::decode(&bytes, &question.tags).map_err(Refusal::unavailable),
-            Err(CallError::Refused(refusal)) => Err(refusal),
-            Err(error) => Err(Refusal::unavailable(error)),
-        }
+        let failed = |error| match error {
+            CallError::Refused(refusal) => refusal,
+            error => Refusal::unavailable(error),
+        };
+        let bytes = match answer.await.map_err(Refusal::unavailable)?.map_err(failed)? {
+            Either::Left(bytes) => bytes,
+            // Not on that task, so that the holder drops work that nobody waits for any more.
+            Either::Right(reply) => {
+                let _place = self.long_calls.enter()?;
+                after_heartbeats(reply, self.silence).await.map_err(failed)?
+            }
+        };
+        Share::decode(&bytes, &question.tags).map_err(Refusal::unavailable)
     }
 
     pub fn served(&self, batch: u64) {

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryFutureExt};
 use rootbook_protocol::{Amount, Proof, ProofAnswer, Root, Tag};
 use rootbook_replica::Pinned;
 use rootbook_wire::{Refusal, StatusCode};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use self::holders::Holder;
 pub use self::holders::Holders;
@@ -48,7 +48,6 @@ pub async fn prove(
     }
     // Boxed, so that requests which stay here do not carry its state.
     Box::pin(async {
-        let deadline = Instant::now() + Duration::from_millis(prover.holders.settings.timeout_ms);
         // Each turn is at an earlier batch than the last, so the window bounds their number.
         loop {
             let batch = pinned.published().batch();
@@ -57,7 +56,7 @@ pub async fn prove(
                 Leeway::BackTo(oldest) => oldest.min(batch),
             };
             let whole = Question { batch, at_least, tags: tags.clone() };
-            match (gather(prover, &pinned, whole, deadline).await, leeway) {
+            match (gather(prover, &pinned, whole).await, leeway) {
                 (Ok(Share::Proved(proved)), _) => return Ok(proved.answer),
                 (Ok(Share::Behind { newest }), Leeway::BackTo(_))
                     if let Ok(earlier) = prover.reader.pin(newest) =>
@@ -78,12 +77,7 @@ pub async fn prove(
 }
 
 /// Asks for every share at once, and joins them if all are under `pinned`'s root.
-async fn gather(
-    prover: &Prover,
-    pinned: &Pinned,
-    whole: Question,
-    deadline: Instant,
-) -> Result<Share, Refusal> {
+async fn gather(prover: &Prover, pinned: &Pinned, whole: Question) -> Result<Share, Refusal> {
     let (holders, root) = (prover.holders.now(), pinned.published().header().post_root);
     // The places of the tags, by who can prove them. Nobody else need for this server's own.
     let mut groups = BTreeMap::<Option<Vec<usize>>, Vec<usize>>::new();
@@ -100,7 +94,7 @@ async fn gather(
             return prover.prove(pinned.clone(), tags).await.map(Share::Proved);
         };
         let in_turn = prover.holders.in_turn(able.iter().map(|&index| &holders[index]));
-        ask_any(prover, &in_turn, &Question { tags, ..whole }, root, deadline).await
+        ask_any(prover, &in_turn, &Question { tags, ..whole }, root).await
     };
     let mut shares = Vec::new();
     let mut behind = None::<u64>;
@@ -127,7 +121,6 @@ async fn ask_any(
     holders: &[&Holder],
     question: &Question,
     root: Root,
-    deadline: Instant,
 ) -> Result<Share, Refusal> {
     let hedge = Duration::from_millis(prover.holders.settings.hedge_ms);
     let (mut unasked, mut asked) = (holders.iter(), FuturesUnordered::new());
@@ -136,7 +129,7 @@ async fn ask_any(
     loop {
         let next = unasked.next();
         asked.extend(next.map(|&holder| {
-            let share = holder.ask(question, deadline);
+            let share = holder.ask(question);
             let checked = share.and_then(move |share| checked(prover, share, question, root));
             async move { (holder, checked.await) }
         }));

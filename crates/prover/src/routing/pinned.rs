@@ -5,14 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use rootbook_history::{Pin, Pins};
 use rootbook_host::{Host, Lane, Turns};
 use rootbook_protocol::{ProofAnswer, Tag};
 use rootbook_wire::Refusal;
-use tokio::time::Instant;
 
 use super::share::{Question, Share};
 use super::{Leeway, ask_any, join};
@@ -94,12 +92,11 @@ pub async fn prove(prover: &Prover, pin: Arc<Pin>, tags: Vec<Tag>) -> Result<Pro
         let able = (0..holders.len()).filter(|&index| holders[index].holds(slice));
         groups.entry(able.collect()).or_default().push(place);
     }
-    let deadline = Instant::now() + Duration::from_millis(prover.holders.settings.timeout_ms);
     let fetch = async |(able, places): (&Vec<usize>, &Vec<usize>)| {
         let tags = places.iter().map(|&place| tags[place]).collect();
         let question = Question { batch: header.batch, at_least: header.batch, tags };
         let in_turn = prover.holders.in_turn(able.iter().map(|&index| &holders[index]));
-        match ask_any(prover, &in_turn, &question, header.post_root, deadline).await {
+        match ask_any(prover, &in_turn, &question, header.post_root).await {
             Ok(Share::Proved(proved)) => Ok(proved),
             _ => Err(not_at_hand()),
         }

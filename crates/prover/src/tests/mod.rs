@@ -58,7 +58,11 @@ impl Running {
         disk: MemoryDisk,
         settings: Settings,
     ) -> Self {
-        let host = Host { network: ledger.network.clone(), ..Host::inline(disk) };
+        Self::spawn_on(ledger, transport, Host::inline(disk), settings)
+    }
+
+    fn spawn_on(ledger: &Ledger, transport: Transport, host: Host, settings: Settings) -> Self {
+        let host = Host { network: ledger.network.clone(), ..host };
         let (url, trust) = (format!("http://{}", settings.public_address), ledger.trust.clone());
         let shutdown = CancellationToken::new();
         let task = tokio::spawn(run(

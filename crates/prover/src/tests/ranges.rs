@@ -1,5 +1,8 @@
 //! Proof servers that each hold one of the mock ledger's two slices.
 
+use std::sync::atomic::AtomicBool;
+
+use rootbook_host::{Inline, Job, Lane, Workers};
 use rootbook_wire::{Member, Part, Role, Roster, reply};
 
 use super::*;
@@ -21,11 +24,15 @@ fn ranged(ledger: &Ledger, name: &str) -> Transport {
 }
 
 async fn start(ledger: &Ledger, number: u16, mut settings: Settings) -> Running {
+    settings.routing.timeout_ms = 60_000;
+    start_on(ledger, number, Host::inline(MemoryDisk::new()), settings).await
+}
+
+async fn start_on(ledger: &Ledger, number: u16, host: Host, mut settings: Settings) -> Running {
     let transport = ranged(ledger, &format!("prover-{number}"));
     settings.public_address = format!("localhost:{}", 80 + number);
     settings.replica.slices = transport.roster().named(transport.name()).unwrap().slices();
-    settings.routing.timeout_ms = 60_000;
-    let running = Running::spawn_as(ledger, transport, MemoryDisk::new(), settings);
+    let running = Running::spawn_on(ledger, transport, host, settings);
     eventually(async || running.server.ready().await.ok()).await;
     running
 }
@@ -180,4 +187,59 @@ async fn a_holder_never_routes_and_serves_only_proof_servers() {
     };
     let statuses = [ask("prover-3", 0).await, ask("prover-3", 1).await, ask("ledger-1", 0).await];
     assert_eq!(statuses, [200, 503, 403]);
+}
+
+const SILENCE: Duration = Duration::from_millis(500);
+
+/// While it is set, each job for the disk takes three times [`SILENCE`].
+#[derive(Default)]
+struct SlowDisk(AtomicBool);
+
+impl Workers for SlowDisk {
+    fn spawn(&self, lane: Lane, job: Job) {
+        if lane == Lane::Disk && self.0.load(SeqCst) {
+            tokio::spawn(async {
+                sleep(3 * SILENCE).await;
+                job()
+            });
+        } else {
+            job()
+        }
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        Inline.for_each(count, task)
+    }
+
+    fn compute_threads(&self) -> usize {
+        1
+    }
+}
+
+async fn impatient_front(ledger: &Ledger) -> Running {
+    let mut settings = patient();
+    settings.routing.timeout_ms = SILENCE.as_millis() as u64;
+    start_on(ledger, 1, Host::inline(MemoryDisk::new()), settings).await
+}
+
+/// The time-out once covered the holder's work, so a root that took longer got 503 every time.
+#[tokio::test]
+async fn a_holder_is_waited_for_as_long_as_it_works_on_its_share() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(3).await;
+    let (front, disk) = (impatient_front(&ledger).await, Arc::new(SlowDisk::default()));
+    let host = Host { workers: disk.clone(), ..Host::inline(MemoryDisk::new()) };
+    let _holder = start_on(&ledger, 2, host, patient()).await;
+    disk.0.store(true, SeqCst);
+    let fetch = async || front.server.fetch(&request(Some(1), 0..ACCOUNTS)).await.ok();
+    check(&ledger, &eventually(fetch).await, 0..ACCOUNTS);
+}
+
+#[tokio::test]
+async fn the_only_holder_is_given_up_on_once_it_is_silent() {
+    let ledger = Ledger::start().await;
+    let front = impatient_front(&ledger).await;
+    impostor(&ledger, |_| std::future::pending()).await;
+    let refused = front.server.fetch(&request(Some(0), 0..20)).await;
+    assert!(matches!(refused, Err(FetchError::Unavailable(_))));
 }
