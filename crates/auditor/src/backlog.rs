@@ -20,8 +20,6 @@ pub enum Failure {
     Call(#[from] CallError),
     #[error("the hub's header of batch {0} is not the one that was replayed")]
     OtherHeader(u64),
-    #[error("cannot read which batches were replayed: {0}")]
-    Disk(#[from] std::io::Error),
 }
 
 impl Outbox {
@@ -31,7 +29,7 @@ impl Outbox {
         let Some(newest) = newest else { return Ok(()) };
         self.fill_stretch(hub, newest).await?;
         let disk = self.host.disk.clone();
-        let ended = self.host.workers.run(Lane::Disk, move || ended_stretches(&*disk)).await?;
+        let ended = self.host.workers.run(Lane::Disk, move || ended_stretches(&*disk)).await;
         for last in ended.into_iter().rev() {
             self.fill_stretch(hub, last).await?;
         }

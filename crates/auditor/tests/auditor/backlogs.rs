@@ -63,3 +63,28 @@ async fn a_header_that_does_not_lead_to_an_accepted_one_is_never_cosigned() {
     rig.world.hub().tamper = None;
     until("the true one is", || rig.world.hub().cosignatures.get(&7) == lost.as_ref()).await;
 }
+
+/// It once waited for that file for ever, and cosigned nothing.
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {
+    let rig = Rig::following(Form::Blind, 3).await;
+    for head in [20, 40, 60, 80] {
+        rig.world.hub().is_down = true;
+        settle().await;
+        rig.world.grow(if head == 20 { 17 } else { 20 });
+        rig.world.hub().kept_from = head - 8;
+        rig.world.hub().pieces = vec![head - 4; 4];
+        rig.world.hub().is_down = false;
+        rig.cosigns(head).await;
+        if head == 40 {
+            rig.disk.set_unreadable("stretches", Some(0));
+        }
+    }
+    rig.cosigns(rig.world.grow(200)).await;
+    until("it has them all", || rig.cosigned().len() == 4 + 20 + 200).await;
+
+    let mut all = std::mem::take(&mut rig.world.hub().cosignatures);
+    all.retain(|&batch, _| batch > 3);
+    rig.world.hub().kept_from = 0;
+    until("it has the others again", || rig.world.hub().cosignatures == all).await;
+}

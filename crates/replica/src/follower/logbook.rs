@@ -19,11 +19,13 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::Damage;
-use rootbook_host::{Disk, File};
+use rootbook_host::{Disk, File, reached};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
 pub const ACCEPTED_FILE: &str = "accepted";
 const STRETCHES_FILE: &str = "stretches";
+/// The last such file that could not be read whole. It is still read, in case the fault passes.
+const SET_ASIDE_FILE: &str = "stretches.unreadable";
 const STRETCHES: usize = 64;
 const PREAMBLE: [u8; 4] = *b"RBl\x01";
 /// More than the provable roots, whose cosignatures an auditor must be able to make again.
@@ -104,10 +106,22 @@ pub fn read(file: &[u8]) -> [Vec<Accepted>; 2] {
     })
 }
 
-/// The last batch of each earlier stretch of unbroken replay, oldest first.
-pub fn ended_stretches(data: &dyn Disk) -> io::Result<Vec<Accepted>> {
-    let bytes = data.read(STRETCHES_FILE)?.unwrap_or_default();
-    Ok(bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok()).collect())
+/// The last batch of each earlier stretch of unbroken replay that can be read now, oldest first.
+/// One that is left out is only not cosigned again, until a later call finds it.
+pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {
+    let mut ended = BTreeMap::new();
+    for name in [SET_ASIDE_FILE, STRETCHES_FILE] {
+        let Ok(file) = data.open(name) else { continue };
+        for offset in (0..STRETCHES * SLOT_BYTES).step_by(SLOT_BYTES) {
+            let mut slot = [0; SLOT_BYTES];
+            if file.read_at(offset as u64, &mut slot).is_ok()
+                && let Ok(last) = Accepted::from_slot(&slot)
+            {
+                ended.insert((last.since, last.form, last.slices), last);
+            }
+        }
+    }
+    ended.into_values().collect()
 }
 
 /// The slots that are neither unused nor whole.
@@ -198,7 +212,20 @@ impl Logbook {
     }
 
     fn end_stretch(&self, last: Accepted) -> io::Result<()> {
-        let mut ended = ended_stretches(&*self.disk)?;
+        let mut ended = match self.disk.read(STRETCHES_FILE) {
+            Ok(bytes) => {
+                let bytes = bytes.unwrap_or_default();
+                bytes.chunks(SLOT_BYTES).filter_map(|slot| Accepted::from_slot(slot).ok()).collect()
+            }
+            // New cosignatures must not wait for what only serves to repeat old ones.
+            Err(error) => {
+                reached!("follower: the list of stretches cannot be read");
+                tracing::warn!(%error, "cannot read {STRETCHES_FILE}, so it becomes {SET_ASIDE_FILE}");
+                let readable = ended_stretches(&*self.disk);
+                self.disk.rename(STRETCHES_FILE, SET_ASIDE_FILE)?;
+                readable
+            }
+        };
         ended.retain(|earlier| earlier.stretch() != last.stretch());
         ended.push(last);
         let newest = ended[ended.len().saturating_sub(STRETCHES)..].iter();
