@@ -41,7 +41,7 @@ So about half is the allocator's, which the budget does not count. It is on huge
 
 ## What is left
 
-None of these was reproduced.
+None of these was reproduced here. [The second reading](followers-again.md) took them up.
 
 - With key ranges, a holder that takes over `routing.timeout_ms` for a root on disk gives the user 503.
 - A hub notes which batches an auditor has cosigned, and not under which header. After an auditor has followed a thief for over 256 batches,
