@@ -3,7 +3,7 @@
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
 use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 pub use crate::board::Cosigner;
@@ -56,6 +56,14 @@ pub struct Backfilled {
 /// Has a hub copy what it lacks now. `None` from a hub of release 0.3.0, which copies nothing.
 pub async fn backfilled(hub: &Peer) -> Result<Option<Backfilled>, CallError> {
     match hub.get("/v1/backfill").timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+        answer => answer.map(Some),
+    }
+}
+
+/// The runs of batches whose deltas a hub has, oldest first. `None` from a hub of release 0.3.0.
+pub async fn deltas_of(hub: &Peer) -> Result<Option<Vec<Range<u64>>>, CallError> {
+    match hub.get("/v1/deltas").timeout(TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     }

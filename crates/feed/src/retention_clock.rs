@@ -98,18 +98,26 @@ impl RetentionClock {
         Ok(hands.now_ms)
     }
 
+    /// Whether it has yet to be read for the first time on this disk.
+    pub async fn is_new(&self) -> io::Result<bool> {
+        Ok(self.saved().await?.is_none())
+    }
+
     /// For a new clock that takes its time from another node's.
-    pub(crate) async fn set(&self, now_ms: u64) {
+    pub async fn set(&self, now_ms: u64) {
         let (hands, now) = (Hands::at(now_ms), Instant::now());
         *self.running.lock().await = Some(Running { hands, moved: now, saved: Some(now) });
         self.save(hands).await;
     }
 
-    async fn load(&self, reading_ms: u64) -> io::Result<Hands> {
+    async fn saved(&self) -> io::Result<Option<Vec<u8>>> {
         let (disk, file) = (self.disk.clone(), self.file);
-        let Some(saved) = self.workers.run(Lane::Disk, move || disk.read(file)).await? else {
-            return Ok(Hands::at(reading_ms));
-        };
+        self.workers.run(Lane::Disk, move || disk.read(file)).await
+    }
+
+    async fn load(&self, reading_ms: u64) -> io::Result<Hands> {
+        let file = self.file;
+        let Some(saved) = self.saved().await? else { return Ok(Hands::at(reading_ms)) };
         // From 1970, it holds everything for a period or two, and is then right again.
         Ok(Hands::decode(&saved).unwrap_or_else(|| {
             reached!("retention: its clock's file is damaged");

@@ -29,6 +29,25 @@ pub struct Catalog {
     pub pins: Vec<Listed>,
     /// The latest order for each batch that has had one.
     pub orders: Vec<Order>,
+    /// The slices of batch 0 that a ledger node keeps as segments, until it has pinned that batch.
+    #[serde(default)]
+    pub genesis: Vec<usize>,
+    pub schedule: Option<ScheduleTime>,
+}
+
+/// The time by which a node ends its scheduled pins, and how long it keeps them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleTime {
+    pub now_ms: u64,
+    pub keep_ms: u64,
+}
+
+impl ScheduleTime {
+    /// The latest time at which a node with another `keep_ms` has as much of this schedule as it
+    /// should.
+    pub(crate) fn for_keeping(self, keep_ms: u64) -> u64 {
+        self.now_ms.saturating_add(keep_ms.saturating_sub(self.keep_ms))
+    }
 }
 
 /// One pinned batch on one server.
@@ -110,6 +129,12 @@ impl Catalog {
 
     /// The oldest pin of which this has a slice, or enough cosignatures, and none of `others` has.
     pub fn only_copy(&self, others: &[&Self]) -> Option<u64> {
+        let has_genesis = |other: &Self, slice| {
+            other.genesis.contains(&slice) || other.pin(0).is_some_and(|pin| pin.holds(slice))
+        };
+        if self.genesis.iter().any(|&slice| !others.iter().any(|it| has_genesis(it, slice))) {
+            return Some(0);
+        }
         let is_only_here = |pin: &&Listed| {
             let copies = || others.iter().filter_map(|catalog| catalog.pin(pin.batch));
             let mut slices = pin.slices.iter().flat_map(|range| range.slices());

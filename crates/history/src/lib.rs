@@ -5,13 +5,15 @@
 //! [`Pins`] are such rebuilds kept on disk, and are the bases for later ones. Proof servers prove from
 //! theirs. Ledger nodes keep those that the archive needs as bases, if proof servers do not.
 
+mod archived;
 mod catalog;
 mod past;
 mod pins;
 mod rebuild;
 mod vouching;
 
-pub use catalog::{Catalog, Front, Listed, Order};
+pub use archived::Archived;
+pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
 pub use past::{Past, PastError};
 pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, check};
 pub use rebuild::{Entry, Rebuild, Sink};

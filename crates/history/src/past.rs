@@ -191,7 +191,7 @@ impl Past {
     }
 
     /// Whether the archive still has the delta after `batch`, so that a replay can start there.
-    pub async fn replays_from(&self, batch: u64) -> Result<bool, PastError> {
+    pub(crate) async fn replays_from(&self, batch: u64) -> Result<bool, PastError> {
         match self.feed.published(batch + 1).await {
             Ok(_) | Err(FeedError::NotYet) => Ok(true),
             Err(FeedError::Gone) => Ok(false),

@@ -237,6 +237,7 @@ impl FeedServer {
                 caller.require(HUBS)?;
                 Ok(reply::json(&self.inventory().await?))
             }
+            (Method::GET, ["v1", "deltas"]) => Ok(reply::json(&shelf.archive.stretches().await)),
             (Method::GET, ["v1", "deltas", batch]) => {
                 caller.require(HUBS)?;
                 backfill::serve_delta(&shelf.archive, parse(batch, "the batch")?).await

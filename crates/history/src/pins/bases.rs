@@ -32,8 +32,8 @@ pub enum Need {
 /// What is known of one scheduled batch.
 #[derive(Clone, Copy, Debug)]
 struct Mark {
-    /// At any hub.
-    next_delta: Knowledge<()>,
+    /// All of them as far as the next mark, each at some hub.
+    deltas: Knowledge<()>,
     /// How many proof servers have said that they hold the slice that fewest hold.
     copies: usize,
     /// Whether they have had too few for longer than they should need.
@@ -55,13 +55,13 @@ fn decide(marks: &[Mark]) -> Vec<Need> {
     // be, and whether a proof server has any.
     let (mut safe, mut hoped_for, mut is_in_reach) = (0, 0, false);
     let need = |mark: &Mark| {
-        let replays = mark.next_delta == Knowledge::Has(());
+        let replays = mark.deltas == Knowledge::Has(());
         if !replays {
             (safe, hoped_for, is_in_reach) = (0, 0, false);
         }
         is_in_reach |= replays && mark.copies > 0;
         // Without its deltas it is no base, and only its last copy is worth keeping.
-        let enough = if mark.next_delta == Knowledge::HasNone { 1 } else { SAFE_COPIES };
+        let enough = if mark.deltas == Knowledge::HasNone { 1 } else { SAFE_COPIES };
         let is_copied = mark.copies >= enough;
         let need = if is_copied || safe >= BASES {
             Need::Spare
@@ -90,10 +90,13 @@ impl Keeper {
         };
         let slices = { newest }.published().header().slicing.all();
         let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
-        let replays = join_all(scheduled.keys().map(|&batch| self.past.replays_from(batch))).await;
+        let archived = self.past.archived().await;
+        let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&u64::MAX]));
+        let days = Vec::from_iter(days.map(|(&base, &last)| archived.replays(base, last)));
+        let replays = join_all(days).await;
 
         let (earlier, troubles) = (std::mem::take(short_since), self.pins.troubles());
-        let mark = |((&batch, &until_ms), replays): (_, Result<bool, _>)| {
+        let mark = |((&batch, &until_ms), deltas)| {
             let pins = || catalogs.of_provers().filter_map(|catalog| catalog.pin(batch));
             let lasting = || pins().filter(|pin| pin.until_ms >= until_ms);
             let copies_of = |slice| lasting().filter(|pin| pin.holds(slice)).count();
@@ -105,8 +108,7 @@ impl Keeper {
                 _ if troubles.contains_key(&batch) => Here::Stuck,
                 _ => Here::Unwritten,
             };
-            let next_delta = Knowledge::of(replays.map(|replays| replays.then_some(())));
-            Mark { next_delta, copies, is_overdue: since.elapsed() >= patience, here }
+            Mark { deltas, copies, is_overdue: since.elapsed() >= patience, here }
         };
         let marks = Vec::from_iter(scheduled.iter().zip(replays).map(mark));
         scheduled.into_keys().zip(decide(&marks)).collect()
@@ -120,7 +122,7 @@ mod tests {
     use super::*;
 
     fn mark(copies: usize, here: Here) -> Mark {
-        Mark { next_delta: Knowledge::Has(()), copies, is_overdue: false, here }
+        Mark { deltas: Knowledge::Has(()), copies, is_overdue: false, here }
     }
 
     #[test]
@@ -148,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_base_whose_deltas_have_gone_stands_in_for_no_other() {
-        let gone = |copies| Mark { next_delta: Knowledge::HasNone, ..mark(copies, Whole) };
+        let gone = |copies| Mark { deltas: Knowledge::HasNone, ..mark(copies, Whole) };
         let later = mark(0, Unwritten);
         assert_eq!(decide(&[gone(1), gone(0), later, later]), [Spare, Write, Write, Write]);
     }
@@ -156,10 +158,10 @@ mod tests {
     #[test]
     fn silence_never_lets_a_base_go() {
         let mut each = Vec::new();
-        for next_delta in [Knowledge::Has(()), Knowledge::HasNone, Knowledge::Unknown] {
+        for deltas in [Knowledge::Has(()), Knowledge::HasNone, Knowledge::Unknown] {
             for (copies, here) in (0..3).flat_map(|it| [(it, Whole), (it, Unwritten), (it, Stuck)])
             {
-                each.push(Mark { next_delta, ..mark(copies, here) });
+                each.push(Mark { deltas, ..mark(copies, here) });
             }
         }
         let count = each.len();
@@ -168,7 +170,7 @@ mod tests {
             let heard = decide(&marks);
             for place in 0..marks.len() {
                 let (mut silent_hub, mut silent_server) = (marks, marks);
-                silent_hub[place].next_delta = Knowledge::Unknown;
+                silent_hub[place].deltas = Knowledge::Unknown;
                 silent_server[place].copies = marks[place].copies.saturating_sub(1);
                 for unheard in [silent_hub, silent_server] {
                     let mut needs = decide(&unheard).into_iter().zip(&heard);

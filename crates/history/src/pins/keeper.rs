@@ -1,6 +1,6 @@
 //! Deciding which batches are pinned, and keeping all of each but its slices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -27,7 +27,7 @@ use super::standing::{Round, Standing};
 use super::{Pin, PinSettings, Pins, Unhurried, folder};
 use crate::catalog::Catalogs;
 use crate::rebuild::Stored;
-use crate::{Catalog, Front, Past};
+use crate::{Catalog, Front, Past, ScheduleTime};
 
 /// While an order may be unknown, the pause before the next round starts at this and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -56,8 +56,9 @@ pub struct Keeper {
     pub(super) reader: Reader,
     board: Board,
     clock: Arc<dyn Clock>,
+    pub(super) schedule: tokio::sync::Mutex<Schedule>,
     /// Follows the headers, since scheduled pins are dated by them.
-    schedule_clock: RetentionClock,
+    pub(super) schedule_clock: RetentionClock,
     /// Follows this machine's clock, since an order's end is a date, whatever backlog there is.
     orders_clock: RetentionClock,
     failing: Gauge,
@@ -100,6 +101,7 @@ impl Keeper {
             reader,
             board,
             clock,
+            schedule: Default::default(),
             schedule_clock,
             orders_clock,
             failing,
@@ -115,15 +117,18 @@ impl Keeper {
         let newest = self.reader.newest().map(|newest| *newest.published().header());
         let slicing = newest.expect("a batch has been published").slicing;
         self.genesis.hold(slicing, self.segments(0)).await;
-        let tend = self.tend().boxed();
-        join_all([tend, self.sync().boxed(), self.write().boxed(), self.scrub().boxed()]).await;
+        self.show_genesis();
+        // In doubt it listens to the others, which can only keep pins for longer.
+        let is_new = !matches!(self.schedule_clock.is_new().await, Ok(false));
+        let (tend, sync) = (self.tend().boxed(), self.sync(is_new).boxed());
+        join_all([tend, sync, self.write().boxed(), self.scrub().boxed()]).await;
     }
 
     /// All that must happen while a batch is recent. It waits for no other proof server.
     async fn tend(&self) {
-        let mut schedule = Schedule::default();
         loop {
             if let Some((newest, orders_ms)) = self.now().await {
+                let mut schedule = self.schedule.lock().await;
                 let now_ms = or_never(self.schedule_clock.now_ms(orders_ms).await);
                 let advanced = schedule.advance(&self.past, newest, now_ms, self.settings).await;
                 self.want(&schedule, orders_ms).await;
@@ -136,8 +141,9 @@ impl Keeper {
                             || self.pins.get(0).is_some_and(is_whole)
                         {
                             self.genesis.release().await;
+                            self.show_genesis();
                         }
-                        self.show(&schedule);
+                        self.show(&schedule, now_ms);
                         self.expire(&schedule, now_ms).await;
                     }
                     Err(error) => tracing::debug!(%error, "cannot tell yet which batches to pin"),
@@ -152,8 +158,17 @@ impl Keeper {
         }
     }
 
-    fn show(&self, schedule: &Schedule) {
+    /// A proof server holds its segments only while it runs, so they are no copy.
+    fn show_genesis(&self) {
+        if self.duty == Duty::Bases {
+            let slices = self.genesis.segments().iter().map(|segment| segment.slice()).collect();
+            self.pins.0.outlook.send_modify(|outlook| outlook.genesis = slices);
+        }
+    }
+
+    fn show(&self, schedule: &Schedule, now_ms: u64) {
         self.pins.0.outlook.send_modify(|outlook| {
+            outlook.schedule = Some(ScheduleTime { now_ms, keep_ms: self.settings.keep_ms });
             let before = outlook.marks.replace(schedule.marks.clone());
             let is_new = before.is_none_or(|before| !before.keys().eq(schedule.marks.keys()));
             if is_new && self.duty == Duty::Bases {
@@ -163,7 +178,7 @@ impl Keeper {
     }
 
     /// The newest header, and the time for orders. It takes the exchange's clock and ours to end a pin.
-    async fn now(&self) -> Option<(Header, u64)> {
+    pub(super) async fn now(&self) -> Option<(Header, u64)> {
         let newest = *self.reader.newest()?.published().header();
         let own_ms = or_never(self.orders_clock.now_ms(self.clock.unix_ms()).await);
         Some((newest, newest.time_ms.min(own_ms)))
@@ -261,12 +276,15 @@ impl Keeper {
     }
 
     /// Learns what this node missed: orders, batches that are no longer recent, and cosignatures.
-    async fn sync(&self) {
+    async fn sync(&self, is_new: bool) {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
-        let mut short_since = BTreeMap::new();
+        let (mut short_since, mut heard) = (BTreeMap::new(), BTreeSet::new());
         loop {
             let asked_ms = self.now().await.map_or(0, |(_, now_ms)| now_ms);
             let catalogs = self.past.catalogs().await;
+            if is_new {
+                self.join_schedule(&catalogs, &mut heard).await;
+            }
             let round = Round::new(asked_ms, &catalogs);
             let is_in_doubt = self.duty != Duty::Bases && !round.is_whole();
             // Before its orders are saved, which may fail. They still keep a pin from ending, and

@@ -7,6 +7,7 @@
 mod bases;
 mod folder;
 mod genesis;
+mod joining;
 mod keeper;
 mod note;
 mod pin;
@@ -38,7 +39,7 @@ pub use self::settings::PinSettings;
 pub(crate) use self::settings::time_for;
 use self::standing::Round;
 pub use self::standing::Standing;
-use crate::{Catalog, Order};
+use crate::{Catalog, Order, ScheduleTime};
 
 /// Cheap to clone. Nothing changes unless a [`Keeper`] is running.
 #[derive(Clone)]
@@ -66,6 +67,9 @@ struct Outlook {
     /// Each batch that the schedule pins, and until when.
     marks: Option<BTreeMap<u64, u64>>,
     round: Option<Round>,
+    /// These two are for the [`Catalog`].
+    schedule: Option<ScheduleTime>,
+    genesis: Vec<usize>,
 }
 
 impl Pins {
@@ -100,7 +104,8 @@ impl Pins {
     pub fn standing(&self, batch: u64) -> Standing {
         let promised_ms = self.get(batch).map_or(0, |pin| pin.state().promised_ms);
         let own = self.0.orders.lock().get(&batch).copied();
-        let Outlook { marks: Some(marks), round: Some(round) } = &*self.0.outlook.borrow() else {
+        let Outlook { marks: Some(marks), round: Some(round), .. } = &*self.0.outlook.borrow()
+        else {
             return Standing::Unknown;
         };
         // The schedule ends its own marks, by a clock that may be behind the round's.
@@ -117,7 +122,9 @@ impl Pins {
         let trust = self.0.trust.borrow().clone();
         let pins =
             self.all().iter().map(|pin| pin.listed(&trust, self.ordered_ms(pin.batch()))).collect();
-        Catalog { pins, orders: self.0.orders.lock().values().copied().collect() }
+        let orders = self.0.orders.lock().values().copied().collect();
+        let outlook = self.0.outlook.borrow();
+        Catalog { pins, orders, genesis: outlook.genesis.clone(), schedule: outlook.schedule }
     }
 
     /// For users: which batches they can name, and nothing about this server.

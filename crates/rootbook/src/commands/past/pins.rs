@@ -8,6 +8,7 @@ use indicatif::DecimalBytes;
 use jiff::{Span, Timestamp};
 use rootbook_cluster::{Pinned, Survey};
 use rootbook_history::{Listed, Order};
+use rootbook_host::Knowledge;
 use serde_json::json;
 
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
@@ -37,10 +38,11 @@ impl Pins {
             asker.past.furthest_held().await?,
         );
         let rows = survey.pins(newest.slicing);
-        // Deltas go oldest first, so the search stops at the first pin that has lost its own.
-        let mut archived_from = None;
+        // Newest first, for as long as each base leads to the batch before the next.
+        let (archived, mut archived_from) = (asker.past.archived().await, None::<u64>);
         for base in survey.bases(newest.slicing).into_iter().rev() {
-            if !asker.past.replays_from(base).await? {
+            let last = archived_from.map_or(newest.batch, |next| next - 1);
+            if archived.replays(base, last).await != Knowledge::Has(()) {
                 break;
             }
             archived_from = Some(base);

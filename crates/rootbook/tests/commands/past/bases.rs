@@ -1,6 +1,6 @@
 //! A ledger node keeps the pins that the archive needs as bases, and only if proof servers do not.
 
-use super::outages::fold_past;
+use super::outages::{fold_past, has_folded_past};
 use super::*;
 use crate::shell::ROOT;
 
@@ -53,4 +53,82 @@ fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
     let _ledger = start(&shell, "ledger-1");
     eventually("it has pinned genesis", || bases(&shell) == (vec![0], false));
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
+}
+
+fn close_on(shell: &Shell, id: u64, day: &str) {
+    let submit = format!("submit -c c --id {id} --closed-at 2020-{day}T12:00:00Z -");
+    shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
+}
+
+/// `can-stop` once saw only pins, and let the last disk that had genesis go.
+#[test]
+fn the_last_ledger_node_with_the_segments_of_genesis_is_no_spare() {
+    const LEDGERS: [&str; 3] = ["ledger-1", "ledger-2", "ledger-3"];
+    let shell = Shell::with_cluster("--relays 0 --slice-bits 2 --provers 0 --auditors 0");
+    for node in LEDGERS {
+        configure(&shell, node, FOLDS_AT_ONCE);
+        configure(&shell, node, "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    }
+    let [first, second, _third] = LEDGERS.map(|node| shell.start(&format!("node c/{node}")));
+    fold_past(&shell, &LEDGERS, 2, 0);
+    let _replaced = [("ledger-1", first), ("ledger-2", second)].map(|(node, running)| {
+        shell.run(&format!("can-stop -c c {node} --wait 60")).succeeds();
+        running.stop(Signal::TERM);
+        fs::remove_dir_all(shell.path(&format!("c/{node}/data"))).unwrap();
+        start(&shell, node)
+    });
+    eventually("genesis is all that is in the way", || {
+        let refused = shell.run("can-stop -c c ledger-3 --json").json(1);
+        refused["reason"].as_str().unwrap().contains("only ledger-3 has all of pinned batch 0")
+    });
+}
+
+/// Only a base's next delta was once looked for. So no later base was kept, and `pins` said that
+/// every batch could be rebuilt.
+#[test]
+fn a_gap_in_the_middle_of_a_day_calls_for_a_new_base() {
+    let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let ledger = start(&shell, "ledger-1");
+    close_on(&shell, 1, "03-01");
+    let mut last = 1;
+    eventually("it needs no early delta", || {
+        last += 1;
+        close_on(&shell, last, "03-02");
+        has_folded_past(&shell, "ledger-1", 10)
+    });
+    eventually("it has two bases", || bases(&shell).0 == [0, 1]);
+    ledger.stop(Signal::TERM);
+    fs::remove_file(shell.path("c/ledger-1/data/archive/000000000003.batch")).unwrap();
+
+    let _ledger = start(&shell, "ledger-1");
+    let server = start(&shell, "prover-1");
+    assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], Value::Null);
+    close_on(&shell, last + 1, "03-02");
+    server.stop(Signal::TERM);
+    close_on(&shell, last + 2, "03-03");
+    eventually("it has a base past the gap", || bases(&shell).0.contains(&(last + 1)));
+}
+
+/// It once went by the newest header's time, and said that they were not pinned.
+#[test]
+fn servers_that_join_after_a_long_backlog_pin_its_days() {
+    let shell = cluster(2, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    let _ledger = start(&shell, "ledger-1");
+    eventually("it has pinned genesis", || bases(&shell).0 == [0]);
+    close_on(&shell, 1, "03-02");
+    close_on(&shell, 2, "03-03");
+    fold_past(&shell, &["ledger-1"], 4, 2);
+
+    let _servers = [1, 2].map(|number| {
+        let name = format!("prover-{number}");
+        fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).ok();
+        let server = start(&shell, &name);
+        (0..=2).for_each(|batch| wait_for_pin(&shell, batch, number));
+        server
+    });
+    assert_proves(&shell, 1, "prover-2");
+    shell.run("can-stop -c c prover-1 --wait 60").succeeds();
 }

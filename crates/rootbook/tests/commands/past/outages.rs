@@ -12,18 +12,19 @@ fn wait_until(time_ms: u64) {
     eventually("that time has passed", || now_ms() > time_ms);
 }
 
+pub fn has_folded_past(shell: &Shell, node: &str, batch: u64) -> bool {
+    (0..4).all(|slice| {
+        let segment = shell.path(&format!("c/{node}/data/segments/slice-{slice:03}.segment"));
+        fs::read(segment).is_ok_and(|bytes| bytes[8..16] > batch.to_be_bytes()[..])
+    })
+}
+
 /// Submits until no segment of these nodes is at `batch` or before. Gives the last id.
 pub fn fold_past(shell: &Shell, nodes: &[&str], batch: u64, mut id: u64) -> u64 {
-    let is_past = |node: &&str| {
-        (0..4).all(|slice| {
-            let segment = shell.path(&format!("c/{node}/data/segments/slice-{slice:03}.segment"));
-            fs::read(segment).is_ok_and(|bytes| bytes[8..16] > batch.to_be_bytes()[..])
-        })
-    };
     eventually("every piece has moved on", || {
         id += 1;
         submit(shell, id..=id);
-        nodes.iter().all(is_past)
+        nodes.iter().all(|node| has_folded_past(shell, node, batch))
     });
     id
 }
