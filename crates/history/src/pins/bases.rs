@@ -39,6 +39,8 @@ struct Mark {
     /// Whether they have had too few for longer than they should need.
     is_overdue: bool,
     here: Here,
+    /// Whether it is the oldest that stays once the schedule's clock catches up with the headers.
+    is_first_to_stay: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,10 @@ fn decide(marks: &[Mark]) -> Vec<Need> {
         let replays = mark.deltas == Knowledge::Has(());
         if !replays {
             (safe, hoped_for, is_in_reach) = (0, 0, false);
+        }
+        if mark.is_first_to_stay {
+            // The earlier ones may all go at once, and their deltas with them.
+            (safe, hoped_for) = (0, 0);
         }
         is_in_reach |= replays && mark.copies > 0;
         // Without its deltas it is no base, and only its last copy is worth keeping.
@@ -88,7 +94,9 @@ impl Keeper {
         let (Some(scheduled), Some(newest)) = (scheduled, self.reader.newest()) else {
             return BTreeMap::new();
         };
-        let slices = { newest }.published().header().slicing.all();
+        let newest = *{ newest }.published().header();
+        let slices = newest.slicing.all();
+        let first_to_stay = scheduled.keys().find(|batch| scheduled[batch] > newest.time_ms);
         let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
         let archived = self.past.archived().await;
         let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&u64::MAX]));
@@ -108,7 +116,9 @@ impl Keeper {
                 _ if troubles.contains_key(&batch) => Here::Stuck,
                 _ => Here::Unwritten,
             };
-            Mark { deltas, copies, is_overdue: since.elapsed() >= patience, here }
+            let is_overdue = since.elapsed() >= patience;
+            let is_first_to_stay = first_to_stay == Some(&batch);
+            Mark { deltas, copies, is_overdue, here, is_first_to_stay }
         };
         let marks = Vec::from_iter(scheduled.iter().zip(replays).map(mark));
         scheduled.into_keys().zip(decide(&marks)).collect()
@@ -122,7 +132,13 @@ mod tests {
     use super::*;
 
     fn mark(copies: usize, here: Here) -> Mark {
-        Mark { deltas: Knowledge::Has(()), copies, is_overdue: false, here }
+        Mark {
+            deltas: Knowledge::Has(()),
+            copies,
+            is_overdue: false,
+            here,
+            is_first_to_stay: false,
+        }
     }
 
     #[test]

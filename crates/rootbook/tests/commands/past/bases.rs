@@ -132,3 +132,22 @@ fn servers_that_join_after_a_long_backlog_pin_its_days() {
     assert_proves(&shell, 1, "prover-2");
     shell.run("can-stop -c c prover-1 --wait 60").succeeds();
 }
+
+/// It once kept only the two oldest, which ended together and left no base for the last seven days.
+#[test]
+fn the_last_seven_days_keep_a_base_when_the_clock_takes_up_a_backlog() {
+    let shell = cluster(0, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
+    let ledger = start(&shell, "ledger-1");
+    eventually("it has pinned genesis", || bases(&shell).0 == [0]);
+    (1..=12).for_each(|id| close_on(&shell, id, &format!("03-{id:02}")));
+    eventually("it has two bases by each time", || bases(&shell) == (vec![0, 1, 4, 5], false));
+
+    // A new clock is at the newest header's time, as the old would be after a week or two.
+    ledger.stop(Signal::TERM);
+    fs::remove_file(shell.path("c/ledger-1/data/pins.clock")).unwrap();
+    let _ledger = start(&shell, "ledger-1");
+    eventually("the old bases go", || bases(&shell).0 == [4, 5]);
+    assert_eq!(shell.run("totals -c c --batch 6 --json").json(0)["totals"][0]["total"], "8.5");
+}
