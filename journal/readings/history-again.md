@@ -30,7 +30,7 @@ With default settings, three ledger nodes, and at most two relays and two audito
 | Extend a pin while one server is down, and swap | It proved after its first end had passed. |
 | The first proof server after 1,500 batches | Genesis was pinned and proved, and batch 7 had the right total. |
 | Spool a credit, note the time, drain later | `totals --at` had that credit, and not the next. |
-| 20,000 assets and one more in each of 1,200 batches, `memory_mib = 512` | MEMORY With both asset files removed, the relay wrote them again, and `check` found no damage. |
+| 20,000 assets and one more in each of 1,200 batches, `memory_mib = 512` | In a debug build, a ledger node had 535 MiB resident and the relay 176. In a run of 3,000 they levelled off near 640 and 160. After 1,200 the archive took 15 MB. With both asset files removed, the relay wrote them again, and `check` found no damage. |
 | A ledger node with 3,000 inodes and a relay with 300, after 3,500 batches; the rest used up, and both restarted | Both rejoined. With 1,400 inodes the ledger node had not, some seconds later, and `status` named the inodes. |
 
 ## Suspicions that did not hold
