@@ -3,6 +3,7 @@
 //! Entries flow over a pipelined stream. Everything else is a plain request, which has a
 //! connection to itself, so a heartbeat never waits behind a batch.
 
+mod admit;
 pub mod ahead;
 pub mod frame;
 pub mod messages;

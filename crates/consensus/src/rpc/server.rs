@@ -7,7 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use openraft::raft::TransferLeaderRequest;
-use parking_lot::Mutex;
 use rootbook_host::Stream;
 use rootbook_wire::{
     Body, Caller, Method, Refusal, Request, Response, Role, read_body, reply, upgrade,
@@ -31,7 +30,11 @@ use crate::{Checkpoint, pace, rejoin};
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
 
 impl Node {
-    pub async fn handle(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+    pub async fn handle(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
         caller.require(&[Role::Ledger])?;
         let route = request.uri().path().strip_prefix(ROUTE_PREFIX);
         let route = route.and_then(|rest| rest.strip_prefix('/')).unwrap_or_default().to_owned();
@@ -67,7 +70,7 @@ impl Node {
 
     async fn heartbeat(&self, append: Append) -> Result<Appended, Refusal> {
         *self.last_led.lock() = Instant::now();
-        let request = convert::append_request(append, Vec::new());
+        let request = self.admit(append, Vec::new())?;
         let result = self.raft()?.append_entries(request).await.map_err(Refusal::unavailable)?;
         Ok(result.into())
     }
@@ -82,6 +85,7 @@ impl Node {
     }
 
     async fn install(&self, Snapshot { leader, manifest }: Snapshot) -> Result<Vote, Refusal> {
+        self.check_history(leader, [manifest.checkpoint.applied])?;
         let snapshot = convert::snapshot(Arc::new(manifest));
         let installed = self.raft()?.install_full_snapshot(leader.into(), snapshot).await;
         Ok(installed.map_err(Refusal::unavailable)?.vote.into())
@@ -103,7 +107,11 @@ impl Node {
         handled.map_err(Refusal::unavailable)
     }
 
-    async fn accept_stream(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+    async fn accept_stream(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
         let raft = self.raft()?;
         // Raft only queues messages while it saves a term. If the disk hangs then, the leader would
         // time out, dial again and add the same entries to that queue, for as long as it lasts.
@@ -111,30 +119,27 @@ impl Node {
         // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
         let replaced = CancellationToken::new();
         self.streams.lock().insert(caller.name.clone(), replaced.clone().drop_guard());
-        let (ahead, last_led) = (Received::new(self.arriving.clone()), self.last_led.clone());
+        let node = self.clone();
         upgrade(request, |connection| async move {
-            replaced.run_until_cancelled(follow(raft, connection, ahead, &last_led)).await;
+            replaced.run_until_cancelled(follow(&node, raft, connection)).await;
         })
     }
 }
 
 /// Passes entries on as they arrive, and answers each message once it is synced.
-async fn follow(
-    raft: Raft,
-    connection: Box<dyn Stream>,
-    ahead: Received,
-    last_led: &Mutex<Instant>,
-) {
+async fn follow(node: &Arc<Node>, raft: Raft, connection: Box<dyn Stream>) {
     let (reader, mut writer) = tokio::io::split(connection);
-    let source = (BufReader::new(reader), ahead);
-    let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
+    let source = (BufReader::new(reader), Received::new(node.arriving.clone()), node.clone());
+    let requests = stream::unfold(source, |(mut reader, mut ahead, node)| async move {
         let (append, entries) = next_append(&mut reader, &mut ahead).await?;
-        let in_order = Logged::follow(append.previous, &entries);
-        in_order.then(|| (convert::append_request(append, entries), (reader, ahead)))
+        if !Logged::follow(append.previous, &entries) {
+            return None;
+        }
+        Some((node.admit(append, entries).ok()?, (reader, ahead, node)))
     });
     let mut results = pin!(raft.stream_append(requests));
     while let Some(Ok(result)) = results.next().await {
-        *last_led.lock() = Instant::now();
+        *node.last_led.lock() = Instant::now();
         if frame::write(&mut writer, frame::encode(&Appended::from(result), &[])).await.is_err() {
             break;
         }

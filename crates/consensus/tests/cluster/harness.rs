@@ -1,14 +1,14 @@
 //! Whole nodes on faulty disks and a faulty network, in paused time.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_consensus::{Consensus, Phase, Settings, Status, bootstrap};
 use rootbook_host::{Disk, DiskImage, Entropy, Host, Job, Lane, MemoryDisk, Workers};
-use rootbook_wire::{Member, Role, Roster, Transport};
+use rootbook_wire::{Member, Refusal, Request, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -56,6 +56,8 @@ pub struct Process {
 pub struct Node {
     pub disk: MemoryDisk,
     pub disk_delay_ms: Arc<AtomicU64>,
+    /// Whether it takes no new stream of entries. Heartbeats still arrive.
+    pub refuses_streams: Arc<AtomicBool>,
     pub process: Option<Process>,
     address: String,
 }
@@ -97,7 +99,13 @@ impl Cluster {
             let disk = MemoryDisk::new();
             bootstrap(&(Arc::new(disk.clone()) as Arc<dyn Disk>), &names, &[]).unwrap();
             let disk_delay_ms = Arc::new(AtomicU64::new(2));
-            Node { disk, disk_delay_ms, process: None, address: format!("{name}:1") }
+            Node {
+                disk,
+                disk_delay_ms,
+                refuses_streams: Arc::default(),
+                process: None,
+                address: format!("{name}:1"),
+            }
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -168,10 +176,17 @@ impl Cluster {
         let settings = Settings { absent_voters, ..self.settings.clone() };
         let (log, events) = Consensus::start(&host, &transport, settings).await?;
 
-        let served = log.clone();
-        let handler = move |caller, request| {
+        let (served, refuses_streams) = (log.clone(), self.nodes[node].refuses_streams.clone());
+        let handler = move |caller, request: Request| {
             let log = served.clone();
-            async move { log.handle(caller, request).await }
+            let is_refused =
+                refuses_streams.load(Relaxed) && request.uri().path().ends_with("/replicate");
+            async move {
+                if is_refused {
+                    return Err(Refusal::unavailable("the test refuses streams"));
+                }
+                log.handle(caller, request).await
+            }
         };
         tokio::spawn(transport.listen().await?.serve(handler, dead.clone()));
         let (sender, applied) = watch::channel(Applied::default());

@@ -9,3 +9,4 @@ mod leading;
 mod machine;
 mod network;
 mod rejoining;
+mod two_pasts;
