@@ -45,6 +45,8 @@ impl Operator<'_> {
                 self.check_restored(restored.at.batch, &remedies);
                 self.world.record.lock().vacant.clear();
                 self.notebook().has_halted_trading = false;
+                // One that never joined the old ledger is empty too, and the new one waits for it.
+                self.notebook().newcomers.extend(remedies.absent);
                 self.notebook().remedies = None;
                 self.notebook().restores += 1;
                 return Ok(());
