@@ -38,6 +38,8 @@ pub struct Record {
     pub forgetful: BTreeMap<String, Duration>,
     /// Nodes whose disk was ever emptied.
     pub wiped: BTreeSet<String>,
+    /// Those, and nodes whose disk was ever rolled back.
+    pub replaced: BTreeSet<String>,
     pub losses: Vec<Loss>,
     /// Nodes that a fault may have robbed of something that they had stored.
     pub harmed: BTreeSet<String>,
@@ -174,9 +176,9 @@ impl Record {
         !self.losses.is_empty()
     }
 
-    /// Whether all of the promises still held at that time.
-    pub fn was_sound(&self, at: Duration) -> bool {
-        self.losses.first().is_none_or(|loss| at < loss.at)
+    /// Whether the ledger must still know at `to` what it knew at `from`.
+    pub fn must_remember(&self, from: Duration, to: Duration) -> bool {
+        !self.losses.iter().any(|loss| (from..=to).contains(&loss.at))
     }
 
     pub fn overhear(&mut self, sender: &str, bytes: &[u8]) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io, panic};
+use std::{fmt, io};
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
@@ -52,7 +52,6 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
         .build();
     let faults = Arc::new(Mutex::new(Faults::new(world.clone(), random)));
     listen(faults.clone());
-    excuse_mixed_logs(world.clone(), faults.clone());
     tracing::warn!("{:?}", world.shape);
     let users = Users::new(world.clone());
     sim.client(USERS, async move { Ok(users.run().await.map_err(|error| format!("{error:#}"))?) });
@@ -72,14 +71,14 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
     ended.map_err(|error| anyhow!("{error}; {}", world.record.lock().violations.join("; ")))?;
     world.read_ledger_disks();
     let second_header = world.record.lock().second_header;
-    match &second_header {
-        Some(second) => forks::judge(&world, second)?,
-        None => check(&world.record.lock(), &world.genesis, world.shape.window)?,
+    if let Some(second) = &second_header {
+        forks::judge(&world, second)?;
     }
-    Ok(tally(&world, &faults.lock(), false))
+    check(&world.record.lock(), &world.genesis, world.shape.window)?;
+    Ok(tally(&world, &faults.lock()))
 }
 
-fn tally(world: &World, faults: &Faults, has_broken_raft: bool) -> Tally {
+fn tally(world: &World, faults: &Faults) -> Tally {
     let record = world.record.lock();
     let tagged_early =
         world.nodes().iter().map(|it| it.machine.counted("chunks_tagged_early")).sum();
@@ -94,28 +93,12 @@ fn tally(world: &World, faults: &Faults, has_broken_raft: bool) -> Tally {
         ("chunks tagged early", tagged_early),
         ("runs lost most ledger disks", record.has_lost_most().into()),
         ("of them forked with nobody left to ask", record.second_header.is_some().into()),
-        ("of them mixed two logs", has_broken_raft.into()),
     ];
     Tally {
         counts: counts.map(|(name, count)| (name.to_owned(), count)).into(),
         points: faults.strikes.clone(),
         fingerprint: record.fingerprint(),
     }
-}
-
-/// Once most disks have gone back, two logs can hold different committed entries at one place.
-/// openraft's debug assertions, which the product is built without, then end the run.
-fn excuse_mixed_logs(world: Arc<World>, faults: Arc<Mutex<Faults>>) {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        let is_rafts =
-            panic.location().is_some_and(|place| place.file().ends_with("log_state_reader.rs"));
-        if is_rafts && world.record.lock().has_lost_most() {
-            tally(&world, &faults.lock(), true).print();
-            std::process::exit(0);
-        }
-        report(panic);
-    }));
 }
 
 fn note_contradictions(world: &World) {

@@ -95,7 +95,7 @@ impl Users {
     }
 
     /// After a cold start the ledger may wait for followers with empty disks, until an operator
-    /// says that it need not. Here that is said only of disks that really were emptied.
+    /// says that it need not. Here that is said only of disks that really were new or put back.
     async fn dismiss_the_emptied(&self) {
         sleep(self.world.shape.storm).await;
         loop {
@@ -112,7 +112,7 @@ impl Users {
         let statuses = join_all(cluster.transport()?.peers(Role::Ledger).iter().map(ask)).await;
         let is_empty =
             |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "empty");
-        let mut names = self.world.record.lock().harmed.clone();
+        let mut names = self.world.record.lock().replaced.clone();
         names.extend(self.world.notebook.lock().newcomers.clone());
         names.retain(is_empty);
         if !names.is_empty() {
@@ -135,17 +135,15 @@ impl Users {
         }
     }
 
-    /// No node has cause to halt while most ledger disks are sound.
+    /// Only a ledger node has cause to halt, and only once most of their disks have been lost.
     async fn monitor(&self) {
         loop {
             let asked_at = now();
             if let Ok(nodes) = self.status().await {
                 let record = &mut *self.world.record.lock();
                 for node in nodes {
-                    if node.state == State::Halted
-                        && !record.has_lost_most()
-                        && record.violations.is_empty()
-                    {
+                    let may_halt = record.has_lost_most() && node.name.starts_with("ledger");
+                    if node.state == State::Halted && !may_halt && record.violations.is_empty() {
                         record.violations.push(format!("{} halted: {:?}", node.name, node.detail));
                     }
                     record.positions.extend(node.batch.zip(node.root));

@@ -164,6 +164,7 @@ impl Faults {
             return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
         }
         self.world.record.lock().harmed.insert(process.name.clone());
+        self.world.record.lock().replaced.insert(process.name.clone());
         if process.role == Role::Ledger {
             self.world.read_ledger_disks();
             self.was_followed &= state.is_empty() || state.contains_key("relayed");
