@@ -14,6 +14,7 @@ The first four have tests on real processes that failed first, in `operations/ac
 | `outcome` said rejected, the ledger was restored, and the submit then went on under the new key. One way was `submit` still reading a pipe, and the other any Python submit. | **A rejected batch applied** | Nothing was under way during a restore. | A submit does not go on across keys that were replaced with no overlap. It ends as unknown. |
 | Two writers of `exchange/seen` each read, compared and renamed. | The older header stayed | The lock was a mutex, within one process. | An `flock` in both libraries, which replaces the mutex. |
 | `torture` dismissed whoever was called empty. | It could hide an auditor that a bug had emptied | | Only members whose disks its faults harmed. A unit test holds the choice. |
+| A node that halted on a peer's word while it replayed its log named an earlier batch than its archive held. | A status that was too low | It takes a slow start. One test of old disks failed 4 times in 20 under load. | It names the later of the two. That test then passed 24 of 24. |
 
 ## Choices
 
@@ -51,3 +52,4 @@ give them too, and would keep followers from starting while the ledger is down. 
 
 - If the only log at hand is from before an earlier restore, and its last id was used again, `--last-saved-id` applies its rows. The runbook's last step, sending those ids again, shows it.
 - `Exchange::submit_since` on an `Exchange` that has made no call yet takes up a restore's key, so a `began` from before the restore is not honoured. Read, and not run.
+- `a_log_from_before_an_earlier_restore_does_not_hide_a_later_ones_batches` failed once, at a load average of 235, and its message was not kept. Repeats did not show it again.

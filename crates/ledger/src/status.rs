@@ -64,7 +64,12 @@ pub fn status(node: &Node) -> Status {
         _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);
-    let newest = view.map(|view| view.newest.header).or(archived);
+    let applied = view.map(|view| view.newest.header);
+    let newest = match state {
+        // It may have halted while it replayed the log, and will get no further.
+        State::Halted => archived.into_iter().chain(applied).max_by_key(|header| header.batch),
+        _ => applied.or(archived),
+    };
     Status {
         node: NodeStatus {
             batch: newest.map(|header| header.batch),
