@@ -200,6 +200,8 @@ impl Faults {
         if !process.is_node() && self.random.random_bool(0.7) {
             files = state;
         }
+        // A lock file has nothing to lose.
+        files.retain(|_, contents| !contents.is_empty());
         let Some((name, mut contents)) = Vec::from_iter(files).choose(&mut self.random).cloned()
         else {
             return;

@@ -106,7 +106,17 @@ impl Operator<'_> {
             damaged.try_for_each(|node| fs::remove_dir_all(node.data()))?;
         } else if refusal.contains("--absent") {
             let empty = word_after("an empty disk on ").into_iter().flat_map(|it| it.split(','));
-            remedies.absent.extend(empty.map(String::from));
+            for name in empty {
+                let has_cosigned = self.world.record.lock().cosigners.contains_key(name);
+                self.require(!has_cosigned || harmed.contains(name), || {
+                    format!("{name} has cosigned and kept its disk, but is called empty")
+                });
+                remedies.absent.insert(name.to_owned());
+            }
+            // A revoked auditor still counts for the batches between the backup and its end.
+            let revoked = self.cluster.trust()?.auditors.into_iter();
+            let revoked = revoked.filter(|it| it.last_batch.is_some()).map(|it| it.name);
+            remedies.absent.extend(revoked.filter(|name| refusal.contains(name)));
             if now() > self.world.shape.storm + 3 * CALM {
                 let followers = harmed.iter().filter(|name| !name.starts_with("ledger"));
                 remedies.absent.extend(followers.filter(|name| refusal.contains(*name)).cloned());
