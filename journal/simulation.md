@@ -96,7 +96,7 @@ With each fix taken out by `scripts/plant-bugs`:
 - A batch was published, every disk that held it was lost, and `outcome` then said rejected. The check had excused a rejection only if the header
   came after the loss. It now does so if either did.
 - In 2 seeds of 1,500, disks from two pasts met, with different committed entries at one place, and a debug assertion in openraft
-  fired. Turning its assertions off would have weakened every other run, so such a run ends there and is counted. What the shipped build does next is untested.
+  fired. Turning its assertions off would have weakened every other run, so such a run ended there and was counted. That was wrong: see [two pasts](#two-pasts).
 - 22 of the first 1,000 seeds under the new rule for a cold start never recovered, with sound ledger disks. Followers had been wiped, and
   the rule waits for an operator then. The simulated one now dismisses an awaited follower, but only if a fault had harmed its disk.
 
@@ -111,7 +111,8 @@ batches that the relays should have.
 | `restore` asks the operator about a seal that only a log holds | A rejected batch was applied. | The 73rd `runbook` seed |
 | A hub with a new disk copies its history | No restore is possible. | The 15th |
 
-Both seeds ran just before `e45cbc4`, with each fix switched off at run time. The first took three attempts:
+Both ran just before `e45cbc4`, with each fix switched off at run time. `scripts/plant-bugs` then caught each patch at the 15th seed,
+one at `3ecb33e` and one at `e45cbc4`. The first took three attempts:
 
 | How the ledger was lost | Result |
 |---|---|
@@ -121,11 +122,12 @@ Both seeds ran just before `e45cbc4`, with each fix switched off at run time. Th
 
 A patient exchange hides that fault, since it sends the voided batch again and gets it saved.
 
-With no fix taken out, 400 `runbook` seeds at that point had 2,634 chores, 341 restores and one failure. That and two from other runs were the
-operator's, and none was the product's:
+With no fix taken out, 400 `runbook` seeds at that point had 2,634 chores, 341 restores and one failure, and 240 more had another. Those and two
+from other runs were the operator's, and none was the product's:
 
 - A disk that was lost while it copied the log looks damaged, and `restore` rightly asks for `--accept-damaged-log`. The operator gave
   that only for disks that a fault had harmed, and now also for those that it has replaced.
+- It dismissed only followers whose disks had been emptied, so a restored ledger waited for auditors that had never joined the old one.
 - It removed an outdated backup while the failed command's last jobs still wrote there.
 - It counted the one expected refusal of an outdated backup as a failure, after a restore that had used up its time. A host that is down
   answers nothing in `turmoil`, so each of `restore`'s looks at the old ledger took a time-out. Those addresses now refuse.
@@ -137,8 +139,38 @@ No seed has yet had the second writer win between two of a spool's pipelined bat
 
 Just before `b81547a`, about 1,720 seeds of all themes, 1,000 more disasters and 100 with key ranges had no unexcused second header and no wrong
 answer. Two left a backup that could not be brought up to date. Two disasters tripped other debug assertions in openraft, in `worker.rs` and
-`following_handler`. Both came after most disks had gone back, and may be terms that were used twice, but that is not shown, so they still fail a search.
+`following_handler`. Both are explained [below](#two-pasts).
 At `e9b613a`, 420 new seeds pass, and reach 53 of the 66 named points.
+
+## Two pasts
+
+The guess for openraft's assertions was terms that were used twice. It was wrong for both seeds. Each had a node that ran on while most disks were swapped.
+
+| Seed | Cause | Without the assertions | Fix |
+|---|---|---|---|
+| 11849 | A follower heard that entry 75 was committed while it held 63. It then led, and passed that commit on. | Followers take unconfirmed entries for committed until the leader's first commit. The seed did not replay in that build, and a direct test showed no harm. | A commit from before the leader's term is ignored. |
+| 11960 | A follower had committed 26 entries of one past, and a leader came from another. openraft compares no ids below the commit. | It spliced the two logs on disk, halted at the next seal, and did so again after a restart. | It stops before it appends, and its next start compares histories. |
+
+`two_pasts.rs` in the consensus tests fails on each without its fix. No assertion is excused any more.
+
+## A second reading of the checks
+
+| Was | Is |
+|---|---|
+| After most disks were lost, no answer, halt or claim of freshness was checked. | Only a rejection or batch from before a loss may be forgotten, and only ledger nodes may halt. Recovery is still waived. |
+| An excused fork skipped the final check. | It runs, on the second header too. |
+| An overdraft without `after` could fit any earlier batch. | It must fit one that was the newest during the submit. |
+| An empty follower was dismissed after any disk fault, a full disk included. | Only if it is new, was wiped or put back, or `restore` went without it. |
+| `restore` was believed about every empty disk. | Not about an auditor that has cosigned and kept its disk. |
+
+The first 2,000 or so seeds under these rules had 17 failures. In 11 the exchange had just been told of the second header. In 3, two empty submits
+of one id gave one root, and the check took the wrong one. In 3, a restored ledger waited for followers that had never joined the old one.
+
+With those mended, just before `a219e9e`, seeds 0 to 299 and 100 with key ranges pass. Seeds 500,000 to 501,499 had 44,641 faults, 359 restores,
+443 losses of most disks, 63 excused forks and 7 failures. In 6 the simulator tried to damage an empty lock file. In one, `restore` rightly
+waited for revoked auditors, which the operator did not name. Both are mended. None of the 24 showed a wrong answer or a loss.
+
+Still lax: once `restore` has been given any `--absent`, it may lose a cosigned batch unnoticed, though never a saved one.
 
 ## What it cannot see
 
