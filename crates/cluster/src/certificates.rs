@@ -48,7 +48,7 @@ impl Cluster {
     /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
     /// is every member but the auditors, whose keys also cosign.
     pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {
-        let _alone = self.lock()?;
+        let _alone = self.lock_if_up_to_date()?;
         let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
         let eligible = roster.members().iter().filter(|member| !member.role.is_auditor());
         let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
@@ -84,7 +84,7 @@ impl Cluster {
 
     /// Puts the next keys in force, once every node that answers accepts them.
     pub async fn use_certificates(&self) -> Result<Rotated> {
-        let _alone = self.lock()?;
+        let _alone = self.lock_if_up_to_date()?;
         let old = self.roster()?;
         ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
         let mut next = Vec::new();
@@ -133,7 +133,7 @@ impl Cluster {
 
     /// Shuts the old keys out, once every node that answers does so with its new one.
     pub async fn retire_certificates(&self) -> Result<Rotated> {
-        let _alone = self.lock()?;
+        let _alone = self.lock_if_up_to_date()?;
         let (old, exchange) = (self.roster()?, self.folder(EXCHANGE));
         for Member { name, .. } in changing(&old) {
             let is_unused = self.folder(name).has(NEXT_KEY)?;

@@ -84,8 +84,26 @@ impl Cluster {
         self.folder(EXCHANGE).roster()
     }
 
+    /// One of 0.3.0 has no check until `split-keys`, so it is held against the ledger nodes' copies.
     pub fn secret(&self) -> Result<Secret> {
-        self.folder(EXCHANGE).secret()
+        let exchange = self.folder(EXCHANGE);
+        let secret = exchange.secret()?;
+        if !exchange.has(folder::SECRET_CHECK)? && exchange.has(folder::ROSTER)? {
+            let copies = self.ledger_secrets()?;
+            ensure!(
+                copies.is_empty() || copies.iter().any(|(_, copy)| copy.0 == secret.0),
+                "{} is not the secret that the ledger nodes have: copy it from one of them",
+                exchange.file(folder::SECRET).display()
+            );
+        }
+        Ok(secret)
+    }
+
+    /// Those that can be read here. The rest are on other machines, or belong to other users.
+    pub(crate) fn ledger_secrets(&self) -> Result<Vec<(Folder, Secret)>> {
+        let roster = self.roster()?;
+        let folders = roster.with_role(Role::Ledger).map(|node| self.folder(&node.name));
+        Ok(folders.filter_map(|folder| Some((folder.clone(), folder.secret().ok()?))).collect())
     }
 
     fn terms(&self) -> Result<Terms> {

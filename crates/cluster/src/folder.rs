@@ -20,7 +20,7 @@ pub const CERTIFICATE: &str = "cert.pem";
 pub const KEY: &str = "key.pem";
 pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
-const SECRET_CHECK: &str = "secret-check";
+pub const SECRET_CHECK: &str = "secret-check";
 pub const DATA: &str = "data";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -94,8 +94,13 @@ impl Folder {
     }
 
     pub fn write_secret(&self, secret: &Secret) -> Result<()> {
-        self.write(SECRET_CHECK, format!("{}\n", Digest::of(&secret.0)), Readers::Owner)?;
+        self.write_secret_check(secret)?;
         self.write(SECRET, secret.to_hex() + "\n", Readers::Owner)
+    }
+
+    /// It gives nothing away, and whoever has been let read the secret must be able to read it.
+    pub fn write_secret_check(&self, secret: &Secret) -> Result<()> {
+        self.write(SECRET_CHECK, format!("{}\n", Digest::of(&secret.0)), Readers::Anyone)
     }
 
     pub fn key(&self, name: &str) -> Result<NodeKey> {

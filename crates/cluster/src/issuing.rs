@@ -23,15 +23,15 @@ impl Cluster {
         let is_trusted = |key: &SigningKey| {
             trust.ledger_keys.iter().any(|known| known.key == key.public() && known.certifies)
         };
-        for (folder, purpose) in [
-            (self.folder(ISSUER), Purpose::Certifying),
-            (self.top(), Purpose::Certifying),
-            // Until `split-keys`, in a folder of 0.3.0.
-            (self.folder(EXCHANGE), Purpose::Signing),
-        ] {
-            if let Some(key) = folder.keys(purpose)?.into_values().rfind(is_trusted) {
+        for folder in [self.folder(ISSUER), self.top()] {
+            if let Some(key) = folder.keys(Purpose::Certifying)?.into_values().rfind(is_trusted) {
                 return Ok((folder.secret()?, key));
             }
+        }
+        // Until `split-keys`, in a folder of 0.3.0.
+        let signing = self.folder(EXCHANGE).keys(Purpose::Signing)?;
+        if let Some(key) = signing.into_values().rfind(is_trusted) {
+            return Ok((self.secret()?, key));
         }
         bail!(
             "{} has no key that its trust.json lets certify: copy the newest {ISSUER}/ there",

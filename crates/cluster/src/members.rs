@@ -178,7 +178,7 @@ impl Cluster {
     /// Gives a ledger node or relay a new address and a new key. The old machine is then shut out,
     /// so that one voter can never be in two places.
     pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
-        let _alone = self.lock()?;
+        let _alone = self.lock_if_up_to_date()?;
         let (host, port) = parse_address(to)?;
         let mut members = self.roster()?.members().to_vec();
         let address = Some(address(host, port));

@@ -1,5 +1,7 @@
 //! Keeps a trust file or roster that was put back from an old copy from being handed to everybody.
 
+use std::fs::File;
+
 use anyhow::{Result, bail};
 use rootbook_protocol::{Auditor, PublicKey, Trust};
 use rootbook_wire::Roster;
@@ -17,12 +19,19 @@ impl Cluster {
         names.filter(|name| *name != EXCHANGE).filter_map(copy).collect()
     }
 
+    /// For a change that writes keys or folders before it publishes, and must be refused first.
+    pub(crate) fn lock_if_up_to_date(&self) -> Result<File> {
+        let alone = self.lock()?;
+        self.require_up_to_date(&self.roster()?, &self.trust()?).map(|()| alone)
+    }
+
     pub(crate) fn require_up_to_date(&self, roster: &Roster, trust: &Trust) -> Result<()> {
         for (name, copy) in self.copies_of_trust(roster) {
             if let Some(key) = undone(&copy, trust, roster) {
                 bail!(
                     "trust.json lacks what {name}/trust.json says of the key {key}, so it is an old \
-                     copy: put the newest in its place, or repeat the command that was cut short"
+                     copy: put the newest in its place, or repeat the command that was cut short. \
+                     If you edited it on purpose, copy it over each subfolder's trust.json"
                 );
             }
         }

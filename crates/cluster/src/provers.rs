@@ -24,7 +24,7 @@ impl Cluster {
         slices: Option<SliceRange>,
         behind_proxy: bool,
     ) -> Result<(String, PathBuf)> {
-        let _alone = self.lock()?;
+        let _alone = self.lock_if_up_to_date()?;
         let (host, port) = parse_address(at)?;
         let public_port = port.checked_add(1).context("there is no next port for users")?;
         self.check_range(slices)?;

@@ -29,6 +29,7 @@ impl Cluster {
             let path = self.folder(name).0;
             ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
         }
+        self.add_secret_checks()?;
         let mut members = old.members().to_vec();
         for name in [MONITOR, BACKUP].into_iter().filter(|name| old.named(name).is_none()) {
             let key = self.platform().new_key();
@@ -47,6 +48,17 @@ impl Cluster {
             fs::remove_file(exchange.file(&name))?;
         }
         Ok(fs::File::open(&exchange.0)?.sync_all()?)
+    }
+
+    fn add_secret_checks(&self) -> Result<()> {
+        let secret = self.secret()?;
+        let same = self.ledger_secrets()?.into_iter().filter(|(_, copy)| copy.0 == secret.0);
+        for folder in same.map(|(folder, _)| folder).chain([self.folder(EXCHANGE)]) {
+            if !folder.has(folder::SECRET_CHECK)? {
+                folder.write_secret_check(&secret)?;
+            }
+        }
+        Ok(())
     }
 
     /// A way in for [`MONITOR`] or [`BACKUP`]. With no key of its own, it has the exchange's.

@@ -39,10 +39,11 @@ impl NewLedger<'_> {
     /// reach no follower, and this exchange can ask it to sign nothing.
     pub fn shut_out_old_ledger(&self) -> Result<()> {
         let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
+        let old = cluster.roster()?;
+        cluster.require_up_to_date(&old, &cluster.trust()?)?;
         if !self.has_keys()? {
             files::make_private_folder(&keys.0)?;
         }
-        let old = cluster.roster()?;
         let mut members = old.members().to_vec();
         for member in &mut members {
             if member.role == Role::Ledger || member.name == EXCHANGE {

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use rootbook_exchange::{Exchange, Issuer};
+use rootbook_exchange::{Batch, Changes, Exchange, Issuer, Outcome};
 use serde_json::Value;
 
 use crate::shell::Shell;
@@ -116,5 +116,26 @@ fn a_list_never_replaces_the_file_that_it_is_made_from() {
         let refusal = shell.run(&format!("{command} books.csv --out ./books.csv --json"));
         assert!(refusal.json(code).to_string().contains("--out would replace"));
         assert_eq!(shell.read("books.csv"), books);
+    }
+}
+
+#[tokio::test]
+async fn a_pipeline_that_was_rejected_is_saved_once_it_is_corrected() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let _up = shell.up();
+    let exchange = Exchange::open(shell.path("c")).unwrap();
+    let submit = |id, change: &str| {
+        let mut changes = Changes::new();
+        changes.debit(&"1001".parse().unwrap(), "BTC".parse().unwrap(), change.parse().unwrap());
+        exchange.submit(Batch { id, after: Some(id - 1), rows: changes.finish() })
+    };
+    for (first, are_saved) in [("9999", false), ("9999", false), ("0.01", true), ("0.01", true)] {
+        for pending in [submit(1, first), submit(2, "0.01"), submit(3, "0.01")] {
+            match pending.await {
+                Outcome::Saved { .. } if are_saved => {}
+                Outcome::Rejected(_) if !are_saved => {}
+                other => panic!("behind a debit of {first}: {other:?}"),
+            }
+        }
     }
 }

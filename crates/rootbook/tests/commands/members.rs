@@ -180,3 +180,22 @@ fn an_old_trust_file_or_roster_undoes_no_change() {
         assert_eq!(handed_out(), newest, "{change}");
     }
 }
+
+#[test]
+fn a_change_that_an_old_trust_file_stops_has_replaced_no_key() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 6");
+    let old = shell.read("c/trust.json");
+    shell.run("auditor revoke -c c --name auditor-6 --last-batch 0").succeeds();
+    shell.run("certificates add -c c").succeeds();
+    shell.write("c/trust.json", old);
+    let state = || (shell.list("c"), shell.read("c/relay-1/key.pem"));
+    let before = state();
+    for change in [
+        "move -c c relay-1 --to 127.0.0.1:1",
+        "prover add -c c --at 127.0.0.1:1",
+        "certificates use -c c",
+    ] {
+        shell.run(change).fails_with("an old copy");
+        assert_eq!(state(), before, "{change}");
+    }
+}

@@ -138,3 +138,26 @@ fn a_running_cluster_that_the_release_made_gets_them_with_one_command() {
     );
     site.assert_sound();
 }
+
+#[test]
+fn a_wrong_secret_shows_in_a_folder_that_the_release_made() {
+    let shell = Shell::new();
+    let nodes = "--ledgers 3 --provers 1 --relays 1 --auditors 1";
+    released::run(&shell, &format!("init c --genesis books.csv {nodes}")).succeeds();
+    let (file, secret) = ("c/exchange/secret", shell.read("c/exchange/secret"));
+    let wrong = format!("{}{}", if secret.starts_with('0') { 1 } else { 0 }, &secret[1..]);
+    shell.write(file, &wrong);
+    for command in ["key -c c 1001", "split-keys -c c"] {
+        shell.run(command).fails_with("not the secret that the ledger nodes have");
+    }
+
+    // One node's damaged copy stops nothing, and is not vouched for.
+    shell.write(file, &secret);
+    shell.write("c/ledger-1/secret", &wrong);
+    shell.run("key -c c 1001").succeeds();
+    shell.run("split-keys -c c").succeeds();
+    assert!(!shell.list("c/ledger-1").contains(&"secret-check".into()));
+    assert_eq!(shell.read("c/ledger-2/secret-check"), shell.read("c/exchange/secret-check"));
+    shell.write(file, &wrong);
+    shell.run("split-keys -c c").fails_with("does not match secret-check");
+}
