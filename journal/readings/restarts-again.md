@@ -50,6 +50,4 @@ give them too, and would keep followers from starting while the ledger is down. 
 
 ## Left
 
-- If the only log at hand is from before an earlier restore, and its last id was used again, `--last-saved-id` applies its rows. The runbook's last step, sending those ids again, shows it.
-- `Exchange::submit_since` on an `Exchange` that has made no call yet takes up a restore's key, so a `began` from before the restore is not honoured. Read, and not run.
-- `a_log_from_before_an_earlier_restore_does_not_hide_a_later_ones_batches` failed once, at a load average of 235, and its message was not kept. Repeats did not show it again.
+Three matters, which [the third reading](restarts-third.md) took up.

@@ -24,10 +24,24 @@ impl Cluster {
     pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
         membership(self.platform().clone(), self.folder(transport.name()), transport)
     }
+
+    /// Whether the key that is in `transport`'s folder now is certainly in the roster that it holds.
+    pub fn is_key_known_to(&self, transport: &Transport) -> bool {
+        let credentials = self.folder(transport.name()).credentials();
+        credentials.is_ok_and(|own| {
+            NodeKey::from_pem(&own.key_pem)
+                .is_ok_and(|key| transport.roster().admit(&key.public()).is_some())
+        })
+    }
 }
 
 /// The roster, and the member's own key and certificates.
-pub async fn membership(platform: Arc<dyn Platform>, folder: Folder, transport: Transport) {
+pub fn membership(
+    platform: Arc<dyn Platform>,
+    folder: Folder,
+    transport: Transport,
+) -> impl Future<Output = ()> + Send {
+    // Read now, since the key may be replaced before the task first runs.
     let mut in_force = folder.credentials().ok();
     on_change(platform, MEMBERSHIP.map(|name| folder.file(name)), move || {
         let (roster, credentials) = (folder.roster()?, folder.credentials());
@@ -58,7 +72,6 @@ pub async fn membership(platform: Arc<dyn Platform>, folder: Folder, transport: 
         }
         renewed
     })
-    .await;
 }
 
 /// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server

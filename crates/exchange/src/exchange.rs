@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use rootbook_client::submit::{Dated, Outcome, Submitter, SubmitterSettings};
+use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_wire::Transport;
 use tokio::time::Instant;
@@ -54,17 +54,21 @@ impl Exchange {
         &self,
         batch: B,
     ) -> impl Future<Output = Outcome> + Send + use<B> {
-        self.submit_since(Instant::now(), batch)
+        self.outcome_of(self.submitter().submit(batch))
     }
 
     /// Like [`Self::submit`], for one that `began` before its rows were ready. An `outcome` since
-    /// then has ended it.
+    /// then has ended it. Open the exchange before `began`, or it cannot tell of a restore since.
     pub fn submit_since<B: Into<Dated>>(
         &self,
         began: Instant,
         batch: B,
     ) -> impl Future<Output = Outcome> + Send + use<B> {
-        let (exchange, mut pending) = (self.clone(), self.submitter().submit_since(began, batch));
+        self.outcome_of(self.submitter().submit_since(began, batch))
+    }
+
+    fn outcome_of(&self, mut pending: Pending) -> impl Future<Output = Outcome> + Send + use<> {
+        let exchange = self.clone();
         // Borrowed, since it must live until the caller has the outcome.
         async move { exchange.noted((&mut pending).await).await }
     }
@@ -80,8 +84,14 @@ impl Exchange {
     }
 
     fn submitter(&self) -> &Submitter {
-        let watch = || tokio::spawn(self.cluster.keep_current(self.transport.clone()));
-        self.watcher.get_or_init(|| AbortOnDropHandle::new(watch()));
+        self.watcher.get_or_init(|| {
+            let watching = self.cluster.keep_current(self.transport.clone());
+            // It refuses a restore's key from now on, but takes up one that is there already.
+            if !self.cluster.is_key_known_to(&self.transport) {
+                self.submitter.note_restore();
+            }
+            AbortOnDropHandle::new(tokio::spawn(watching))
+        });
         &self.submitter
     }
 

@@ -59,6 +59,8 @@ struct Shared {
     clock: Arc<dyn Clock>,
     newest: Mutex<Option<Running>>,
     forecast: Mutex<Option<Forecast>>,
+    /// Fences from before this may be lost.
+    restored_by: Mutex<Option<Instant>>,
 }
 
 /// A submit, as the one behind it in the pipeline sees it.
@@ -120,8 +122,8 @@ impl Submitter {
         clock: Arc<dyn Clock>,
     ) -> Self {
         let finder = Finder::new(transport, settings);
-        let (newest, forecast) = Default::default();
-        Self(Arc::new(Shared { finder, settings, clock, newest, forecast }))
+        let (newest, forecast, restored_by) = Default::default();
+        Self(Arc::new(Shared { finder, settings, clock, newest, forecast, restored_by }))
     }
 
     /// Starts to submit `batch` now, behind the batch of the previous call, without waiting for
@@ -172,6 +174,12 @@ impl Submitter {
     /// Shows `saved` to the ledger with every call, until it answers with a newer header.
     pub fn remember(&self, saved: SignedHeader) {
         self.0.finder.note_saved(saved);
+    }
+
+    /// Says that the ledger may have been restored, which loses its fences. A later
+    /// [`Self::submit_since`] that began before now is not sent, and its outcome is unknown.
+    pub fn note_restore(&self) {
+        *self.0.restored_by.lock() = Some(Instant::now());
     }
 
     /// Has the next header hand over to `key`, whose private half every ledger node must already
@@ -243,6 +251,10 @@ struct Submit<'a> {
 impl Submit<'_> {
     async fn run(&mut self, began: Instant) -> Outcome {
         let (shared, id) = (self.shared, self.batch.id);
+        if Some(began) < *shared.restored_by.lock() {
+            let cause = "the exchange's key was replaced meanwhile, as by a restore".into();
+            return Outcome::Unknown { cause };
+        }
         // In this order, so that the small call does not queue behind the large one.
         let (mut leader, mut early) =
             join(shared.finder.find(id), async { self.start_early() }).await;

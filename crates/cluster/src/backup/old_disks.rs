@@ -107,6 +107,24 @@ impl OldLogs {
         Ok(())
     }
 
+    /// Fails if a log holds the saved `id`, which `name`'s lacks though it passes for the latest. That
+    /// seal was voided and the id sent again, unless `name`'s is from before an earlier restore.
+    pub fn require_none_hidden(
+        &self,
+        (name, id): (&str, u64),
+        newest: &Header,
+        testimony: &Testimony,
+    ) -> Result<()> {
+        let holds_it = |(_, log): &&(_, OldLog)| log.sealed.iter().any(|one| one.id == id);
+        let holder = self.standing(newest, testimony).into_iter().find(holds_it);
+        if let Some((other, _)) = holder.filter(|(_, log)| log.checkpoint_batch <= newest.batch) {
+            bail!(
+                "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. If {name} is from before an earlier restore, move its data/raft away. If not, bring the exchange's `seen`, or a newer disk"
+            );
+        }
+        Ok(())
+    }
+
     /// Those that no known header overrules.
     fn standing(&self, newest: &Header, testimony: &Testimony) -> Vec<&(String, OldLog)> {
         let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);

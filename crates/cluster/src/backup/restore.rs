@@ -223,6 +223,7 @@ impl Restore<'_> {
         testimony.check_against(mirror).await?;
         let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, u64::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
+            logs.require_none_hidden((name, id), newest.header(), &testimony)?;
             bail!(
                 "id {id} was saved, but all that is at hand ends at id {last_id}. Bring the exchange's `seen`, or a newer disk"
             );

@@ -141,9 +141,10 @@ impl Restore {
         if !restored.ids_only_in_log.is_empty() {
             let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(u64::to_string));
             text += &format!(
-                "\nOnly an old disk's log held these ids, which are applied on your word. Send them \
-                 again, which is `saved` only if the rows are the same: {}",
-                ids.join(", ")
+                "\nOnly an old disk's log held these ids, which are applied on your word: {}. Start \
+                 no node unless the batch and root above are what the exchange was told for id {}.",
+                ids.join(", "),
+                restored.at.id
             );
         }
         output.print(restored, text)

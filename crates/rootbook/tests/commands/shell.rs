@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 pub const BOOKS: &str = "account,asset,balance\n1001,BTC,0.5\n1001,USDT,1250.75\n1002,BTC,2\n";
 /// The root of `BOOKS`, from the worked example in `docs/spec.md`.
@@ -57,8 +57,14 @@ impl Shell {
         self.0.path().join(name)
     }
 
+    /// By another process. A file that is open here is also open in any child that another test is
+    /// starting, until that runs its program, and commands refuse a file that has a writer.
     pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
-        fs::write(self.path(name), contents).unwrap();
+        let mut tee = Command::new("tee");
+        tee.arg(self.path(name)).stdin(Stdio::piped()).stdout(Stdio::null());
+        let mut tee = tee.spawn().unwrap();
+        tee.stdin.take().unwrap().write_all(contents.as_ref()).unwrap();
+        assert!(tee.wait().unwrap().success(), "cannot write {name}");
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -184,7 +190,12 @@ pub fn own_ports() -> u16 {
         let run = std::process::id().wrapping_mul(97).wrapping_add(TAKEN.fetch_add(1, Relaxed));
         10_000 + (run % 500) as u16 * RUN
     };
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    // It never listens, since a child that another test is starting would then hold the port.
+    let is_free = |port| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], port).into()).is_ok()
+    };
     std::iter::repeat_with(next).find(|&first| (first..first + RUN).all(is_free)).unwrap()
 }
 

@@ -5,30 +5,38 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::Barrier;
 
+use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
 use rootbook_cluster::Cluster;
+use rootbook_exchange::Exchange;
 use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tokio::time::Instant;
 
 use crate::shell::eventually;
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 const FOLLOWERS: [&str; 3] = ["relay-1", "prover-1", "auditor-1"];
 
-/// Saves `rows` as id 1, and loses all that knows of it but the log in `c/ledger-2`. Each of the
-/// `restarts` before that raises the term.
-fn save_in_one_log(site: &Site, restarts: u32, rows: &str) {
+/// Raises the term, and leaves ledger-2 making no checkpoints.
+fn restart_ledger(site: &Site) {
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.shell.write(
+        "c/ledger-2/node.toml",
+        site.shell.read("node.toml") + "\n[settings]\ncheckpoint_ms = 3_600_000\n",
+    );
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+}
+
+/// Saves `rows` as id 1 after some `restarts`, and loses all that knows of it but the log in
+/// `c/ledger-2`. Returns what the exchange was told.
+fn save_in_one_log(site: &Site, restarts: u32, rows: &str) -> Value {
     let stop = |names: [&str; 3]| names.map(|name| site.stop(name, Signal::TERM));
-    for _ in 0..restarts {
-        stop(LEDGERS);
-        site.shell.write(
-            "c/ledger-2/node.toml",
-            site.shell.read("node.toml") + "\n[settings]\ncheckpoint_ms = 3_600_000\n",
-        );
-        LEDGERS.iter().for_each(|name| site.start(name));
-        site.wait_until_level();
-    }
+    (0..restarts).for_each(|_| restart_ledger(site));
     site.copy("c/ledger-2/data/archive", "archive");
     stop(FOLLOWERS);
-    site.shell.submit(1, rows).json(0);
+    let told = site.shell.submit(1, rows).json(0);
     site.shell.wait_for_node("ledger-2", "ready", Some(1));
     stop(LEDGERS);
     for lost in ["c/ledger-1", "c/ledger-3", "c/ledger-2/data/archive"] {
@@ -37,11 +45,12 @@ fn save_in_one_log(site: &Site, restarts: u32, rows: &str) {
     site.rename("archive", "c/ledger-2/data/archive");
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     FOLLOWERS.iter().for_each(|name| site.start(name));
+    told
 }
 
 /// `c/ledger-1/data` is from before a restore that dropped its batch 1, and has the higher term.
 /// Only `c/ledger-2/data` has the batch 1 that was saved since.
-fn with_logs_from_before_and_after_a_restore() -> Site {
+fn with_logs_from_before_and_after_a_restore() -> (Site, Value) {
     let site = Site::running(SMALL);
     site.shell.run("backup -c c b").succeeds();
     site.copy("c/ledger-2/node.toml", "node.toml");
@@ -50,21 +59,21 @@ fn with_logs_from_before_and_after_a_restore() -> Site {
     site.shell.run("restore -c c b").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     site.wait_until_level();
-    save_in_one_log(&site, 1, "kim,BTC,1");
+    let told = save_in_one_log(&site, 1, "kim,BTC,1");
     site.rename("first", "c/ledger-1");
-    site
+    (site, told)
 }
 
 #[test]
 fn a_disk_from_before_an_earlier_restore_excuses_no_damaged_log() {
-    let site = with_logs_from_before_and_after_a_restore();
+    let (site, _) = with_logs_from_before_and_after_a_restore();
     site.shell.write("c/ledger-2/data/raft/checkpoint", "damaged");
     site.shell.run("restore -c c b --last-saved-id 1").fails_with("ledger-2's log is damaged");
 }
 
 #[test]
 fn a_restore_does_not_choose_between_two_logs_that_sealed_one_batch_differently() {
-    let site = with_logs_from_before_and_after_a_restore();
+    let (site, _) = with_logs_from_before_and_after_a_restore();
     let line = "restore -c c b --last-saved-id 1";
     site.shell.run(line).fails_with("sealed batch 1 differently");
     site.rename("c/ledger-1", "first");
@@ -116,4 +125,67 @@ fn of_two_who_write_seen_at_once_the_later_header_stays() {
         });
         assert_eq!(open().seen().unwrap().unwrap().header.batch, 2);
     }
+}
+
+#[test]
+fn an_exchange_that_had_made_no_call_does_not_carry_a_rejected_submit_across_a_restore() {
+    let site = Site::running(SMALL);
+    site.shell.run("backup -c c b").succeeds();
+    let (exchange, began) = (Exchange::open(site.shell.path("c")).unwrap(), Instant::now());
+    assert_eq!(site.shell.run("outcome -c c --id 1 --json").json(1)["outcome"], "rejected");
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+
+    let batch = || Batch { id: 1, after: None, rows: RowsBuilder::new(Kind::Changes).finish() };
+    Runtime::new().unwrap().block_on(async {
+        // The second is no longer the first call.
+        for _ in 0..2 {
+            let outcome = exchange.submit_since(began, batch()).await;
+            let is_ended =
+                matches!(&outcome, Outcome::Unknown { cause } if cause.contains("restore"));
+            assert!(is_ended, "{outcome:?}");
+        }
+        let outcome = exchange.submit(batch()).await;
+        assert!(matches!(outcome, Outcome::Saved { batch: 1, .. }), "{outcome:?}");
+    });
+}
+
+/// It once said that nothing at hand had the id, and asked for a disk that was there.
+#[test]
+fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {
+    let site = Site::running(SMALL);
+    site.copy("c/ledger-2/node.toml", "node.toml");
+    (0..5).for_each(|_| restart_ledger(&site));
+    site.lose_ledger("first");
+    site.shell.run("restore -c c first/ledger-1").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.wait_until_level();
+    save_in_one_log(&site, 1, "kim,BTC,1");
+
+    let line = "restore -c c first/ledger-1 --last-saved-id 1";
+    site.shell.run(line).fails_with("ledger-2's log holds id 1, but that of first/ledger-1");
+    site.rename("first/ledger-1/data/raft", "raft");
+    site.shell.run(line).succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["batch"], 1);
+}
+
+/// Nothing on the disks tells its rows from those that were saved, so this follows the runbook.
+#[test]
+fn the_root_shows_rows_from_before_an_earlier_restore_while_there_is_still_a_way_back() {
+    let (site, told) = with_logs_from_before_and_after_a_restore();
+    site.rename("c/ledger-2", "lost");
+    // It is another node's, and `restore` writes one that is missing.
+    fs::remove_file(site.shell.path("c/ledger-1/node.toml")).unwrap();
+    let restored = site.shell.run("restore -c c b --last-saved-id 1 --json").json(0);
+    assert_eq!(restored["ids_only_in_log"], json!([1]));
+    assert!(restored["root"].is_string() && restored["root"] != told["root"]);
+
+    LEDGERS.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
+    assert_eq!(site.shell.run("restore -c c b --json").json(0)["batch"], 0);
+    LEDGERS.iter().for_each(|name| site.start(name));
+    assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["root"], told["root"]);
+    FOLLOWERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
 }

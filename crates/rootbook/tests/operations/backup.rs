@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
@@ -278,10 +279,12 @@ fn a_restore_does_not_take_an_emptied_auditor_for_one_that_is_behind() {
     assert_eq!(restore(&site, "--absent auditor-1").json(0)["batch"], site.saved());
     // Nor does the restored ledger, until it is told.
     LEDGERS.iter().for_each(|name| site.start(name));
-    eventually("the ledger goes on", || {
-        site.shell.run("dismiss -c c auditor-1");
-        site.status().iter().take(3).all(|node| node["state"] == "ready")
-    });
+    let awaits_it = |node: &Value| {
+        let detail = node["detail"].as_str().unwrap_or_default();
+        node["state"] == "joining" && detail.ends_with(": an empty disk on auditor-1")
+    };
+    eventually("each awaits it alone", || site.status().iter().take(3).all(awaits_it));
+    site.shell.run("dismiss -c c auditor-1").succeeds();
     site.assert_sound();
 }
 
