@@ -156,3 +156,38 @@ async fn a_sound_segment_with_other_contents_counts_as_missing() {
     assert_eq!(rig.world.hub().pieces_served, [1]);
     rig.cosigns(rig.world.grow(1)).await;
 }
+
+/// It once waited for that sector for ever.
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_the_accepted_headers_costs_no_batch_and_lets_no_fork_in() {
+    // Each copy of the newest header, an unused slot, and a milestone.
+    for slot in [3, 128 + 3, 77, 256] {
+        for is_forked in [false, true] {
+            let mut rig = Rig::following(Form::Blind, 3).await;
+            rig.cut_power(1).await;
+            rig.disk.set_unreadable("accepted", Some(slot * 512 + 100));
+            if is_forked {
+                let mut second = rig.world.chain().fork_after(2);
+                second.grow(2);
+                rig.world.serve(&second);
+                rig.start();
+                assert_eq!(rig.halts().await.fault, Fault::Fork);
+            } else {
+                rig.start();
+                rig.cosigns(rig.world.grow(1)).await;
+                assert!(rig.world.hub().cosignatures.values().all(|one| one.since == 0));
+            }
+            assert!(rootbook_replica::check(&rig.disk).unwrap().is_empty());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_the_blinders_costs_no_batch() {
+    let mut rig = Rig::following(Form::Open, 0).await;
+    rig.cut_power(1).await;
+    rig.disk.set_unreadable("blinders", Some(40));
+    rig.start();
+    rig.cosigns(rig.world.grow(2)).await;
+    assert_eq!(rig.cosigned(), [0, 1, 2]);
+}

@@ -64,7 +64,9 @@ async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
 async fn an_auditor_reports_nothing_until_it_has_read_its_headers() {
     let mut rig = Rig::following(Form::Blind, 3).await;
     rig.cut_power(1).await;
-    rig.disk.set_unreadable(ACCEPTED_FILE, Some(0));
+    // Both copies of the newest.
+    rig.disk.set_unreadable(ACCEPTED_FILE, Some(3 * 512));
+    rig.disk.flip_bit(ACCEPTED_FILE, 8 * (128 + 3) * 512);
     rig.world.hub().reports.clear();
     rig.start();
     settle().await;

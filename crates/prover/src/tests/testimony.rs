@@ -15,7 +15,9 @@ async fn a_server_that_has_not_read_its_headers_does_not_say_that_it_has_none() 
     eventually(async || first.server.ready().await.ok()).await;
     first.stop().await;
 
-    disk.set_unreadable(ACCEPTED_FILE, Some(0));
+    // Both copies of the newest.
+    disk.set_unreadable(ACCEPTED_FILE, Some(5 * 512));
+    disk.flip_bit(ACCEPTED_FILE, 8 * (128 + 5) * 512);
     let rolled_back = Ledger::start().await;
     let _running = Running::spawn(&rolled_back, disk.clone(), patient());
     let witness = transport(&rolled_back.network, "ledger-1").peer("prover-1");

@@ -13,7 +13,7 @@ use crate::books::Kept;
 
 /// Under `data/`. Records of a slice's number and a blinder, which the signed table checks.
 pub const BLINDERS_FILE: &str = "blinders";
-const RECORD_BYTES: usize = 33;
+pub const RECORD_BYTES: usize = 33;
 
 /// Gives restored slices the blinders that they lack, and keeps those that they will lack next time.
 pub async fn settle<R: Kept>(replica: &mut Replica<R>, records: &Records) {

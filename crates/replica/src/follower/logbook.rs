@@ -22,6 +22,8 @@ use rootbook_feed::Damage;
 use rootbook_host::{Disk, File, reached};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
+use super::salvage::{Salvaged, salvage};
+
 pub const ACCEPTED_FILE: &str = "accepted";
 const STRETCHES_FILE: &str = "stretches";
 /// The last such file that could not be read whole. It is still read, in case the fault passes.
@@ -106,6 +108,23 @@ pub fn read(file: &[u8]) -> [Vec<Accepted>; 2] {
     })
 }
 
+/// Fails if a recent entry cannot be read and its other copy cannot stand in, since it may be the
+/// newest. A milestone that cannot be read is lost, like a damaged one.
+fn read_one_copy_of_each(disk: &dyn Disk) -> io::Result<Vec<u8>> {
+    let Salvaged { bytes, mut unread } = salvage(disk, ACCEPTED_FILE, SLOT_BYTES)?;
+    let is_sound = |offset: usize| {
+        let is_unused_or_whole =
+            |slot: &[u8]| slot.iter().all(|&byte| byte == 0) || Accepted::from_slot(slot).is_ok();
+        unread.iter().all(|(at, _)| *at != offset)
+            && bytes.get(offset..offset + SLOT_BYTES).is_some_and(is_unused_or_whole)
+    };
+    let other_copy = |offset| (offset + RECENT_BYTES / 2) % RECENT_BYTES;
+    match unread.iter().position(|&(at, _)| at < RECENT_BYTES && !is_sound(other_copy(at))) {
+        Some(unknown) => Err(unread.swap_remove(unknown).1),
+        None => Ok(bytes),
+    }
+}
+
 /// The last batch of each earlier stretch of unbroken replay that can be read now, oldest first.
 /// One that is left out is only not cosigned again, until a later call finds it.
 pub fn ended_stretches(data: &dyn Disk) -> Vec<Accepted> {
@@ -152,7 +171,7 @@ pub struct Logbook {
 impl Logbook {
     /// Everything in it is durable on return, even if the last process died before its sync.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let bytes = disk.read(ACCEPTED_FILE)?.unwrap_or_default();
+        let bytes = read_one_copy_of_each(&*disk)?;
         let [recent, _] = read(&bytes);
         let mut logbook = Self { disk, file: None, entries: recent.into() };
         if !logbook.entries.is_empty() {
@@ -233,7 +252,7 @@ impl Logbook {
     }
 
     fn rewrite(&mut self, group: &[Accepted]) -> io::Result<()> {
-        let [_, milestones] = read(&self.disk.read(ACCEPTED_FILE)?.unwrap_or_default());
+        let [_, milestones] = read(&read_one_copy_of_each(&*self.disk)?);
         let old = milestones.iter().filter_map(|entry| Some((entry, entry.milestone_offset()?)));
         let recent = self.entries.iter().chain(group);
         let recent = recent.flat_map(|entry| entry.offsets().map(move |offset| (entry, offset)));

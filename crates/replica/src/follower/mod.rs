@@ -4,6 +4,7 @@ mod blinders;
 pub mod logbook;
 mod pending;
 mod records;
+mod salvage;
 
 use std::pin::pin;
 use std::sync::Arc;

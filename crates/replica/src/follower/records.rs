@@ -12,8 +12,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Progress;
-use super::blinders::BLINDERS_FILE;
+use super::blinders::{BLINDERS_FILE, RECORD_BYTES};
 use super::logbook::{Accepted, Logbook};
+use super::salvage::salvage;
 
 /// Under `data/`. While this file exists, the node stays halted.
 pub const EVIDENCE_FILE: &str = "evidence";
@@ -114,8 +115,9 @@ impl Records {
         }
     }
 
+    /// One that cannot be read fails its check, and is asked of the ledger if evidence needs it.
     pub async fn blinders(&self) -> Vec<u8> {
-        self.disk.insist(|disk| disk.read(BLINDERS_FILE)).await.unwrap_or_default()
+        self.disk.insist(|disk| salvage(&**disk, BLINDERS_FILE, RECORD_BYTES)).await.bytes
     }
 
     pub async fn keep_blinders(&self, bytes: Vec<u8>) {
