@@ -57,5 +57,5 @@ Each once, on the development build.
 
 - A relay that holds a thief's chain says `ready`, and `status` shows that chain's batch as the newest until the relay is emptied.
 - After a `retire` without `--stolen`, receipts on a thief's chain that auditors cosigned still verify, as a released vector demands.
-- A bad sector in `accepted` or `blinders` still makes a follower wait for its disk.
+- A bad sector in `accepted` or `blinders` made a follower wait for its disk, until [the third reading](followers-third.md).
 - The page gives up on a proof after 20 s.
