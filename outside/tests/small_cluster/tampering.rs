@@ -141,8 +141,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (GoodRequestRefused, |record| record.fresh().map(|ask| ask.status = Some(500))),
         (NoRecovery, |record| {
             // A pinned batch that is still in the window is asked for twice.
-            let batch = record.asks.last()?.batch;
-            let proved = |ask: &&mut Ask| ask.batch == batch && ask.status == Some(200);
+            let &Ask { prover, batch, .. } = record.asks.last()?;
+            let proved =
+                |ask: &&mut Ask| (ask.prover, ask.batch, ask.status) == (prover, batch, Some(200));
             record.asks.iter_mut().filter(proved).for_each(|ask| ask.body[STALE] = 1);
             Some(())
         }),
