@@ -92,6 +92,11 @@ fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> 
         Ok(Some(Backfilled { unheard, .. })) if unheard.iter().any(|hub| hub == leaving) => {
             Some(format!("cannot tell what {leaving} holds, since it does not answer"))
         }
+        Ok(Some(Backfilled { outlasted_by, .. }))
+            if outlasted_by.iter().any(|it| it == leaving) =>
+        {
+            Some(format!("is set to keep less than {leaving}, which alone has some old batches"))
+        }
         // A hub of release 0.3.0 cannot say, and must count, or no upgrade could begin.
         Ok(Some(_) | None) => None,
     }

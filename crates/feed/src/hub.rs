@@ -51,6 +51,9 @@ pub struct Backfilled {
     pub lack: Option<String>,
     /// The hubs that did not say what they hold.
     pub unheard: Vec<String>,
+    /// The hubs that are set to keep more than it, and have a delta that no other hub has.
+    #[serde(default)]
+    pub outlasted_by: Vec<String>,
 }
 
 /// Has a hub copy what it lacks now. `None` from a hub of release 0.3.0, which copies nothing.

@@ -63,6 +63,9 @@ pub struct Listed {
     pub is_cosigned: bool,
     /// The earliest time at which it may go.
     pub until_ms: u64,
+    /// The schedule's part of that, which `unpin` does not end. Release 0.3.0 does not say.
+    #[serde(default)]
+    pub promised_ms: u64,
     /// Those that are on this server's disk, with no damage found.
     pub slices: Vec<SliceRange>,
     pub bytes: u64,

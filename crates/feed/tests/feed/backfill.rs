@@ -134,7 +134,7 @@ async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     second.stop.cancel();
     pass_seconds(1).await;
     let unheard = vec!["ledger-2".into()];
-    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled { lack: None, unheard });
+    assert_eq!(outcome(&cluster, "relay-1").await, Backfilled { unheard, ..Backfilled::default() });
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,7 +154,8 @@ async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
         assert!(counts.contains(&kept.len()), "{kept:?}");
         assert_eq!(kept, Vec::from_iter(kept[0]..=40));
         pass_seconds(100).await;
-        assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
+        let rests = Backfilled { outlasted_by: vec!["ledger-1".into()], ..Backfilled::default() };
+        assert_eq!(outcome(&cluster, "relay-1").await, rests);
         assert_eq!((deltas(&disk), ledger.calls_to("/v1/deltas")), (kept, calls));
     }
 }

@@ -9,10 +9,39 @@ use super::Keeper;
 use super::schedule::Schedule;
 use crate::catalog::Catalogs;
 
+/// An empty file, made once every other node has given its time.
+const JOINED: &str = "pins.joined";
+
+/// The nodes that have given their time. Each counts once: setting the clock starts its period
+/// again, so one that was set in every round would never take up a leap.
+pub(super) type Joining = BTreeSet<String>;
+
 impl Keeper {
-    /// Each node counts once, which `heard` remembers. Setting the clock starts its period again, so
-    /// one that was set in every round would never take up a leap.
-    pub(super) async fn join_schedule(&self, catalogs: &Catalogs, heard: &mut BTreeSet<String>) {
+    /// In doubt it listens to the others, which can only keep pins for longer.
+    pub(super) async fn joining(&self) -> Option<Joining> {
+        let data = self.data.clone();
+        let joined = self.pins.in_background(move |_| data.read(JOINED)).await;
+        let has_joined =
+            matches!((joined, self.schedule_clock.is_new().await), (Ok(Some(_)), Ok(false)));
+        (!has_joined).then(Joining::new)
+    }
+
+    /// `None` once it has joined for good.
+    pub(super) async fn join_schedule(
+        &self,
+        catalogs: &Catalogs,
+        mut heard: Joining,
+    ) -> Option<Joining> {
+        self.take_time(catalogs, &mut heard).await;
+        let is_done = catalogs.silent.is_empty()
+            && catalogs.iter().all(|(node, _)| heard.contains(node.name()));
+        let data = self.data.clone();
+        let has_joined =
+            is_done && self.pins.in_background(move |_| data.replace(JOINED, b"")).await.is_ok();
+        (!has_joined).then_some(heard)
+    }
+
+    async fn take_time(&self, catalogs: &Catalogs, heard: &mut Joining) {
         let theirs = catalogs.iter().filter_map(|(node, catalog)| {
             catalog.schedule.filter(|_| heard.insert(node.name().to_owned()))
         });

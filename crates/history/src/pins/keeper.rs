@@ -1,6 +1,6 @@
 //! Deciding which batches are pinned, and keeping all of each but its slices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::bases::Need;
 use super::genesis::Genesis;
+use super::joining::Joining;
 use super::schedule::Schedule;
 use super::settings::pause;
 use super::standing::{Round, Standing};
@@ -45,6 +46,8 @@ pub enum Duty {
 /// Looks after a node's [`Pins`].
 pub struct Keeper {
     pub(super) pins: Pins,
+    /// The node's data folder, of which the pins have a part.
+    pub(super) data: Arc<dyn Disk>,
     pub(super) past: Past,
     pub(super) settings: PinSettings,
     /// The server's key range.
@@ -92,6 +95,7 @@ impl Keeper {
         let (clock, to_scrub) = (host.clock, Notify::new());
         Self {
             pins,
+            data: host.disk,
             past,
             settings,
             range,
@@ -118,9 +122,8 @@ impl Keeper {
         let slicing = newest.expect("a batch has been published").slicing;
         self.genesis.hold(slicing, self.segments(0)).await;
         self.show_genesis();
-        // In doubt it listens to the others, which can only keep pins for longer.
-        let is_new = !matches!(self.schedule_clock.is_new().await, Ok(false));
-        let (tend, sync) = (self.tend().boxed(), self.sync(is_new).boxed());
+        let joining = self.joining().await;
+        let (tend, sync) = (self.tend().boxed(), self.sync(joining).boxed());
         join_all([tend, sync, self.write().boxed(), self.scrub().boxed()]).await;
     }
 
@@ -192,6 +195,11 @@ impl Keeper {
         } else {
             for order in self.pins.0.orders.lock().values().filter(|it| it.until_ms > now_ms) {
                 wanted.entry(order.batch).or_insert(0);
+            }
+            let outlook = self.pins.0.outlook.borrow();
+            for (batch, until_ms) in outlook.round.iter().flat_map(|round| round.promises(now_ms)) {
+                let promised_ms = wanted.entry(batch).or_default();
+                *promised_ms = until_ms.max(*promised_ms);
             }
         }
         let before = std::mem::replace(&mut *self.wanted.lock(), wanted.clone());
@@ -276,14 +284,14 @@ impl Keeper {
     }
 
     /// Learns what this node missed: orders, batches that are no longer recent, and cosignatures.
-    async fn sync(&self, is_new: bool) {
+    async fn sync(&self, mut joining: Option<Joining>) {
         let (longest_pause, mut next_pause) = (pause(self.settings.sync_ms), FIRST_PAUSE);
-        let (mut short_since, mut heard) = (BTreeMap::new(), BTreeSet::new());
+        let mut short_since = BTreeMap::new();
         loop {
             let asked_ms = self.now().await.map_or(0, |(_, now_ms)| now_ms);
             let catalogs = self.past.catalogs().await;
-            if is_new {
-                self.join_schedule(&catalogs, &mut heard).await;
+            if let Some(unfinished) = joining {
+                joining = self.join_schedule(&catalogs, unfinished).await;
             }
             let round = Round::new(asked_ms, &catalogs);
             let is_in_doubt = self.duty != Duty::Bases && !round.is_whole();

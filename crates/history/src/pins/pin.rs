@@ -159,6 +159,7 @@ impl Pin {
             is_cosigned: state.is_saved
                 && trust.count_cosigners(header, &state.cosignatures).is_ok(),
             until_ms: state.promised_ms.max(ordered_ms),
+            promised_ms: state.promised_ms,
             slices: sound.chunk_by(|a, b| *a == b - 1).map(run).collect(),
             bytes: state.written.iter().map(|&slice| self.file(slice).bytes()).sum(),
             trouble: state.trouble.clone(),

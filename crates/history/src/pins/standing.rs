@@ -44,12 +44,14 @@ fn decide(promised_ms: u64, orders: &[Knowledge<Order>], asked_ms: u64) -> Stand
     }
 }
 
-/// The orders that the others had when they were last asked.
+/// The orders and promises that the others had when they were last asked.
 pub struct Round {
     /// No later than the first question.
     asked_ms: u64,
     /// `None` for a node that was silent.
     orders: Vec<Option<BTreeMap<u64, Order>>>,
+    /// The latest end that a proof server has promised for each batch, perhaps under other settings.
+    promises: BTreeMap<u64, u64>,
 }
 
 impl Round {
@@ -60,7 +62,17 @@ impl Round {
         let heard = catalogs.iter().map(|(_, catalog)| Some(by_batch(&catalog.orders)));
         let is_awaited = |role| role == Role::Prover || !catalogs.has_heard_a_ledger_node();
         let silent = catalogs.silent.iter().filter(|(_, role)| is_awaited(*role));
-        Self { asked_ms, orders: heard.chain(silent.map(|_| None)).collect() }
+        let mut promises = BTreeMap::new();
+        for pin in catalogs.of_provers().flat_map(|catalog| &catalog.pins) {
+            let latest_ms = promises.entry(pin.batch).or_default();
+            *latest_ms = pin.promised_ms.max(*latest_ms);
+        }
+        Self { asked_ms, orders: heard.chain(silent.map(|_| None)).collect(), promises }
+    }
+
+    /// The batches that others have promised to keep past `now_ms`, and until when.
+    pub fn promises(&self, now_ms: u64) -> impl Iterator<Item = (u64, u64)> {
+        self.promises.iter().map(|(&batch, &ms)| (batch, ms)).filter(move |&(_, ms)| ms > now_ms)
     }
 
     pub fn is_whole(&self) -> bool {
@@ -73,6 +85,7 @@ impl Round {
             Some(orders) => said(orders.get(&batch).copied()),
             None => Knowledge::Unknown,
         });
+        let promised_ms = self.promises.get(&batch).map_or(promised_ms, |&ms| ms.max(promised_ms));
         decide(promised_ms, &Vec::from_iter(theirs.chain([said(own)])), self.asked_ms)
     }
 }

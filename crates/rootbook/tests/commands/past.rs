@@ -1,6 +1,7 @@
 //! A regulator asks about batches that have left the latest roots.
 
 mod bases;
+mod newcomers;
 mod outages;
 
 use std::fs;

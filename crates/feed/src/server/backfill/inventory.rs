@@ -15,6 +15,11 @@ pub(in crate::server) struct Inventory {
     pub(super) evidence: Vec<String>,
     /// The time from which it counts the ages of its deltas.
     pub(super) retention_ms: Option<u64>,
+    /// Its settings of those names.
+    #[serde(default)]
+    pub(super) keep_ms: u64,
+    #[serde(default)]
+    pub(super) keep_bytes: u64,
 }
 
 /// Batches that we lack, and the peers that have them all, by their places among the answers.

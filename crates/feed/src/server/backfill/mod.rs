@@ -60,7 +60,7 @@ impl FeedServer {
             if let Some(lack) = outcome.lack.as_ref().filter(|_| failures == MOST_DOUBLINGS / 2) {
                 tracing::warn!("this hub {lack}");
             }
-            let is_done = outcome == Backfilled::default();
+            let is_done = outcome.lack.is_none() && outcome.unheard.is_empty();
             failures = if is_done { 0 } else { MOST_DOUBLINGS.min(failures + 1) };
             rounds.ended.send_replace((number, outcome));
             let pause_ms =
@@ -90,7 +90,7 @@ impl FeedServer {
             return ended.1.clone();
         }
         let work = self.backfill_progress().unwrap_or("copying from its peers".into());
-        Backfilled { lack: Some(format!("is still {work}")), unheard: Vec::new() }
+        Backfilled { lack: Some(format!("is still {work}")), ..Backfilled::default() }
     }
 
     pub(super) async fn inventory(&self) -> Result<Inventory, Refusal> {
@@ -99,6 +99,8 @@ impl FeedServer {
             cosignatures: self.0.board.group_sums().await.map_err(unreadable)?,
             evidence: self.0.desk.evidence_names().await?,
             retention_ms: self.0.shelf.archive.known_time_ms().await,
+            keep_ms: self.0.shelf.archive.settings().keep_ms,
+            keep_bytes: self.0.shelf.archive.settings().keep_bytes,
         })
     }
 }

@@ -14,7 +14,7 @@ use rootbook_wire::{CallError, Peer, Role, StatusCode, Transport};
 use tokio::time::{Instant, sleep_until};
 
 use super::deltas;
-use super::inventory::{Inventory, gaps};
+use super::inventory::{Gap, Inventory, gaps};
 use crate::board::GROUP_BATCHES;
 use crate::frames::malformed;
 use crate::hub::Backfilled;
@@ -93,7 +93,7 @@ impl<'a> Copier<'a> {
         let flushed = self.archive.flush().await.map_err(|error| format!("has stopped: {error}"));
         let cosignatures = self.copy_cosignatures(&others).await;
         let lack = headers.and(deltas).and(flushed).and(cosignatures).and(evidence).err();
-        Backfilled { lack, unheard }
+        Backfilled { lack, unheard, outlasted_by: self.outlasted_by(&others).await }
     }
 
     async fn ask_others(&self) -> Vec<Other> {
@@ -121,16 +121,32 @@ impl<'a> Copier<'a> {
         repaired.map_err(|error| format!("lacks headers: {error}"))
     }
 
-    /// Newest first, until the archive would keep no more.
-    async fn copy_deltas(&self, others: &[Other], unheard: &[String]) -> Result<(), Lack> {
+    async fn gaps(&self, others: &[Other]) -> Vec<Gap> {
         let head = self.archive.head().expect("rounds begin once there is a head").batch();
         let listed = others.iter().map(|other| match &other.holds {
             Knowledge::Has(inventory) => Knowledge::Has(&inventory.deltas[..]),
             Knowledge::HasNone => Knowledge::HasNone,
             Knowledge::Unknown => Knowledge::Unknown,
         });
+        gaps(&self.archive.stretches().await, head, &Vec::from_iter(listed))
+    }
+
+    /// Only settings count. Like hubs prune at different moments, so one of them always has a few
+    /// deltas that the others have dropped.
+    async fn outlasted_by(&self, others: &[Other]) -> Vec<String> {
+        let (gaps, own) = (self.gaps(others).await, self.archive.settings());
+        let outlasts = |(place, other): &(usize, &Other)| {
+            let Knowledge::Has(its) = &other.holds else { return false };
+            (its.keep_ms > own.keep_ms || its.keep_bytes > own.keep_bytes)
+                && gaps.iter().any(|(_, holders)| *holders == Knowledge::Has(vec![*place]))
+        };
+        others.iter().enumerate().filter(outlasts).map(|(_, it)| it.peer.name().into()).collect()
+    }
+
+    /// Newest first, until the archive would keep no more.
+    async fn copy_deltas(&self, others: &[Other], unheard: &[String]) -> Result<(), Lack> {
         let mut outcome = Ok(());
-        for (gap, holders) in gaps(&self.archive.stretches().await, head, &Vec::from_iter(listed)) {
+        for (gap, holders) in self.gaps(others).await {
             let goes_on = match holders {
                 Knowledge::Has(holders) => {
                     let peers = Vec::from_iter(holders.into_iter().map(|it| &others[it].peer));

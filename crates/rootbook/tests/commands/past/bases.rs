@@ -55,7 +55,7 @@ fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 }
 
-fn close_on(shell: &Shell, id: u64, day: &str) {
+pub fn close_on(shell: &Shell, id: u64, day: &str) {
     let submit = format!("submit -c c --id {id} --closed-at 2020-{day}T12:00:00Z -");
     shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
 }
