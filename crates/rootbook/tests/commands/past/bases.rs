@@ -60,6 +60,17 @@ pub fn close_on(shell: &Shell, id: u64, day: &str) {
     shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
 }
 
+/// Closes batches on the `day` of batch `id`, until these nodes would replay none of an earlier day
+/// at a start. A new clock begins at the first header that it sees.
+pub fn fold_up_to(shell: &Shell, nodes: &[&str], id: u64, day: &str) {
+    let mut last = id;
+    eventually("every piece has moved on", || {
+        last += 1;
+        close_on(shell, last, day);
+        nodes.iter().all(|node| has_folded_past(shell, node, id))
+    });
+}
+
 /// `can-stop` once saw only pins, and let the last disk that had genesis go.
 #[test]
 fn the_last_ledger_node_with_the_segments_of_genesis_is_no_spare() {
@@ -145,6 +156,7 @@ fn the_last_seven_days_keep_a_base_when_the_clock_takes_up_a_backlog() {
     eventually("it has two bases by each time", || bases(&shell) == (vec![0, 1, 4, 5], false));
 
     // A new clock is at the newest header's time, as the old would be after a week or two.
+    fold_up_to(&shell, &["ledger-1"], 12, "03-12");
     ledger.stop(Signal::TERM);
     fs::remove_file(shell.path("c/ledger-1/data/pins.clock")).unwrap();
     let _ledger = start(&shell, "ledger-1");

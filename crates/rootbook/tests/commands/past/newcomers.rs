@@ -1,6 +1,6 @@
 //! A node with a new disk takes over all the history that the old ones kept.
 
-use super::bases::close_on;
+use super::bases::{close_on, fold_up_to};
 use super::outages::fold_past;
 use super::*;
 
@@ -17,9 +17,11 @@ fn forget(shell: &Shell, node: &str, start: &str) {
 #[test]
 fn a_new_server_copies_the_pins_that_were_promised_before_the_schedule_was_shortened() {
     let shell = cluster(2, "--auditors 0 --closed-at 2020-03-01T12:00:00Z");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     let [ledger, first] = ["ledger-1", "prover-1"].map(|node| start(&shell, node));
     (1..=6).for_each(|id| close_on(&shell, id, &format!("03-{id:02}")));
     (0..=5).for_each(|batch| wait_for_pin(&shell, batch, 1));
+    fold_up_to(&shell, &["ledger-1", "prover-1"], 6, "03-06");
     let promised = until_ms(&shell, 1);
     for (node, running) in [("prover-1", first), ("ledger-1", ledger)] {
         running.stop(Signal::TERM);
