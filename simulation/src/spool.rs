@@ -119,7 +119,6 @@ impl Writer<'_> {
                     fs::remove_file(format!("{SPOOL}/{file}.sha256"))?;
                     self.world.spooled.lock().remove(&id);
                 }
-                // As when a disk is full, which the spool waits out.
                 _ => {}
             }
         }

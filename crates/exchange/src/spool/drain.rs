@@ -32,8 +32,10 @@ const LOOK_AHEAD: usize = 64;
 const STOPPED_POLL: Duration = Duration::from_millis(200);
 /// How long a file may stay unfinished and unchanged before that is reported.
 const WRITER_GRACE: Duration = Duration::from_secs(3);
-/// Some stops end with no change to the folder, as when the ledger's disk has room again.
+/// Some stops end with no change to the folder, as when a file can be read again.
 const STOPPED_RETRY: Duration = Duration::from_secs(10);
+/// A full ledger refuses at once, and each attempt may move its lead.
+const FULL_RETRY: Duration = Duration::from_secs(1);
 /// How long an outage lasts before it is reported, and between reports.
 const PATIENCE: Duration = Duration::from_secs(10);
 const TRIM_PERIOD: Duration = Duration::from_secs(600);
@@ -292,6 +294,11 @@ impl Run<'_> {
             Outcome::Saved { .. } => None,
             Outcome::Unknown { cause } => {
                 self.note_outage(&cause);
+                None
+            }
+            Outcome::Rejected(Reason::DiskFull) => {
+                self.note_outage("its disk is full");
+                sleep(FULL_RETRY).await;
                 None
             }
             // These are about an attempt, perhaps one of an earlier run, and not about the batch.

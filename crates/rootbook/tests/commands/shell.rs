@@ -132,8 +132,17 @@ impl Shell {
     }
 
     pub fn start_with_file_limit(&self, files: usize, line: &str) -> Running {
+        self.start_script(&format!("ulimit -n {files} && exec \"$0\" {line}"))
+    }
+
+    /// Its lines include those of standard error.
+    pub fn start_with_errors(&self, line: &str) -> Running {
+        self.start_script(&format!("exec \"$0\" {line} 2>&1"))
+    }
+
+    fn start_script(&self, script: &str) -> Running {
         let mut command = Command::new("sh");
-        command.args(["-c", &format!("ulimit -n {files} && exec \"$0\" {line}")]);
+        command.args(["-c", script]);
         command.arg(env!("CARGO_BIN_EXE_rootbook")).current_dir(self.0.path());
         command.stdout(Stdio::piped());
         Self::spawn(command)

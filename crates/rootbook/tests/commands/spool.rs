@@ -322,3 +322,25 @@ fn adding_a_batch_again_while_it_is_being_deleted_leaves_no_half_of_it() {
         });
     }
 }
+
+#[test]
+fn a_drain_waits_until_the_ledger_has_room() {
+    let shell = Shell::with_cluster(SMALL);
+    let up_with_reserve = |bytes: i64| {
+        let settings = format!("settings.consensus.reserve_bytes = {bytes}");
+        (1..=3).for_each(|node| shell.configure(&format!("ledger-{node}"), &settings));
+        shell.up()
+    };
+    (1..=3).for_each(|id| drop(add(&shell, id, id - 1, &relay_leg(id))));
+
+    let full = up_with_reserve(i64::MAX);
+    let drain = shell.start_with_errors("spool drain -c c s");
+    let said = std::iter::repeat_with(|| drain.next_line()).find(|line| line.contains("is full"));
+    assert!(said.as_ref().is_some_and(|line| line.contains("waiting for the ledger")), "{said:?}");
+    assert!(!shell.list("s").contains(&"STOPPED".to_owned()));
+
+    full.stop(Signal::TERM);
+    let _with_room = up_with_reserve(0);
+    assert_eq!(drain.wait(), Some(0));
+    assert_eq!(last_id(&shell), 3);
+}
