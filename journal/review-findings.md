@@ -86,6 +86,8 @@ not pinned, and the damaged `exchange/seen`. Fault injection seldom finds these,
 The rate of finds did not fall from the first reading to the last, so more are likely left. The fixes brought five faults of their own. Four were caught
 by a second reading, and one by the test of the three implementations together.
 
+The readings since 0.3.0 have [a page each](readings/README.md).
+
 ## Suspicions that did not hold
 
 One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
