@@ -285,7 +285,7 @@ impl Restore<'_> {
             reached!("restore: waits for witnesses");
             ensure!(
                 Instant::now() < deadline,
-                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent",
+                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer",
                 testimony.awaited
             );
             sleep(RETRY_PAUSE).await;

@@ -189,3 +189,15 @@ fn the_root_shows_rows_from_before_an_earlier_restore_while_there_is_still_a_way
     assert_eq!(site.shell.submit(1, "kim,BTC,1").json(0)["root"], told["root"]);
     FOLLOWERS.iter().for_each(|name| site.shell.wait_for_node(name, "ready", Some(1)));
 }
+
+/// Its cosignatures still count, and starting it does not help.
+#[test]
+fn a_restore_that_awaits_a_revoked_auditor_says_that_it_cannot_answer() {
+    let site = Site::running(&SMALL.replace("--auditors 1", "--auditors 2"));
+    site.shell.run("backup -c c b").succeeds();
+    site.shell.run("auditor revoke -c c --name auditor-2 --last-batch 9 --require 1").succeeds();
+    site.stop("auditor-2", Signal::KILL);
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b --timeout 1").fails_with("A revoked auditor");
+    site.shell.run("restore -c c b --absent auditor-2").succeeds();
+}
