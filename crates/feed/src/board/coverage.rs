@@ -4,7 +4,7 @@
 //! It may leave out what is there, which only costs a second post, and never lists what is not.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rootbook_protocol::{Cosignature, Form, PublicKey, SliceRange};
 
@@ -53,12 +53,17 @@ impl Coverage {
     }
 
     pub(super) fn forget_before(&mut self, batch: u64) {
-        for runs in self.0.values_mut() {
-            let kept = runs.iter().filter(|(_, last)| **last >= batch);
-            let cut = kept
-                .map(|(&(form, slices, first), &last)| ((form, slices, first.max(batch)), last));
-            *runs = cut.collect();
-        }
+        self.forget(0..batch);
+    }
+
+    pub(super) fn forget(&mut self, Range { start, end }: Range<u64>) {
+        let outside = |(&(form, slices, first), &last): (&(Form, SliceRange, u64), &u64)| {
+            let before = (first < start).then(|| ((form, slices, first), last.min(start - 1)));
+            before
+                .into_iter()
+                .chain((last >= end).then_some(((form, slices, first.max(end)), last)))
+        };
+        self.0.values_mut().for_each(|runs| *runs = runs.iter().flat_map(outside).collect());
     }
 
     /// Those of `batches` that are neither in a run nor among `others`, oldest first.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use rootbook_host::{Disk, Lane};
+use rootbook_host::{Disk, Lane, reached};
 use rootbook_protocol::Cosignature;
 
 use super::annals::BATCHES_PER_FILE;
@@ -14,9 +14,16 @@ pub(crate) const GROUP_BATCHES: u64 = BATCHES_PER_FILE;
 /// By their signatures, so that none counts twice.
 pub(crate) type Group = BTreeMap<[u8; 64], Cosignature>;
 
-/// For each file of the annals, the size that it had when it was last read, and its sum. A week's
-/// files are gigabytes, and nearly all of them never change.
-pub(super) type Sums = BTreeMap<u64, (u64, u64)>;
+/// A week's files are gigabytes, and nearly all of them never change. So each call reads only this
+/// many again, in turn, to find damage.
+const SCRUBBED_AT_ONCE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Sums {
+    /// For each file of the annals, the size that it had when it was last read, and its sum.
+    files: BTreeMap<u64, (u64, u64)>,
+    scrub_from: u64,
+}
 
 impl Board {
     /// All that it has for the group of batches that starts at `first`.
@@ -29,22 +36,35 @@ impl Board {
     pub(crate) async fn group_sums(&self) -> io::Result<BTreeMap<u64, u64>> {
         let mut known = self.0.sums.clone().lock_owned().await;
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory());
+        let board = self.clone();
         let add_up = move || {
-            let (mut sums, mut filed) = (BTreeMap::new(), Sums::new());
+            let (mut sums, mut filed) = (BTreeMap::new(), BTreeMap::new());
+            let in_turn =
+                known.files.range(known.scrub_from..).chain(known.files.range(..known.scrub_from));
+            let scrubbed = Vec::from_iter(in_turn.take(SCRUBBED_AT_ONCE).map(|(first, _)| *first));
             for name in annals::names(&*disk)? {
                 let Some(first) = annals::first_batch_of(&name) else { continue };
                 let size = match disk.open(&name) {
                     Err(pruned) if pruned.kind() == io::ErrorKind::NotFound => continue,
                     opened => opened?.size()?,
                 };
-                let file_sum = match known.get(&first) {
-                    Some(&(then, file_sum)) if then == size => file_sum,
+                let file_sum = match known.files.get(&first) {
+                    Some(&(then, file_sum)) if then == size && !scrubbed.contains(&first) => {
+                        file_sum
+                    }
                     _ => sum(&with_filed(&*disk, first, Group::new())?),
                 };
                 filed.insert(first, (size, file_sum));
                 sums.insert(first, file_sum);
             }
-            *known = filed;
+            // A sound file only grows. Whatever the others have lost must be taken again when it comes.
+            for (first, before) in &known.files {
+                if filed.get(first).is_none_or(|now| now.0 <= before.0 && now != before) {
+                    reached!("board: a file of old cosignatures has lost some");
+                    board.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
+                }
+            }
+            *known = Sums { files: filed, scrub_from: scrubbed.last().map_or(0, |last| last + 1) };
             for (first, group) in in_memory {
                 sums.insert(first, sum(&with_filed(&*disk, first, group)?));
             }

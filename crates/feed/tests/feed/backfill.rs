@@ -109,6 +109,31 @@ async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
     }
 }
 
+/// It once went on listing them as they had been, and so passed for a copy.
+#[tokio::test(start_paused = true)]
+async fn old_cosignatures_that_rot_under_a_running_relay_are_copied_again() {
+    let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(70), MemoryDisk::new());
+    cluster.settings.board.keep_batches = 4;
+    let _hubs = with_full_relay(&mut cluster, &chain, 70).await;
+    post(&cluster, "relay-1", &chain, 1..=70, 2).await;
+    let _second = cluster.relay("relay-2", &disk);
+    pass_seconds(100).await;
+    let relay = cluster.peer("prover-1", "relay-2");
+    let held = async || {
+        let mut held = 0;
+        for batch in 1..=70 {
+            let kept = cosignatures_of(&relay, batch).await.unwrap();
+            held += usize::from(kept.contains(&cosign(&chain, batch, 2)));
+        }
+        held
+    };
+    assert_eq!(held().await, 70);
+    disk.flip_bit("board/000000000000.cosignatures", 8 * 1500);
+    assert_eq!(held().await, 69);
+    pass_seconds(100).await;
+    assert_eq!(held().await, 70);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     let (mut cluster, chain, disk) = (Cluster::new(2, 1), Chain::new(20), MemoryDisk::new());

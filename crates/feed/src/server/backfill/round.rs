@@ -242,7 +242,8 @@ impl<'a> Copier<'a> {
             // Newest first, so that each goes straight to its place in memory or on disk.
             for (&first, &sum) in inventory.cosignatures.range(..=head.batch()).rev() {
                 let kept = first.max(oldest)..(first + GROUP_BATCHES).min(head.batch() + 1);
-                let merged = (kept.start, kept.end, sum);
+                // Damage changes our own sum, and calls for another copy.
+                let merged = (kept.start, kept.end, sum ^ own.get(&first).unwrap_or(&0));
                 if kept.is_empty() || own.get(&first) == Some(&sum) {
                     continue;
                 }
