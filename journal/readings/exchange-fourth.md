@@ -3,7 +3,7 @@
 This read the fixes of [the third](exchange-third.md) (6c477c1) and the change to `submit_since` (a99e6b4), and ran commands by hand in
 a new folder and in one that 0.3.0 had written. It found no regression and no leak, and one wrong answer that those fixes do not reach.
 
-## Found, and not fixed
+## The find
 
 `restore` accepts a wrong `exchange/secret` in a 0.3.0 folder that has not had `split-keys`, when no ledger node's folder is left.
 Nothing there can check it, and that is just when a restore is needed.
@@ -14,6 +14,10 @@ the rows go to other entries than the accounts' own. A new folder refuses the sa
 
 The third reading's test always had a ledger node's folder. Running `split-keys` while one is still there writes the check that
 closes this. A fix needs something else that the secret must reproduce, such as a key that was issued before.
+
+That guess was wrong: the backup already has such a thing. Every slice's totals are signed behind a blinder that comes from the secret. `restore` now
+opens them with the secret that it was given, before it changes any key. `a_restore_holds_the_secret_against_the_signed_history` tests that. A ledger
+node could do the same at each start, and does not yet: one with a wrong secret halts at the next batch, for disagreeing with the others.
 
 ## Suspicions that did not hold
 

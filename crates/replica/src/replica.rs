@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rootbook_host::Host;
-use rootbook_protocol::{AssetList, OpenRecord, Published, SignedHeader, SliceRange, SliceSummary};
+use rootbook_protocol::{
+    AssetList, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
+};
 use rootbook_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -63,6 +65,18 @@ impl<R: Kept> Replica<R> {
             unpublished,
             failed_fetches,
         }
+    }
+
+    /// Whether the ledger signed this tree under `secret`, whose blinders then open its totals.
+    pub fn is_made_with(&self, secret: &Secret) -> bool {
+        self.slices.values().all(|slice| {
+            let published = &slice.edition().published;
+            let blinder = secret.blinder(&published.header().ledger, slice.batch(), slice.number());
+            !slice
+                .books()
+                .after::<R>(&[], Some(blinder))
+                .contradict(published.table[slice.number()].totals)
+        })
     }
 
     pub fn reader(&self) -> Reader<R> {

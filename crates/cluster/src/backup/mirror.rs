@@ -174,6 +174,13 @@ impl Mirror {
         Ok(())
     }
 
+    /// With another secret, the next batch would credit accounts that nobody has.
+    pub fn require_secret(&self, secret: &Secret) -> Result<()> {
+        let is_ours = self.replica.is_made_with(secret);
+        ensure!(is_ours, "exchange/secret is not this ledger's secret: find a sound copy");
+        Ok(())
+    }
+
     /// Adds the next batch from its rows. The tree must be at the newest batch.
     pub async fn reenact(
         &mut self,

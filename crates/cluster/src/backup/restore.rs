@@ -221,6 +221,7 @@ impl Restore<'_> {
         }
         let newest = mirror.advance(&feed, batch, *patience).await?;
         testimony.check_against(mirror).await?;
+        mirror.require_secret(&self.cluster.secret()?)?;
         let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, u64::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
             logs.require_none_hidden((name, id), newest.header(), &testimony)?;

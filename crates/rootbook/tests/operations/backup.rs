@@ -266,6 +266,21 @@ fn a_batch_that_only_a_log_holds_is_applied_on_the_operators_word_alone() {
     assert_eq!(site.shell.run("outcome -c c --id 5 --json").json(1)["outcome"], "rejected");
 }
 
+/// A folder from 0.3.0 has no `secret-check`, and the next batch once got a wrong root.
+#[test]
+fn a_restore_holds_the_secret_against_the_signed_history() {
+    let site = with_stale_backup();
+    site.lose_ledger("old");
+    fs::remove_file(site.shell.path("c/exchange/secret-check")).unwrap();
+    let (secret, roster) =
+        (site.shell.read("c/exchange/secret"), site.shell.read("c/exchange/roster.toml"));
+    site.shell.write("c/exchange/secret", format!("1{}", &secret[1..]));
+    restore(&site, "").fails_with("exchange/secret is not this ledger's secret");
+    assert_eq!(site.shell.read("c/exchange/roster.toml"), roster);
+    site.shell.write("c/exchange/secret", secret);
+    resume(&site, "");
+}
+
 /// Users may hold receipts that it cosigned before it lost its disk.
 #[test]
 fn a_restore_does_not_take_an_emptied_auditor_for_one_that_is_behind() {
