@@ -3,7 +3,7 @@
 Read: the fixes of [the third reading](history-third.md), against the lines that they changed in the manual. Also the archive's writer,
 and the feed's board but for `coverage.rs`. No code was changed, and no test suite was run. The trials below were by hand, on a debug build.
 
-## One find, not fixed
+## One find
 
 A hub does not notice that a `board/N.cosignatures` was damaged while it runs, and `can-stop` still counts it as a copy.
 
@@ -13,6 +13,10 @@ With two relays at `board.keep_batches = 2` and 70 batches, ten records of relay
 By the code there are two causes. `group_sums` keeps a file's sum for as long as its size is the same. And `Window::wants` turns away
 what `filed` says is on disk, so a fresh sum alone would not mend it. A cosignature is lost only if the other hubs' copies go before that restart.
 Deltas have a scrub, and these files have none. One should read them now and then, and set both the sums and `filed` from what it finds.
+
+That was done afterwards. Each call for the sums reads 16 files again, in turn, and a file that has lost something is struck from `filed`. Reading them
+all at each round was set aside: a week's files are gigabytes. So in a large archive damage still goes unseen until its file's turn, as with deltas.
+`old_cosignatures_that_rot_under_a_running_relay_are_copied_again` fails without the fix.
 
 ## Suspicions that did not hold
 
