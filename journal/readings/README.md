@@ -10,7 +10,7 @@ that gave a wrong answer or lost something was read again. Each later reading be
 | Followers | [3](followers.md) | [5](followers-again.md) | [1](followers-third.md), a hang | |
 | History | [5](history.md) | [4](history-again.md) | [3](history-third.md) | [1](history-fourth.md) |
 
-The figures count finds of every kind, and all 54 are mended. Each page ends with what it left.
+The figures count finds of every kind: 54 in all. Each is mended, one of them only by a step in the runbook. Each page ends with what it left.
 
 **The fall is weaker evidence than it looks.** The later readings were shorter and narrower: the fourth had ten minutes, and read mostly the third's
 fixes. The fixes for its two finds were tested, and not read again.
@@ -19,7 +19,7 @@ fixes. The fixes for its two finds were tested, and not read again.
 
 - No find was in the pure rule for a cold start. They were in what is gathered for it: headers shown before the asker started, or to a node that does not
   lead, and marks that a restore did not write. Enumerating a function's inputs says nothing of whether the inputs are true.
-- Four rewritten tests had become weaker, and two of those hid a new fault. So had the outside check's rule on time, and four of the simulator's. All were found by
+- Five rewritten tests had become weaker, and three of those hid new faults. So had the outside check's rule on time, and four of the simulator's. All were found by
   having somebody else compare the new with the old.
 - The run [on separate machines](../outside-check.md) found what no reading or seed did: a follower that waited for ever for a removed folder, and a
   spool that stopped at a full disk.
