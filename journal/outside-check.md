@@ -280,3 +280,34 @@ So the relays agreed with the ledger, and only the auditors could tell.
 | Go on | The last id was `saved`, the other rows were rejected, and five more batches followed. All 41 nodes were `ready`, every hub had the original headers, and receipts gave the right balances. |
 
 **Not reached.** No machine was destroyed, no certificate changed under load, and `dismiss` was not used. `restore` had no surviving ledger disk.
+
+### The tests of the rules, read by somebody else
+
+The falsified records for `WrongTime` are stricter than before: a close that is 1 ms out, where it was 6 s. The new one for `NoRecovery` was weaker. It made a batch
+stale on every proof server, where the old one changed one server's answer. It now does so on one server only, and a checker that was altered to take any server's proof fails it.
+
+### The run of `a35d22c`
+
+The set-up, seed and timetable were those of `fb0db96`. It was made once, and failed.
+
+| | |
+|---|---|
+| Faults | 159 |
+| Batches, changes | 726, 24,761,188, all in the first 255 s |
+| Proofs, and those that said `stale` | 10,613,822, 634,080 |
+| Requests refused with 503, and unanswered | 298,854, 52,876 |
+| Receipts, backups, cosignatures in the archive | 1,958, 15, 22,090 |
+| Violations | **5**: `SpoolBroken`, `NoRecovery`, `WrongReconciliation`, and two of `FalseReason` |
+
+No root, proof, receipt or time was wrong, and no log had a panic or the secret. All nine nodes whose `data/` was removed exited, and all 41 were `ready` at the end.
+
+**`spool drain` gave up on a full disk.** At 255 s the leader's disk filled for a second, and so did that of the node to which it handed over. The ledger rightly said `disk_full`.
+The spool took that for a fault in the batch, wrote `STOPPED` and exited 1, though the manual says that it waits out any outage. `follow` would have tried again after 10 s,
+and the simulator runs only `follow`. Since `313c297` a full disk is an outage like any other (`a_drain_waits_until_the_ledger_has_room`).
+The recorder had booked the spool's ten batches, so each later batch followed an id that was never saved, and was rejected. That explains `NoRecovery` and `WrongReconciliation`,
+and means that the last 345 s of faults met no writes.
+
+**Two slow answers can fence a submit.** The recorder went on to send one id over and over, each time about 60 ms after the last rejection. Twice its own machine or link stalled for 300 ms:
+the quickest proofs of that moment took 39 to 163 ms, where they had taken 2 to 4. Both tickets of that submit then seem to have come back too late to tell whether the fence or the submit was first.
+So it used ticket 0, as [the manual](../docs/ledger-api.md#outcomes) says, and was `fenced`, with no change of leader. The record does not hold the tickets, so the cause is inferred from those times.
+Nothing was applied, and the next submit was not fenced. **This is not fixed**, since every client has that step, and `FalseReason` still objects to it.
