@@ -213,7 +213,8 @@ node, and the command failed if its second piece was older than its first. `904b
 **They were also too slow.** With `904b91f`'s commands on the same cluster, both were killed at 600 s again. Alone, `totals` took 409 s, and its statement verified.
 It fetched one piece at a time at 37 MB/s, and `curl` got 36 to 46. `775682e` takes four slices at once. That cluster was given up by mistake before the
 new commands were tried on it, so they ran on a fresh and smaller one, whose links may have been faster.
-[The manual](../docs/guarantees.md#from-outside) has that run, and seed 7's at `775682e`.
+There, with 300 million entries, one proof server, one auditor, 1,079 batches in 100 s, 1,000 requests a second and two kills, the two commands took 298 and 291 s side by side, with no violation.
+Seed 7 at `775682e` had none either: 181 faults, 13,108,052 proofs, 1,837 receipts, and longest gaps of 19 s in roots and 28 s in proofs. It changed the members' certificates, and destroyed and replaced a ledger machine.
 
 **A submitter's start waits 2 s for a silent node.** Many gaps of 2.2 to 2.5 s fell 12 s apart, where the recorder starts `spool drain`. With one follower paused, draining
 one row took 2.02 s in place of 0.02, and `submit` was unaffected. It waits so that a deposed leader cannot pass for genesis, so the manual now says so.
@@ -310,4 +311,25 @@ and means that the last 345 s of faults met no writes.
 **Two slow answers can fence a submit.** The recorder went on to send one id over and over, each time about 60 ms after the last rejection. Twice its own machine or link stalled for 300 ms:
 the quickest proofs of that moment took 39 to 163 ms, where they had taken 2 to 4. Both tickets of that submit then seem to have come back too late to tell whether the fence or the submit was first.
 So it used ticket 0, as [the manual](../docs/ledger-api.md#outcomes) says, and was `fenced`, with no change of leader. The record does not hold the tickets, so the cause is inferred from those times.
-Nothing was applied, and the next submit was not fenced. **This is not fixed**, since every client has that step, and `FalseReason` still objects to it.
+Nothing was applied, and the next submit was not fenced. **This is not fixed**, since every client has that step, and `FalseReason` still objects to it. The manual now names this case.
+
+### The run of `e58a3d3`
+
+The same again on fresh machines, because the code had changed. The recorder and checker were the same build as in both runs above. It was made once.
+
+| | |
+|---|---|
+| Faults | 153. The leader was killed 6 times, paused 7 and stopped 7, and 12 disks filled. The rest were as for `fb0db96`. |
+| How long `can-stop` took for each relay | 2.8, 8.1 and 32.9 s |
+| Batches, changes | 1,851, 62,579,130 |
+| Proofs, and those that said `stale` | 10,660,470, 476,808 |
+| Requests refused with 503, and unanswered | 277,368, 51,891 |
+| Receipts, backups, cosignatures in the archive | 1,387, 14, 55,749 |
+| Longest gap in roots, in proofs | 23.0 s, 17.8 s |
+| From the end of the load until every node was level | 4.6 s |
+| Violations | 0 |
+
+No log had a panic or the secret, and all nine nodes whose `data/` was removed exited and came back. No submit used ticket 0, so the run says nothing of the slow answers above.
+The recorder met `disk_full` once, and the record does not show whether a spool did. Its test covers that.
+
+Then the disks were put back ten batches, as after `fb0db96`. With the auditors down, a submit of other rows was `unknown`, and every ledger node was `joining`. With them back, all five halted, and it was `unknown` again.
