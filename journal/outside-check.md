@@ -333,3 +333,9 @@ No log had a panic or the secret, and all nine nodes whose `data/` was removed e
 The recorder met `disk_full` once, and the record does not show whether a spool did. Its test covers that.
 
 Then the disks were put back ten batches, as after `fb0db96`. With the auditors down, a submit of other rows was `unknown`, and every ledger node was `joining`. With them back, all five halted, and it was `unknown` again.
+
+`restore` followed the runbook, from the run's backup. Its first run, of `e58a3d3`, asked for the roster to be copied. Its second was of `4da173a`, which also checks the secret, and reached the last saved root.
+The nodes stayed at `e58a3d3`. The last id was `saved`, the other rows were rejected, and five more batches followed. All 41 nodes were `ready`, every hub had the original headers, and receipts gave the right balances.
+
+That took about 7 minutes, against 4 after `fb0db96`. `ledger-1` had its tree 115 s after its start, which includes over 30 s of waiting for the others' folders to arrive. The cause was not looked for.
+A plain copy of the ledger disks also took 275 s on these machines, against 45, so their disks are the suspect.
