@@ -102,6 +102,25 @@ impl<R: Hashable> Slice<R> {
         Ok(applied)
     }
 
+    /// Changes the newest staged version further, by the rules of [`Self::apply`]. It returns this
+    /// step's changes alone. Panics unless a version is staged.
+    pub fn amend<E>(
+        &mut self,
+        assets: &AssetList,
+        paths: &[Path],
+        resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<Applied<R>, ApplyError<E>> {
+        let run = &self.staged.back().expect("only a staged version is amended").run;
+        let batch = run.batch;
+        let read = |&slot| self.shared.overlay.read(crate::overlay::Link { batch, slot });
+        let mut records = Vec::from_iter(run.changes.iter().filter_map(read).map(|it| it.0));
+        let step = self.apply(batch + 1, assets, paths, resolver)?;
+        records.extend(step.changes.iter().map(|change| change.new));
+        self.discard_after(batch - 1);
+        self.leap(batch, assets, &records)?;
+        Ok(step)
+    }
+
     /// Stages a batch of new values, in path order. Those that change nothing are dropped.
     pub fn apply_records(
         &mut self,
