@@ -67,7 +67,10 @@ impl Exchange {
         self.outcome_of(self.submitter().submit_since(began, batch))
     }
 
-    fn outcome_of(&self, mut pending: Pending) -> impl Future<Output = Outcome> + Send + use<> {
+    pub(crate) fn outcome_of(
+        &self,
+        mut pending: Pending,
+    ) -> impl Future<Output = Outcome> + Send + use<> {
         let exchange = self.clone();
         // Borrowed, since it must live until the caller has the outcome.
         async move { exchange.noted((&mut pending).await).await }
@@ -83,7 +86,7 @@ impl Exchange {
         Issuer::of(&self.cluster)
     }
 
-    fn submitter(&self) -> &Submitter {
+    pub(crate) fn submitter(&self) -> &Submitter {
         self.watcher.get_or_init(|| {
             let watching = self.cluster.keep_current(self.transport.clone());
             // It refuses a restore's key from now on, but takes up one that is there already.

@@ -3,6 +3,7 @@
 //! | To | Use |
 //! |---|---|
 //! | Submit batches, with safe retries | [`Exchange`], with [`Changes`] or [`Balances`] |
+//! | Send rows as they happen | [`Exchange::open_changes`] |
 //! | Give users their proof keys and links | [`Issuer`] |
 //! | Keep trading while the ledger is loading or down | [`spool`] |
 //! | Hold the books against a published root | [`Exchange::reconcile`] |
@@ -13,12 +14,16 @@
 
 mod exchange;
 mod issuer;
+mod open;
 pub mod reconcile;
 mod rows;
 pub mod spool;
 
 pub use exchange::Exchange;
 pub use issuer::Issuer;
-pub use rootbook_client::submit::{Batch, Dated, Outcome, Reason, Rows};
+pub use open::OpenBatch;
+pub use rootbook_client::submit::{
+    Batch, Dated, Kind, Malformed, Outcome, Reason, Row, Rows, Sign,
+};
 pub use rootbook_protocol::{Account, Amount, Asset, Credential};
 pub use rows::{Balances, Changes};

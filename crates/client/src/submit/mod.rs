@@ -8,6 +8,7 @@ mod batch;
 mod cutter;
 mod early;
 mod leader;
+mod open;
 mod outcome;
 pub mod request;
 mod rows;
@@ -15,6 +16,7 @@ mod submitter;
 
 pub use batch::{Batch, Dated};
 pub use cutter::Cutter;
+pub use open::OpenBatch;
 pub use outcome::{Outcome, Reason};
 pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
 pub use submitter::{Pending, Submitter, SubmitterSettings};

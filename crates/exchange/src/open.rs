@@ -1,0 +1,91 @@
+//! A batch whose rows go to the ledger as they happen, so that little is left to do at its close.
+
+use std::marker::PhantomData;
+use std::time::SystemTime;
+
+use rootbook_client::submit::{self, Kind, Malformed, Outcome, Row, Sign};
+use rootbook_protocol::{Account, Amount, Asset};
+
+use crate::{Balances, Changes, Exchange};
+
+/// A batch that takes rows until it is closed. One that is dropped unclosed is never saved.
+///
+/// Adding a row never waits. A rejection names a row by the order of the calls, from 0.
+#[must_use]
+pub struct OpenBatch<K = Kind> {
+    exchange: Exchange,
+    batch: submit::OpenBatch,
+    kind: PhantomData<K>,
+}
+
+impl Exchange {
+    /// Opens batch `id` for credits and debits. It is saved only if `after` is then the last saved
+    /// id. The batch before it need not be decided yet.
+    pub fn open_changes(&self, id: u64, after: Option<u64>) -> OpenBatch<Changes> {
+        OpenBatch::new(self, id, after, Kind::Changes)
+    }
+
+    /// Like [`Self::open_changes`], for new balances.
+    pub fn open_balances(&self, id: u64, after: Option<u64>) -> OpenBatch<Balances> {
+        OpenBatch::new(self, id, after, Kind::Balances)
+    }
+
+    /// Like [`Self::open_changes`], for rows of either kind that are still to be checked.
+    pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
+        OpenBatch::new(self, id, after, kind)
+    }
+}
+
+impl<K> OpenBatch<K> {
+    fn new(exchange: &Exchange, id: u64, after: Option<u64>, kind: Kind) -> Self {
+        let batch = exchange.submitter().open_batch(id, after, kind);
+        Self { exchange: exchange.clone(), batch, kind: PhantomData }
+    }
+
+    /// The rows added so far.
+    pub fn count(&self) -> u32 {
+        self.batch.count()
+    }
+
+    /// Closes the batch now, whether or not its outcome is awaited at once.
+    pub fn close(self) -> impl Future<Output = Outcome> + Send + use<K> {
+        self.exchange.outcome_of(self.batch.close())
+    }
+
+    /// `time` goes in the header, unless it is before the previous header's or in the future.
+    pub fn close_at(self, time: SystemTime) -> impl Future<Output = Outcome> + Send + use<K> {
+        self.exchange.outcome_of(self.batch.close_at(time))
+    }
+
+    /// Gives the batch up, as dropping it does.
+    pub fn abort(self) {}
+
+    fn add(&mut self, account: &Account, asset: Asset, sign: Sign, amount: Amount) {
+        let row = Row { account: account.as_str(), asset, sign, amount: amount.0 };
+        self.batch.push(row).expect("an `Account` is valid, and no balance is given a minus");
+    }
+}
+
+impl OpenBatch<Changes> {
+    pub fn credit(&mut self, account: &Account, asset: Asset, amount: Amount) {
+        self.add(account, asset, Sign::Plus, amount);
+    }
+
+    pub fn debit(&mut self, account: &Account, asset: Asset, amount: Amount) {
+        self.add(account, asset, Sign::Minus, amount);
+    }
+}
+
+impl OpenBatch<Balances> {
+    /// Zero removes the entry.
+    pub fn set(&mut self, account: &Account, asset: Asset, balance: Amount) {
+        self.add(account, asset, Sign::Plus, balance);
+    }
+}
+
+impl OpenBatch {
+    /// A row that is refused is left out, and the batch stays open.
+    pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
+        self.batch.push(row)
+    }
+}
