@@ -19,13 +19,8 @@ pub enum Readers {
     Anyone,
 }
 
-/// Fails for a link that leads nowhere, as to a volume that is not mounted.
 pub fn is_there(path: &Path) -> Result<bool> {
-    match fs::symlink_metadata(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        found => found.and_then(|_| fs::metadata(path)).map(|_| true),
-    }
-    .with_context(|| format!("cannot reach {}", path.display()))
+    rootbook_host::is_there(path).with_context(|| format!("cannot reach {}", path.display()))
 }
 
 /// Whether `path` is missing, an empty folder or an empty volume.
@@ -150,7 +145,7 @@ impl<'a> Draft<'a> {
     pub fn finish(self) -> Result<()> {
         let finish = || {
             File::open(self.path())?.sync_all()?;
-            if !self.target.try_exists()? {
+            if !rootbook_host::is_there(self.target)? {
                 fs::rename(self.path(), self.target)?;
                 return File::open(parent(self.target))?.sync_all();
             }

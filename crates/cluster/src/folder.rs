@@ -54,6 +54,10 @@ impl Folder {
         self.0.join(name)
     }
 
+    pub fn is_there(&self) -> Result<bool> {
+        files::is_there(&self.0)
+    }
+
     pub fn has(&self, name: &str) -> Result<bool> {
         files::is_there(&self.file(name))
     }
@@ -141,7 +145,7 @@ impl Folder {
 
     /// Makes the folder, for its owner alone, unless it is there.
     pub fn made(self) -> Result<Self> {
-        if !self.0.try_exists()? {
+        if !self.is_there()? {
             files::make_private_folder(&self.0)?;
             std::fs::File::open(self.0.join(".."))?.sync_all()?;
         }

@@ -206,13 +206,13 @@ impl Cluster {
         let others = roster.members().iter().filter(|member| member.name != EXCHANGE);
         let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
         for folder in others.map(|member| self.folder(&member.name)) {
-            if folder.0.try_exists()? {
+            if folder.is_there()? {
                 folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
                 folder.write_trust(trust)?;
                 folder.write_roster(roster)?;
             }
         }
-        if self.folder(ISSUER).0.try_exists()? {
+        if self.folder(ISSUER).is_there()? {
             self.folder(ISSUER).write_trust(trust)?;
         }
         self.top().write_trust(trust)?;

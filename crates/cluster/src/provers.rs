@@ -43,14 +43,13 @@ impl Cluster {
                 bail!("{wanted} is the address of {}", other.name);
             }
         }
-        let is_free = |name: &String| {
-            old.named(name).is_none()
-                && !matches!(crate::files::is_there(&self.folder(name).0), Ok(true))
+        let mut names = (1..).map(|number| format!("prover-{number}"));
+        let name = loop {
+            let name = names.next().expect("numbers do not run out");
+            if old.named(&name).is_none() && !self.folder(&name).is_there()? {
+                break name;
+            }
         };
-        let name = (1..)
-            .map(|number| format!("prover-{number}"))
-            .find(is_free)
-            .expect("numbers do not run out");
         let share = self.share_of_newcomer(host)?;
         let seat = Seat {
             name: name.clone(),

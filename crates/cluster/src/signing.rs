@@ -30,7 +30,7 @@ impl Cluster {
         let spare = self.folder(if self.exchange_signs()? { EXCHANGE } else { OFFLINE }).made()?;
         let file = spare.write_signing_key(number, &key)?;
         for node in self.roster()?.with_role(Role::Ledger).map(|node| self.folder(&node.name)) {
-            if node.0.try_exists()? {
+            if node.is_there()? {
                 node.write_signing_key(number, &key)?;
             }
         }

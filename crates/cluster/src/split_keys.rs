@@ -25,7 +25,7 @@ impl Cluster {
         let (old, mut trust) = (self.roster()?, self.trust()?);
         for name in RESERVED {
             let is_taken = old.named(name).is_some_and(|member| member.role != Role::Exchange)
-                || self.folder(name).file(folder::DATA).try_exists()?;
+                || self.folder(name).has(folder::DATA)?;
             let path = self.folder(name).0;
             ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
         }
@@ -64,7 +64,7 @@ impl Cluster {
     /// A way in for [`MONITOR`] or [`BACKUP`]. With no key of its own, it has the exchange's.
     pub fn transport_of(&self, name: &str) -> Result<Transport> {
         let own = self.folder(name);
-        match own.file(folder::KEY).try_exists()? {
+        match own.has(folder::KEY)? {
             true => own.transport(&**self.platform(), name),
             false => self.transport(),
         }

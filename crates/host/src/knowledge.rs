@@ -1,5 +1,8 @@
 //! What is known of something that a peer or a file may hold.
 
+use std::path::Path;
+use std::{fs, io};
+
 /// A peer that is silent and a file that cannot be read do not say that there is nothing.
 ///
 /// This has no default and no way to an `Option`, so that whoever uses one decides what not knowing
@@ -29,5 +32,13 @@ impl<T> Knowledge<T> {
             Self::HasNone => Knowledge::HasNone,
             Self::Unknown => Knowledge::Unknown,
         }
+    }
+}
+
+/// Fails for a link that leads nowhere, as to a volume that is not mounted.
+pub fn is_there(path: &Path) -> io::Result<bool> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.and_then(|_| fs::metadata(path)).map(|_| true),
     }
 }

@@ -32,7 +32,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use damage::Damage;
 pub use disk::{Disk, File};
-pub use knowledge::Knowledge;
+pub use knowledge::{Knowledge, is_there};
 pub use linux::writer_of;
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};

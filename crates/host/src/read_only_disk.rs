@@ -38,7 +38,7 @@ impl Disk for ReadOnlyDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        if self.path.try_exists()? { file_names(&self.path) } else { Ok(Vec::new()) }
+        if crate::is_there(&self.path)? { file_names(&self.path) } else { Ok(Vec::new()) }
     }
 
     fn rename(&self, _from: &str, _to: &str) -> io::Result<()> {

@@ -30,7 +30,11 @@ impl Recorder {
     pub fn open(folder: &Path, cluster: &Cluster) -> Result<Self> {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let (events, trust) = (folder.join(record::EVENTS), folder.join(record::TRUST));
-        let earlier = if events.try_exists()? { record::read_events(folder)? } else { Vec::new() };
+        let earlier = if rootbook_host::is_there(&events)? {
+            record::read_events(folder)?
+        } else {
+            Vec::new()
+        };
         if !earlier.is_empty() {
             let is_same = rootbook_cluster::read_trust(&trust)?.ledger == cluster.trust()?.ledger;
             ensure!(is_same, "{} is the record of another ledger", folder.display());

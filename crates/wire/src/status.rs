@@ -72,12 +72,6 @@ impl NodeStatus {
         }
     }
 
-    /// Whether `batch` is all that it holds. One that halted with none may have headers that it
-    /// would not read, as with the wrong trust file.
-    pub fn knows_its_position(&self) -> bool {
-        self.state != State::Down && (self.state != State::Halted || self.batch.is_some())
-    }
-
     /// A node that holds no batch.
     pub fn new(name: impl Into<String>, role: Role, state: State) -> Self {
         let name = name.into();
@@ -93,20 +87,5 @@ impl NodeStatus {
             detail: None,
             part: None,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_that_halted_before_it_named_a_batch_is_not_taken_for_empty() {
-        let knows = |state, batch| {
-            NodeStatus { batch, ..NodeStatus::new("a", Role::BlindAuditor, state) }
-                .knows_its_position()
-        };
-        assert!(knows(State::Joining, None) && knows(State::Halted, Some(3)));
-        assert!(!knows(State::Halted, None) && !knows(State::Down, Some(3)));
     }
 }

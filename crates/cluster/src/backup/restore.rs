@@ -151,10 +151,10 @@ impl Restore<'_> {
     /// What an earlier run gathered is kept, unless the backup has more or it may be wrong.
     async fn copy(&self, backup_batch: u64) -> Result<Mirror> {
         let (data, trust) = (self.bench.file(folder::DATA), self.cluster.trust()?);
-        if data.try_exists()? {
+        if files::is_there(&data)? {
             let earlier = Mirror::open(self.platform(), &self.bench, trust.clone()).await?;
             let is_ahead = earlier.newest().is_some_and(|newest| newest.batch() >= backup_batch);
-            if is_ahead && !self.bench.file(UNCHECKED).try_exists()? {
+            if is_ahead && !self.bench.has(UNCHECKED)? {
                 return Ok(earlier);
             }
             earlier.close().await?;
@@ -234,7 +234,7 @@ impl Restore<'_> {
         let keys = self.cluster.signing_keys()?;
         let has_key = keys.values().any(|key| key.public() == newest.header().next_key);
         ensure!(has_key, "offline/ lacks the signing key {}", newest.header().next_key);
-        if self.bench.file(UNCHECKED).try_exists()? {
+        if self.bench.has(UNCHECKED)? {
             fs::remove_file(self.bench.file(UNCHECKED))?;
             fs::File::open(&self.bench.0)?.sync_all()?;
         }

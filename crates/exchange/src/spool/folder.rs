@@ -300,7 +300,7 @@ fn stamp(path: &Path) -> Option<(u64, u64, i64, i64)> {
 
 /// Durably, with any parent that is missing: a synced file is lost with a folder that is not.
 fn make_folder(path: &Path) -> io::Result<()> {
-    if path.try_exists()? {
+    if rootbook_host::is_there(path)? {
         return Ok(());
     }
     let path = std::path::absolute(path)?;

@@ -116,7 +116,7 @@ impl Prove {
 fn read_credential(given: &str) -> Result<Credential> {
     let path = Path::new(given);
     // Asking for a file with a key's long name is an error.
-    let text = if given == "-" || path.try_exists().unwrap_or(false) {
+    let text = if given == "-" || path.symlink_metadata().is_ok() {
         read_text(path)?
     } else {
         given.to_owned()

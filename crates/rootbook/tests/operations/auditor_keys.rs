@@ -95,3 +95,19 @@ fn an_auditor_that_was_enrolled_under_two_names_is_made_one() {
     let old = &trust(shell)["auditors"][0];
     assert_eq!((&old["name"], &old["last_batch"]), (&json!("renamed"), &json!(1)));
 }
+
+/// The node was once passed over, and went on admitting the revoked key when its volume came back.
+#[test]
+fn a_revocation_does_not_pass_over_a_node_whose_volume_is_not_mounted() {
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 3");
+    let (link, volume) = (shell.path("c/relay-1"), shell.path("volume"));
+    std::fs::rename(&link, shell.path("unmounted")).unwrap();
+    std::os::unix::fs::symlink(&volume, &link).unwrap();
+    let revoke = "auditor revoke -c c --name auditor-2 --last-batch 0 --require 1";
+    shell.run(revoke).fails_with("relay-1");
+
+    std::fs::rename(shell.path("unmounted"), &volume).unwrap();
+    shell.run(revoke).succeeds();
+    assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("c/exchange/roster.toml"));
+    assert!(!shell.read("c/relay-1/roster.toml").contains("auditor-2"));
+}

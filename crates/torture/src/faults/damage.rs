@@ -60,7 +60,7 @@ pub fn rot(data: &Path, random: &mut Rng) {
 /// Cuts short or removes a few files. The node must be stopped.
 pub fn lose_files(data: &Path, random: &mut Rng) -> io::Result<()> {
     for path in some_files(data, random) {
-        if !path.try_exists()? {
+        if !rootbook_host::is_there(&path)? {
             continue;
         } else if random.bool() {
             fs::remove_file(path)?;

@@ -93,7 +93,7 @@ impl NameChange {
     fn undo(&self) -> io::Result<()> {
         match &self.from {
             Some(from) => fs::rename(&self.to, from)?,
-            None if self.to.try_exists()? => fs::remove_file(&self.to)?,
+            None if rootbook_host::is_there(&self.to)? => fs::remove_file(&self.to)?,
             None => {}
         }
         self.displaced.as_ref().map_or(Ok(()), |displaced| fs::rename(displaced, &self.to))
