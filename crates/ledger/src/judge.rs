@@ -8,12 +8,10 @@ use bytes::Bytes;
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Chunk, Malformed, Reason};
 use rootbook_host::Workers;
-use rootbook_protocol::{AssetList, Digest, Header, Secret, SliceSummary};
-use rootbook_replica::{Replica, StageError, Staged};
+use rootbook_protocol::{AssetList, Digest, Header, Secret};
+use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 
-use crate::entries::{Change, Tagged};
 use crate::fences::Rejection;
-use crate::head_start::HeadStart;
 use crate::record::Motion;
 use crate::state::State;
 use crate::timings::Stage;
@@ -52,7 +50,6 @@ pub struct Judge<'a> {
     pub previous: &'a Header,
     /// The header that already has the motion's id, if one does.
     pub saved: Option<Header>,
-    pub head_start: Option<&'a HeadStart>,
     pub reach: &'a dyn Fn(Stage),
 }
 
@@ -135,17 +132,14 @@ impl Judge<'_> {
     }
 
     fn fresh(&mut self, time_ms: u64, request: &Request) -> Result<Judgement, Failure> {
-        let (previous, assets) = (self.previous, self.replica.staged_assets());
-        let (workers, secret, head_start) = (self.workers, self.secret, self.head_start);
-        let earlier = |place, chunk: &Chunk<'_>| head_start?.take(&assets, place, chunk);
-        let tagged =
-            Tagged::new(workers, secret, previous.slicing, &assets, &request.rows, earlier)?;
+        let (previous, secret) = (self.previous, self.secret);
+        self.replica.open(secret, request.rows.kind());
+        // The close repeats any error.
+        _ = self.replica.apply(&Vec::from_iter(request.rows.chunks()), read_chunk);
         (self.reach)(Stage::Tagged);
-        let assets = tagged.list_new_assets(workers, assets).map_err(Failure::Rejected)?;
-        let net = |slice| tagged.net(slice, &assets);
-        let staged = self.replica.stage(assets.clone(), secret, net, Change::resolve)?;
-        let rows_mark =
-            secret.rows_mark(&previous.ledger, request.id, &tagged.rows_digest(workers));
+        let staged = self.replica.close()?;
+        let assets = staged.assets.clone();
+        let rows_mark = secret.rows_mark(&previous.ledger, request.id, &staged.rows_digest);
 
         let is_same_list = assets.count() == previous.asset_count;
         let header = Header {
@@ -157,7 +151,7 @@ impl Judge<'_> {
             pre_root: previous.post_root,
             post_root: staged.root,
             slicing: previous.slicing,
-            table: SliceSummary::table_digest(&staged.table),
+            table: staged.table_digest,
             asset_count: assets.count(),
             assets: if is_same_list { previous.assets } else { assets.digest() },
             rows_mark,
@@ -183,14 +177,18 @@ pub fn check_repeat(
     request: &Request,
     saved: &Header,
 ) -> Result<(), Mismatch> {
-    let (assets, rows) = (AssetList::default(), &request.rows);
-    let digest = match Tagged::new(workers, secret, saved.slicing, &assets, rows, |_, _| None) {
-        Ok(tagged) => tagged.rows_digest(workers),
+    let mut digest = RowsDigest::new(secret, saved.slicing, request.rows.kind());
+    let digest = match digest.add(workers, &Vec::from_iter(request.rows.chunks()), read_chunk) {
+        Ok(()) => digest.finish(workers),
         Err(Malformed::Checksum) => return Err(Mismatch::Garbled),
         Err(_) => return Err(Mismatch::OtherRows),
     };
     let is_same = secret.rows_mark(&saved.ledger, saved.id, &digest) == saved.rows_mark;
     is_same.then_some(()).ok_or(Mismatch::OtherRows)
+}
+
+fn read_chunk(chunk: &Chunk<'_>, tagger: &mut Tagger<'_>) -> Result<(), Malformed> {
+    chunk.read().map(|rows| tagger.push(&rows))
 }
 
 impl From<Malformed> for Failure {
@@ -205,14 +203,12 @@ impl From<Malformed> for Failure {
     }
 }
 
-impl From<StageError<Reason>> for Failure {
-    fn from(error: StageError<Reason>) -> Self {
+impl From<StageError> for Failure {
+    fn from(error: StageError) -> Self {
         match error {
+            StageError::Malformed(malformed) => malformed.into(),
+            StageError::Refused(reason) => Self::Rejected(reason),
             StageError::Damaged { slice } => Self::Damaged(Damaged { slice }),
-            StageError::Refused(reasons) => {
-                let first = reasons.into_iter().min_by_key(Reason::row);
-                Self::Rejected(first.expect("a refusal has at least one reason"))
-            }
         }
     }
 }

@@ -13,10 +13,7 @@ mod state;
 mod verdict;
 
 // From a motion to a verdict.
-mod entries;
-mod head_start;
 mod judge;
-mod net;
 
 // Every node.
 mod arrears;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rootbook_consensus::{Checkpoint, Entry, Event, Events, LogId, Part};
+use rootbook_consensus::{Checkpoint, Entry, Event, Events, LogId};
 use rootbook_feed::Batch;
 use rootbook_host::{Lane, reached};
 use rootbook_protocol::{Header, HeaderHash, Published, SignedHeader, SliceSummary};
@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::docket::Docket;
 use crate::halt::Halt;
-use crate::head_start::HeadStart;
 use crate::judge::{Candidate, Damaged, Judge, Judgement, id_in};
 use crate::node::{Node, View};
 use crate::record::{Motion, Record};
@@ -45,8 +44,6 @@ struct Machine {
     replica: Arc<Mutex<Replica>>,
     reader: Reader,
     docket: Docket,
-    /// On the newest request that began to arrive while this node had nothing else to do.
-    head_start: Option<HeadStart>,
     /// One for each of the docket's first live motions, each built on the one before.
     drafts: VecDeque<Draft>,
     /// Published, but still staged in the replica, which a compute job may have.
@@ -61,8 +58,6 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
     let Some(Event::Restore(checkpoint)) = events.next().await else { return Ok(()) };
     let mut machine = Machine::restore(node, Arc::new(Mutex::new(replica)), checkpoint).await?;
     reached!("start: the ledger's books are restored");
-    let mut arrivals = machine.node.log.arrivals();
-    let stall = Duration::from_millis(machine.node.settings.consensus.stall_ms);
     loop {
         // Reading stops at a decided motion, so a long backlog stays on disk.
         while machine.docket.decided().is_none()
@@ -81,8 +76,6 @@ pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Resul
                 Some(event) => machine.take_in(event).await?,
                 None => return Ok(()),
             },
-            part = arrivals.next() => machine.look_ahead(part),
-            () = sleep(stall), if machine.head_start.is_some() => machine.head_start = None,
             () = sleep(IDLE), if !machine.may_lead => machine.set_may_lead(true),
         }
     }
@@ -110,20 +103,6 @@ impl Machine {
             }
         }
         Ok(())
-    }
-
-    fn look_ahead(&mut self, Part { is_first, bytes }: Part) {
-        if is_first {
-            let (secret, max_rows) = (self.node.keys.secret, self.view.state.max_rows);
-            let (slicing, used) =
-                (self.view.newest.header.slicing, &self.node.timings.chunks_tagged_early);
-            self.head_start = self.reader.newest().map(|newest| {
-                HeadStart::new(secret, slicing, newest.assets().clone(), max_rows, used.clone())
-            });
-        }
-        if let Some(head_start) = &mut self.head_start {
-            head_start.push(&*self.node.host.workers, &bytes);
-        }
     }
 
     /// Does the next piece of work, and says whether there was any.
@@ -164,16 +143,14 @@ impl Machine {
             Some(id) if id <= state.last_id => self.header_with_id(id).await,
             _ => None,
         };
-        let (node, before, head_start) = (self.node.clone(), state.clone(), self.head_start.take());
+        let (node, before) = (self.node.clone(), state.clone());
         let asked = motion.clone();
         let mut replica = self.replica.clone().lock_owned().await;
         let job = move || {
             let (workers, secret) = (&*node.host.workers, &node.keys.secret);
             let reach = &|stage| node.timings.reach(position, stage);
             let (replica, state, previous) = (&mut *replica, &*before, &previous);
-            let head_start = head_start.as_ref();
-            Judge { workers, secret, replica, state, previous, saved, head_start, reach }
-                .judge(&asked)
+            Judge { workers, secret, replica, state, previous, saved, reach }.judge(&asked)
         };
         let mut judging = pin!(self.node.host.workers.run(Lane::Compute, job));
         let log = self.node.log.clone();
@@ -333,7 +310,6 @@ impl Machine {
             replica,
             reader,
             docket,
-            head_start: None,
             drafts,
             unshown: Vec::new(),
             view,

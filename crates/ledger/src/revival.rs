@@ -64,16 +64,8 @@ impl Reenactor<'_> {
     ) -> Option<Batch> {
         let Self { workers, secret, replica, ref previous } = self;
         let state = &State { next_key, ..state_at(previous, MAX_ROWS) };
-        let judge = Judge {
-            workers,
-            secret,
-            replica,
-            state,
-            previous,
-            saved: None,
-            head_start: None,
-            reach: &|_| {},
-        };
+        let judge =
+            Judge { workers, secret, replica, state, previous, saved: None, reach: &|_| {} };
         let candidate = judge.judge(motion).ok().and_then(|judgement| judgement.candidate);
         let Some((signed, Candidate { assets, staged, .. })) =
             candidate.and_then(|candidate| Some((sign(&candidate.header)?, candidate)))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
 use rootbook_consensus::LogId;
-use rootbook_host::{Counter, Histogram, Labelled, Metrics};
+use rootbook_host::{Histogram, Labelled, Metrics};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -42,7 +42,6 @@ pub struct Timings {
     traces: Mutex<VecDeque<Trace>>,
     stages: Labelled<Histogram>,
     whole: Histogram,
-    pub chunks_tagged_early: Counter,
 }
 
 struct Trace {
@@ -55,12 +54,10 @@ impl Timings {
     pub fn new(metrics: &Metrics) -> Self {
         let stages = "What a batch took to reach a stage of the commit from the stage before";
         let whole = "From a batch's first byte at the leader to its published root";
-        let early = "Chunks of 512 rows that were tagged while their request was still arriving";
         Self {
             traces: Mutex::default(),
             stages: metrics.histograms("batch_stage_seconds", stages, ["stage"]),
             whole: metrics.histogram("batch_publish_seconds", whole),
-            chunks_tagged_early: metrics.counter("chunks_tagged_early", early),
         }
     }
 

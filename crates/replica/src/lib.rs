@@ -1,7 +1,7 @@
 //! A copy of the ledger's tree, held to its signed headers.
 //!
 //! A [`Replica`] holds a range of slices in one form. It starts, catches up and repairs itself by
-//! one procedure, [`Replica::restore`]. From there a ledger node [stages](Replica::stage) and
+//! one procedure, [`Replica::restore`]. From there a ledger node [opens](Replica::open), closes and
 //! publishes batches of its own making, while an auditor or proof server runs a [`Follower`], which
 //! stages the ledger's deltas and compares. Other threads prove through a [`Reader`].
 
@@ -35,7 +35,7 @@ pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
 pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis};
 pub use settings::{Hashing, Settings};
-pub use stage::{StageError, Staged, Update};
+pub use stage::{RowsDigest, StageError, Staged, Tagger};
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";

@@ -15,6 +15,7 @@ use crate::books::Kept;
 use crate::edition::Edition;
 use crate::reader::View;
 use crate::slice::Slice;
+use crate::stage::OpenBatch;
 use crate::upkeep::Upkeep;
 use crate::{Pinned, Reader, Settings};
 
@@ -32,6 +33,8 @@ pub struct Replica<R = OpenRecord> {
     editions: BTreeMap<u64, Arc<Edition>>,
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
+    /// The batch that is taking rows, on top of those.
+    pub(crate) open: Option<OpenBatch>,
     /// After each, pieces are asked of another source first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
@@ -63,6 +66,7 @@ impl<R: Kept> Replica<R> {
             slices,
             editions,
             unpublished,
+            open: None,
             failed_fetches,
         }
     }
@@ -93,8 +97,9 @@ impl<R: Kept> Replica<R> {
         self.upkeep.clone().run(fold_limit, shutdown)
     }
 
-    /// Drops the staged batches after `batch`.
+    /// Drops the staged batches after `batch`, and the open one.
     pub fn discard_after(&mut self, batch: u64) {
+        self.open = None;
         self.slices.values_mut().for_each(|slice| slice.discard_after(batch));
         self.unpublished.retain(|unpublished| unpublished.batch <= batch);
     }

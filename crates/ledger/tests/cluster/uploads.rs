@@ -45,18 +45,13 @@ async fn save_slowly(cluster: &mut Cluster, id: u64, lines: &[Line]) {
     cluster.expect_all_level().await;
 }
 
-fn tagged_early(cluster: &Cluster) -> Vec<u64> {
-    cluster.nodes().map(|node| cluster.counted(node, "chunks_tagged_early")).collect()
-}
-
 #[tokio::test(start_paused = true)]
-async fn every_node_tags_the_chunks_that_have_arrived() {
+async fn rows_that_arrive_slowly_are_saved() {
     let mut cluster = Cluster::start(3).await;
     cluster.expect_all_level().await;
     // The first lists a new asset, which the second must then know.
     save_slowly(&mut cluster, 1, &deposits("ETH", 2)).await;
     save_slowly(&mut cluster, 2, &deposits("ETH", 3)).await;
-    assert_eq!(tagged_early(&cluster), [4, 4, 4]);
 }
 
 #[tokio::test(start_paused = true)]

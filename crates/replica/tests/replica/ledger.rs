@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use rootbook_client::submit::{Kind, Reason, Row, Sign};
 use rootbook_feed::{Archive, Batch, Pieces as _};
 use rootbook_host::{Host, MemoryDisk};
-use rootbook_protocol::{Amount, Form, OpenRecord, decode_slice};
-use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged, Update};
+use rootbook_protocol::{Form, OpenRecord, decode_slice};
+use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -52,34 +53,32 @@ impl Node {
         Self { host, replica, archive, fold_limit, _running: shutdown.drop_guard() }
     }
 
-    /// Stages the chain's batch from its new balances, and refuses any that `is_bad`.
-    fn stage(
-        &mut self,
-        chain: &Chain,
-        batch: u64,
-        is_bad: impl Fn(Amount) -> bool + Sync,
-    ) -> Result<Staged, StageError<Amount>> {
+    /// Stages the chain's batch from its new balances, with the first `repeated` rows given twice.
+    fn stage(&mut self, chain: &Chain, batch: u64, repeated: usize) -> Result<Staged, StageError> {
         let made = chain.at(batch);
-        let updates = |slice: usize| {
+        let of_slice = |slice: usize| {
             let mut records = Vec::from_iter(decode_slice(&made.open[slice]).unwrap().1);
             // Balances that stay as they are, which must not reach the delta.
             records.extend(chain.entries(batch, slice).into_iter().take(3));
             records.sort_by_key(|record: &OpenRecord| record.tag.path());
             records.dedup();
-            let update = |OpenRecord { tag, asset, amount }| Update {
-                path: tag.path(),
-                tag,
-                asset,
-                change: amount,
-            };
-            records.into_iter().map(update).collect()
+            records
         };
-        let resolve = |new: &Amount, _| if is_bad(*new) { Err(*new) } else { Ok(*new) };
-        self.replica.stage(Arc::new(made.assets.clone()), &SECRET, updates, resolve)
+        let row = |OpenRecord { tag, asset, amount }| {
+            let asset = *made.assets.get(asset).unwrap();
+            Row { account: &chain.accounts[&tag], asset, sign: Sign::Plus, amount: amount.0 }
+        };
+        let rows = Vec::from_iter((0..made.open.len()).flat_map(of_slice).map(row));
+        self.replica.open(&SECRET, Kind::Balances);
+        self.replica.apply(&[&rows[..repeated], &rows[..]], |rows, tagger| {
+            tagger.push(rows);
+            Ok(())
+        })?;
+        self.replica.close()
     }
 
     async fn commit(&mut self, chain: &Chain, batch: u64) {
-        let staged = self.stage(chain, batch, |_| false).unwrap();
+        let staged = self.stage(chain, batch, 0).unwrap();
         let pinned = self.replica.publish(chain.signed(batch));
         let whole = Batch::whole(pinned.published().clone(), pinned.assets().clone(), staged.open);
         self.archive.append(whole).await.unwrap();
@@ -103,17 +102,15 @@ async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_re
         other.grow(2);
         let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
 
-        (1..=3).for_each(|batch| drop(node.stage(&other, batch, |_| false).unwrap()));
+        (1..=3).for_each(|batch| drop(node.stage(&other, batch, 0).unwrap()));
         node.replica.discard_after(1);
-        let Err(StageError::Refused(refused)) = node.stage(&chain, 2, |new| !new.is_zero()) else {
-            panic!("the batch was not refused");
-        };
-        assert!(refused.len() > 12, "every refusal is reported, not only the first");
+        let duplicate = Reason::Duplicate { row: 5, first_row: 0 };
+        assert_eq!(node.stage(&chain, 2, 5).err(), Some(StageError::Refused(duplicate)));
         for batch in 2..=4 {
-            let (staged, made) = (node.stage(&chain, batch, |_| false).unwrap(), chain.at(batch));
+            let (staged, made) = (node.stage(&chain, batch, 0).unwrap(), chain.at(batch));
             assert_eq!((staged.batch, staged.root), (batch, made.published.header().post_root));
             assert_eq!(staged.table, made.published.table);
-            assert!(staged.open == made.open && staged.blind == made.blind);
+            assert!(staged.open == made.open);
         }
         let reader = node.replica.reader();
         assert_eq!(reader.pin(1).err(), Some(PinError::NotYet { newest: 0 }));
@@ -187,7 +184,7 @@ async fn a_node_far_behind_catches_up_from_pieces() {
     chain.grow(20);
     let world = World::new(chain.clone(), 1).await;
     let mut node = Node::start(&world, &found(&chain), 2).await;
-    node.stage(&chain, 3, |_| false).unwrap();
+    node.stage(&chain, 3, 0).unwrap();
     world.hub().pieces = vec![15, 14, 16, 17];
     world.hub().kept_from = 12;
 
@@ -230,7 +227,7 @@ async fn no_segment_is_written_for_a_batch_that_was_leapt_over() {
         for _ in 0..2 * WINDOW {
             let head = world.grow(1);
             let chain = world.chain();
-            node.stage(&chain, head, |_| false).unwrap();
+            node.stage(&chain, head, 0).unwrap();
             node.replica.publish(chain.signed(head));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

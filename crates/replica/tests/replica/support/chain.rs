@@ -17,6 +17,8 @@ pub fn ledger_key() -> SigningKey {
 pub struct Chain {
     pub slicing: Slicing,
     pub batches: Vec<Made>,
+    /// The account of every tag that was drawn.
+    pub accounts: BTreeMap<Tag, String>,
     random: StdRng,
 }
 
@@ -50,7 +52,8 @@ pub struct Unsigned {
 impl Chain {
     pub fn new(slice_bits: u8, entries: usize) -> Self {
         let slicing = Slicing::new(slice_bits).unwrap();
-        let mut chain = Self { slicing, batches: Vec::new(), random: StdRng::seed_from_u64(1) };
+        let (batches, accounts) = Default::default();
+        let mut chain = Self { slicing, batches, accounts, random: StdRng::seed_from_u64(1) };
         let draft = chain.draft(entries);
         chain.sign(chain.compute(draft), |_| {});
         chain
@@ -78,7 +81,8 @@ impl Chain {
     /// The same chain up to `batch`, which then goes another way.
     pub fn fork_after(&self, batch: u64) -> Self {
         let batches = self.batches[..=batch as usize].to_vec();
-        Self { slicing: self.slicing, batches, random: StdRng::seed_from_u64(1000 + batch) }
+        let (slicing, accounts) = (self.slicing, self.accounts.clone());
+        Self { slicing, batches, accounts, random: StdRng::seed_from_u64(1000 + batch) }
     }
 
     /// Inserts, updates and deletes, with a new asset in every third batch.
@@ -93,12 +97,18 @@ impl Chain {
             // Large enough that totals pass 128 bits.
             let amount = Amount(self.random.random::<u128>() | 1);
             let old = last.and_then(|last| last.entries.values().choose(&mut self.random));
+            // A ledger lists an asset only when somebody comes to hold it.
+            let old = old.filter(|_| !records.is_empty());
             let record = match (old, self.random.random_range(0..4)) {
                 (Some(old), 0) => OpenRecord { amount: Amount::ZERO, ..*old },
                 (Some(old), 1 | 2) => OpenRecord { amount, ..*old },
                 _ => {
-                    let asset = self.random.random_range(0..assets.count()) as u16;
-                    OpenRecord { tag: Tag(self.random.random()), asset, amount }
+                    let first = if records.is_empty() { assets.count() - 1 } else { 0 };
+                    let asset = self.random.random_range(first..assets.count()) as u16;
+                    let account = self.random.random::<u64>().to_string();
+                    let tag = SECRET.tag(&account.parse().unwrap(), assets.get(asset).unwrap());
+                    self.accounts.insert(tag, account);
+                    OpenRecord { tag, asset, amount }
                 }
             };
             records.insert(record.tag.path(), record);

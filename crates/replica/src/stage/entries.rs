@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use rootbook_client::submit::{Chunk, Kind, Malformed, Reason, Row, Rows, Sign};
+use rootbook_client::submit::{Kind, Malformed, Reason, Row, Sign};
 use rootbook_host::Workers;
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, Digest, Path, Secret, Slicing};
 use rootbook_protocol::{Tag, sha256};
-use rootbook_replica::Update;
 
-use crate::net::{Net, OutOfRange};
+use super::Update;
+use super::net::{Net, OutOfRange};
 
 /// A path, a sign and an amount.
 const MARKED_ROW_BYTES: usize = 32 + 1 + 16;
@@ -38,8 +38,53 @@ pub struct TaggedChunk {
     has_unlisted: bool,
 }
 
+/// Takes one chunk's rows as they are decoded.
+pub struct Tagger<'a> {
+    secret: &'a Secret,
+    assets: &'a AssetList,
+    rows: Vec<TaggedRow>,
+}
+
+impl Tagger<'_> {
+    /// Takes the chunk's next rows.
+    pub fn push(&mut self, rows: &[Row<'_>]) {
+        let names: Vec<_> = rows.iter().map(|row| (row.account, row.asset)).collect();
+        let located = Lanes::fastest().locate(self.secret, &names);
+        for (&Row { asset, sign, amount, .. }, (tag, path)) in rows.iter().zip(located) {
+            let (listed_at, index) = (self.assets.index_of(&asset), self.rows.len() as u32);
+            self.rows.push(TaggedRow { path, tag, asset, listed_at, sign, amount, index });
+        }
+    }
+}
+
+/// The digest of a batch's rows, which needs no tree.
+pub struct RowsDigest(Tagged);
+
+impl RowsDigest {
+    pub fn new(secret: &Secret, slicing: Slicing, kind: Kind) -> Self {
+        Self(Tagged::new(secret, slicing, kind))
+    }
+
+    /// Takes rows as [`crate::Replica::apply`] does.
+    pub fn add<C: Sync>(
+        &mut self,
+        workers: &(dyn Workers + 'static),
+        chunks: &[C],
+        read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
+    ) -> Result<(), Malformed> {
+        self.0.add(workers, &AssetList::default(), chunks, read)
+    }
+
+    pub fn finish(self, workers: &(dyn Workers + 'static)) -> Digest {
+        self.0.rows_digest(workers)
+    }
+}
+
 /// A batch's rows, each with its tag and path.
 pub struct Tagged {
+    pub secret: Secret,
+    pub count: u32,
+    slicing: Slicing,
     kind: Kind,
     chunks: Vec<TaggedChunk>,
     /// Each slice's part of the rows' digest, worked out while its rows are at hand.
@@ -47,26 +92,30 @@ pub struct Tagged {
 }
 
 impl Tagged {
-    /// The error is that of the first row at fault. `tagged_earlier` may have the work on a chunk
-    /// ready, given its place in the request.
-    pub fn new(
+    pub fn new(secret: &Secret, slicing: Slicing, kind: Kind) -> Self {
+        let digests = vec![OnceLock::new(); slicing.count()];
+        Self { secret: *secret, count: 0, slicing, kind, chunks: Vec::new(), digests }
+    }
+
+    /// The error is that of the first chunk at fault.
+    pub fn add<C: Sync>(
+        &mut self,
         workers: &(dyn Workers + 'static),
-        secret: &Secret,
-        slicing: Slicing,
         assets: &AssetList,
-        rows: &Rows,
-        tagged_earlier: impl Fn(usize, &Chunk<'_>) -> Option<TaggedChunk> + Sync,
-    ) -> Result<Self, Malformed> {
-        let tag = |(place, chunk)| match tagged_earlier(place, &chunk) {
-            Some(tagged) => Ok(tagged),
-            None => TaggedChunk::new(secret, slicing, assets, &chunk),
-        };
-        let chunks = workers.map(rows.chunks().enumerate(), tag);
-        Ok(Self {
-            kind: rows.kind(),
-            chunks: chunks.into_iter().collect::<Result<_, _>>()?,
-            digests: vec![OnceLock::new(); slicing.count()],
-        })
+        chunks: &[C],
+        read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
+    ) -> Result<(), Malformed> {
+        let tagged = workers.map(chunks, |chunk| {
+            let mut tagger = Tagger { secret: &self.secret, assets, rows: Vec::new() };
+            read(chunk, &mut tagger).map(|()| TaggedChunk::new(self.slicing, tagger.rows))
+        });
+        for chunk in tagged {
+            let mut chunk = chunk?;
+            chunk.rows.iter_mut().for_each(|row| row.index += self.count);
+            self.count += chunk.rows.len() as u32;
+            self.chunks.push(chunk);
+        }
+        Ok(())
     }
 
     /// Appends the new assets in byte order. Nobody holds an unlisted asset, and it is listed only
@@ -98,7 +147,7 @@ impl Tagged {
     }
 
     /// One slice's updates. `assets` is what [`Self::list_new_assets`] gave.
-    pub fn net(&self, slice: usize, assets: &AssetList) -> Vec<Update<Change>> {
+    pub fn net(&self, slice: usize, assets: &AssetList) -> Vec<Update> {
         let rows = sorted(self.in_slice(slice));
         self.digests[slice].get_or_init(|| digest(&rows));
         let mut updates = Vec::with_capacity(rows.len());
@@ -126,34 +175,11 @@ impl Tagged {
 }
 
 impl TaggedChunk {
-    pub fn new(
-        secret: &Secret,
-        slicing: Slicing,
-        assets: &AssetList,
-        chunk: &Chunk<'_>,
-    ) -> Result<Self, Malformed> {
-        let rows = chunk.read()?;
-        let names: Vec<_> = rows.iter().map(|row| (row.account, row.asset)).collect();
-        let located = Lanes::fastest().locate(secret, &names);
-
-        // A counting sort. Each slice's mark moves from its end to its start as it is filled.
-        let mut starts = vec![0; slicing.count() + 1];
-        located.iter().for_each(|(_, path)| starts[slicing.slice_of(path)] += 1);
-        (1..starts.len()).for_each(|slice| starts[slice] += starts[slice - 1]);
-        let mut order = vec![0; rows.len()];
-        for (place, (_, path)) in located.iter().enumerate() {
-            let start = &mut starts[slicing.slice_of(path)];
-            *start -= 1;
-            order[*start] = place;
-        }
-
-        let tagged = |place: usize| {
-            let (Row { asset, sign, amount, .. }, (tag, path)) = (rows[place], located[place]);
-            let (listed_at, index) = (assets.index_of(&asset), chunk.first_row() + place as u32);
-            TaggedRow { path, tag, asset, listed_at, sign, amount, index }
-        };
-        let rows: Vec<_> = order.into_iter().map(tagged).collect();
-        Ok(Self { has_unlisted: rows.iter().any(|row| row.listed_at.is_none()), rows, starts })
+    fn new(slicing: Slicing, mut rows: Vec<TaggedRow>) -> Self {
+        rows.sort_by_cached_key(|row| slicing.slice_of(&row.path));
+        let start = |slice| rows.partition_point(|row| slicing.slice_of(&row.path) < slice);
+        let starts = (0..=slicing.count()).map(start).collect();
+        Self { has_unlisted: rows.iter().any(|row| row.listed_at.is_none()), rows, starts }
     }
 }
 
