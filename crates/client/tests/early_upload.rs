@@ -11,7 +11,7 @@ use rootbook_wire::{self as wire, Member, Refusal, Response, Role, Roster, Trans
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-const FIRST: Ticket = Ticket { ticket: 5, term: 1, max_rows: 10, fenced_ms_ago: None };
+const FIRST: Ticket = Ticket { ticket: 5, term: 1, max_rows: 10, fenced_ms_ago: None, held: None };
 const FORETOLD: Ticket = Ticket { ticket: 7, ..FIRST };
 const REASON: Reason = Reason::Overdraft { row: 0 };
 

@@ -42,6 +42,7 @@ pub async fn ticket(node: &Node, query: TicketQuery) -> Result<Response, Refusal
         term: reign.term,
         max_rows: view.state.max_rows,
         fenced_ms_ago: fence_age.map(|age| age.as_millis() as u64),
+        held: None,
     }))
 }
 

@@ -1,17 +1,25 @@
 //! The paths and JSON bodies of the ledger's API, as `docs/ledger-api.md` gives them.
 
+use std::time::Duration;
+
 use rootbook_protocol::{PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use super::Reason;
+use super::frames::SubmitName;
 
 pub const TICKET_PATH: &str = "/v1/ticket";
+pub const BATCHES_PATH: &str = "/v1/batches";
 pub const SUBMIT_PATH: &str = "/v1/submit";
 pub const OUTCOME_PATH: &str = "/v1/outcome";
 pub const SIGNING_KEY_PATH: &str = "/v1/signing-key";
 /// An HTTP header on a submit's answer: the ticket that will be issued once that request is decided,
 /// until another is.
 pub const NEXT_TICKET_HEADER: &str = "rootbook-next-ticket";
+/// An HTTP header on a call for a ticket: a term. Any node holds the call until it takes batches in
+/// that term or a later one, and refuses it after [`LONGEST_WAIT`].
+pub const MIN_TERM_HEADER: &str = "rootbook-min-term";
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// An HTTP header with the newest signed header that the caller has seen, in hex.
 pub const SEEN_HEADER: &str = "rootbook-seen";
 /// An HTTP header on a submit: when the exchange closed the batch, in milliseconds since 1970.
@@ -41,6 +49,15 @@ pub struct Ticket {
     pub max_rows: u32,
     /// If the id is fenced: at least this long has passed since `outcome` last called it rejected.
     pub fenced_ms_ago: Option<u64>,
+    /// The newest batch in the leader's log, open or closed, unless it was dropped.
+    pub held: Option<Held>,
+}
+
+/// Rows that need not be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub submit: SubmitName,
+    pub rows: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -5,8 +5,10 @@
 
 pub mod api;
 mod batch;
+mod chunk;
 mod cutter;
 mod early;
+pub mod frames;
 mod leader;
 mod open;
 mod outcome;
@@ -15,6 +17,7 @@ mod rows;
 mod submitter;
 
 pub use batch::{Batch, Dated};
+pub use chunk::{ChunkTable, Encoding, RowsChunk};
 pub use cutter::Cutter;
 pub use open::OpenBatch;
 pub use outcome::{Outcome, Reason};

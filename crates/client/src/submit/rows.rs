@@ -3,9 +3,13 @@
 //! The rows lie in chunks behind a table of their lengths and digests, so a node can check, parse
 //! and tag each chunk on a different core without a pass over the whole.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use rootbook_protocol::{Account, Asset};
 use sha2::{Digest, Sha256};
+
+use super::{Encoding, RowsChunk};
 
 /// Every chunk but the last holds this many rows, which fixes the index of each row.
 const CHUNK_ROWS: usize = 512;
@@ -23,6 +27,12 @@ pub enum Kind {
     Changes = 1,
     /// New balances. Each entry appears once.
     Balances = 2,
+}
+
+impl Kind {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Changes, Self::Balances].into_iter().find(|kind| *kind as u8 == byte)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,6 +174,10 @@ impl Rows {
         Sha256::digest(&self.encoded[..table_end(self.count)]).into()
     }
 
+    pub fn to_chunks(&self) -> impl Iterator<Item = RowsChunk> {
+        self.chunks().map(|chunk| chunk.label.holding(self.encoded.slice_ref(chunk.bytes)))
+    }
+
     pub fn chunks(&self) -> impl Iterator<Item = Chunk<'_>> {
         let (head_and_table, mut rest) = self.encoded.split_at(table_end(self.count));
         labels(self.kind, self.count, head_and_table).map(move |label| {
@@ -177,11 +191,7 @@ impl Rows {
 /// The kind and the number of rows.
 pub(super) fn read_head(encoded: &[u8]) -> Result<(Kind, u32), Malformed> {
     let mut head = encoded.get(..HEAD_BYTES).ok_or(Malformed::Format)?;
-    let kind = match head.get_u8() {
-        1 => Kind::Changes,
-        2 => Kind::Balances,
-        _ => return Err(Malformed::Format),
-    };
+    let kind = Kind::from_byte(head.get_u8()).ok_or(Malformed::Format)?;
     Ok((kind, head.get_u32()))
 }
 
@@ -214,6 +224,11 @@ pub struct ChunkLabel {
 }
 
 impl ChunkLabel {
+    pub fn holding(self, bytes: Bytes) -> RowsChunk {
+        let Self { first_row, count, digest: checksum, .. } = self;
+        RowsChunk { first_row, count, encoding: Encoding::Plain, checksum, bytes }
+    }
+
     pub fn on(self, bytes: &[u8]) -> Chunk<'_> {
         Chunk { label: self, bytes }
     }
@@ -246,12 +261,20 @@ impl<'a> Chunk<'a> {
             return Err(Malformed::Checksum);
         }
         let ChunkLabel { kind, first_row, count, .. } = self.label;
-        let (mut rest, mut rows) = (self.bytes, Vec::with_capacity(count as usize));
-        for row in first_row..first_row + count {
-            rows.push(take_row(&mut rest, row)?.checked(kind, row)?);
-        }
-        if rest.is_empty() { Ok(rows) } else { Err(Malformed::Format) }
+        read_plain(kind, first_row..first_row + count, self.bytes)
     }
+}
+
+pub(super) fn read_plain(
+    kind: Kind,
+    indexes: Range<u32>,
+    mut rest: &[u8],
+) -> Result<Vec<Row<'_>>, Malformed> {
+    let mut rows = Vec::with_capacity(indexes.len());
+    for row in indexes {
+        rows.push(take_row(&mut rest, row)?.checked(kind, row)?);
+    }
+    if rest.is_empty() { Ok(rows) } else { Err(Malformed::Format) }
 }
 
 fn take_row<'a>(rest: &mut &'a [u8], row: u32) -> Result<Row<'a>, Malformed> {
