@@ -15,6 +15,7 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 
 use crate::exchange::Exchange;
+use crate::floor::{Floor, FloorNode};
 use crate::local::{Interrupt, Local, Scratch, found};
 use crate::report::Report;
 use crate::run::{Load, Run};
@@ -44,6 +45,10 @@ pub enum Bench {
         #[command(flatten)]
         exchange: Exchange,
     },
+    /// Measure the least time from a close to a root that the ledger's links and disks allow
+    Floor(Floor),
+    /// Stand in for a ledger node on its machine, for `bench floor`
+    FloorNode(FloorNode),
 }
 
 #[derive(clap::Args, Debug)]
@@ -80,6 +85,12 @@ impl Bench {
         let interrupt = Interrupt::listen()?;
         let (root, entries) = match self {
             Self::Cluster(bench) => return bench.run(json, &interrupt).await,
+            Self::Floor(floor) => return measure_floor(floor, json, &interrupt).await,
+            Self::FloorNode(node) => {
+                eprintln!("ready on {}", node.start()?);
+                let _stopped = interrupt.ends(std::future::pending::<Result<()>>()).await;
+                return Ok(ExitCode::SUCCESS);
+            }
             Self::Init { folder, exchange, plan } => {
                 let made =
                     block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
@@ -103,6 +114,18 @@ impl Bench {
         print_genesis(root, entries, json)?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+async fn measure_floor(floor: Floor, json: bool, interrupt: &Interrupt) -> Result<ExitCode> {
+    // Not the runtime's thread, which an interrupt would have to wait for.
+    let (done, measured) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || drop(done.send(floor.measure())));
+    let floors = interrupt.ends(async { measured.await? }).await?;
+    match json {
+        true => writeln!(std::io::stdout(), "{}", serde_json::to_string(&floors)?)?,
+        false => write!(std::io::stdout(), "{floors}")?,
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn print_genesis(root: Root, entries: u64, json: bool) -> std::io::Result<()> {

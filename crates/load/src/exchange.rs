@@ -7,6 +7,7 @@ use rootbook_books::Generator;
 use rootbook_protocol::{Account, Asset, Secret, Tag};
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::{Accounts, NameBuffer};
 use crate::random::{Purpose, Random};
 
 /// One account's place for one asset, which may hold a balance or be empty.
@@ -15,7 +16,6 @@ pub type Slot = u32;
 const SLOTS_AN_ACCOUNT: u32 = 8;
 /// One slot in this many is empty at genesis, which gives 7.5 entries an account.
 const EMPTY_EVERY: u64 = 16;
-const FIRST_ACCOUNT: u32 = 10_000_000;
 const LARGEST: u64 = 3_500_000_000;
 const SLOTS_A_PART: u64 = 32_768;
 
@@ -44,6 +44,10 @@ pub struct Exchange {
     /// How many entries the books can grow by, beyond a fifteenth of genesis
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub room: u64,
+    /// The form of account names
+    #[arg(long, value_enum, default_value_t)]
+    #[serde(default)]
+    pub accounts: Accounts,
 }
 
 /// An entry by name.
@@ -55,7 +59,7 @@ pub struct Entry {
 
 impl Exchange {
     pub fn new(entries: u64, seed: u64) -> Self {
-        Self { entries, seed, room: 1000 }
+        Self { entries, seed, room: 1000, accounts: Accounts::Numeric }
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -91,8 +95,8 @@ impl Exchange {
         u128::from(1 + random.below(1_000_000_000_000)) * EIGHTH_DECIMAL + u128::from(dust)
     }
 
-    pub(crate) fn account<'a>(&self, slot: Slot, digits: &'a mut itoa::Buffer) -> &'a str {
-        digits.format(FIRST_ACCOUNT + slot / SLOTS_AN_ACCOUNT)
+    pub(crate) fn account<'a>(&self, slot: Slot, buffer: &'a mut NameBuffer) -> &'a str {
+        self.accounts.name(self.seed, slot / SLOTS_AN_ACCOUNT, buffer)
     }
 
     /// An account's slots draw on separate lists, so they never share an asset. Early ones are
@@ -105,8 +109,8 @@ impl Exchange {
     }
 
     pub(crate) fn entry(&self, slot: Slot) -> Entry {
-        let account = self.account(slot, &mut itoa::Buffer::new()).parse();
-        Entry { account: account.expect("digits make an account"), asset: self.asset(slot) }
+        let account = self.account(slot, &mut NameBuffer::new()).parse();
+        Entry { account: account.expect("made-up names are valid"), asset: self.asset(slot) }
     }
 }
 
@@ -123,9 +127,9 @@ impl Generator for Exchange {
 
     fn rows(&self, part: u64, emit: &mut dyn FnMut(&str, Asset, u128)) {
         let slots = part * SLOTS_A_PART..self.genesis_slots().min((part + 1) * SLOTS_A_PART);
-        let mut digits = itoa::Buffer::new();
+        let mut buffer = NameBuffer::new();
         for slot in slots.map(|slot| slot as Slot).filter(|&slot| self.is_in_genesis(slot)) {
-            emit(self.account(slot, &mut digits), self.asset(slot), self.amount(slot, 0));
+            emit(self.account(slot, &mut buffer), self.asset(slot), self.amount(slot, 0));
         }
     }
 

@@ -5,6 +5,8 @@
 //! against a model. [`Bench`] and [`Demo`] are the commands around that.
 
 // The made-up exchange, and what its balances should be.
+mod accounts;
+mod arrivals;
 mod exchange;
 mod model;
 mod random;
@@ -21,6 +23,7 @@ mod tally;
 // The commands.
 mod bench;
 mod demo;
+mod floor;
 mod local;
 mod stages;
 mod usage;
@@ -28,11 +31,12 @@ mod usage;
 #[cfg(test)]
 mod tests;
 
+pub use accounts::Accounts;
 pub use bench::Bench;
 pub use demo::Demo;
 pub use exchange::Exchange;
 pub use local::found;
-pub use report::{Backlog, Percentiles, Report, Second};
-pub use run::{Load, Run};
+pub use report::{Backlog, Latency, Percentiles, Report, Second};
+pub use run::{Form, Load, Run};
 pub use tally::Counts;
 pub use traffic::{Spread, Traffic};

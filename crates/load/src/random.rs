@@ -13,6 +13,8 @@ pub enum Purpose {
     Batch = 3,
     Proof = 4,
     Assets = 5,
+    Accounts = 6,
+    Arrivals = 7,
 }
 
 pub struct Random(u64);

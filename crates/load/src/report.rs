@@ -1,5 +1,6 @@
 //! What a run prints: a line for each second, and a summary.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use indicatif::HumanCount;
@@ -7,7 +8,9 @@ use rootbook_protocol::Root;
 use rootbook_wire::NodeStatus;
 use serde::Serialize;
 
-use crate::tally::{Counts, Tally};
+use crate::accounts::Accounts;
+use crate::run::Form;
+use crate::tally::{Counts, Tally, Times};
 
 /// A backlog has grown if its mean rose by more than this, from the run's first quarter to its last.
 const BACKLOG_NOISE: f64 = 2.0;
@@ -65,12 +68,39 @@ impl fmt::Display for Percentiles {
             ),
             ("A proof, checked", [self.proof_p50_ms, self.proof_p99_ms, self.proof_max_ms]),
         ];
-        writeln!(out, "{:24}{:>12}{:>12}{:>12}", "", "p50", "p99", "worst")?;
+        writeln!(out, "{}", Latency::heading())?;
         for (name, times) in rows {
             let [median, tail, worst] = times.map(milliseconds);
-            writeln!(out, "{name:24}{median:>12}{tail:>12}{worst:>12}")?;
+            writeln!(out, "{name:32}{median:>12}{tail:>12}{worst:>12}")?;
         }
         Ok(())
+    }
+}
+
+/// The times of some batches, from their close.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Latency {
+    pub batches: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+}
+
+impl Latency {
+    pub fn of(times: &Times) -> Self {
+        let [p50_ms, p99_ms, max_ms] = [50.0, 99.0, 100.0].map(|at| times.percentile_ms(at));
+        Self { batches: times.count(), p50_ms, p99_ms, max_ms }
+    }
+
+    pub(crate) fn heading() -> String {
+        format!("{:32}{:>12}{:>12}{:>12}", "", "p50", "p99", "worst")
+    }
+}
+
+impl fmt::Display for Latency {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [median, tail, worst] = [self.p50_ms, self.p99_ms, self.max_ms].map(milliseconds);
+        write!(out, "{median:>12}{tail:>12}{worst:>12}  of {} batches", HumanCount(self.batches))
     }
 }
 
@@ -116,6 +146,8 @@ impl fmt::Display for Second {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    pub form: Form,
+    pub accounts: Accounts,
     pub seconds: u32,
     /// Those that were live at the end.
     pub auditors: usize,
@@ -132,6 +164,9 @@ pub struct Report {
     pub counts: Counts,
     #[serde(flatten)]
     pub times: Percentiles,
+    pub published_by_leader: BTreeMap<String, Latency>,
+    /// From the close to the rejection, of batches with an overdraft.
+    pub rejections: Option<Latency>,
     #[serde(flatten)]
     pub backlog: Backlog,
     /// The first few of each.
@@ -180,7 +215,14 @@ impl fmt::Display for Report {
             counts.old_root_proofs,
         ]
         .map(HumanCount);
-        writeln!(out, "{}", self.times)?;
+        write!(out, "{}", self.times)?;
+        for (leader, latency) in &self.published_by_leader {
+            writeln!(out, "{:32}{latency}", format!("Close to root under {leader}"))?;
+        }
+        if let Some(latency) = self.rejections {
+            writeln!(out, "{:32}{latency}", "Close to rejection")?;
+        }
+        writeln!(out, "\nForm      {}", self.form)?;
         writeln!(out, "Batches   {batches}, with {changes} changes; {} late", counts.late_roots)?;
         writeln!(out, "Proofs    {proofs} checked, {absent} of absence, {old} at a chosen root")?;
         writeln!(out, "          {} a second", HumanCount(self.proofs_a_second))?;

@@ -1,5 +1,6 @@
 //! What was counted and timed, over one second or over a whole run.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::time::Duration;
 
@@ -24,6 +25,10 @@ impl Times {
         self.0.record(time.as_micros() as u64).expect("the histogram grows to fit");
     }
 
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     /// The time that `percent` of the samples were within, if there are any.
     pub fn percentile_ms(&self, percent: f64) -> Option<f64> {
         (!self.0.is_empty()).then(|| self.0.value_at_percentile(percent) as f64 / 1000.0)
@@ -46,6 +51,8 @@ pub struct Counts {
     pub late_roots: u64,
     /// Batches that the ledger rejected, or left in doubt, and that were sent again.
     pub resubmitted: u64,
+    /// Batches that were sent with an overdraft on purpose, and rejected for that row.
+    pub rejected: u64,
     /// Batches that had no root when the run gave up on them.
     pub unpublished: u64,
     /// Roots under which no cosigned proof was served before the run gave up.
@@ -79,6 +86,10 @@ pub struct Tally {
     pub counts: Counts,
     /// From a batch's scheduled close to its published root.
     pub published: Times,
+    /// The same, by the node that was last seen to lead.
+    pub published_by_leader: BTreeMap<String, Times>,
+    /// From the close of a batch with an overdraft to its rejection.
+    pub rejected: Times,
     /// From the close to a checked proof under a root cosigned as the trust file demands.
     pub cosigned: Times,
     /// From the close to a cosignature from every live auditor.
@@ -112,6 +123,10 @@ impl AddAssign<&Self> for Tally {
     fn add_assign(&mut self, other: &Self) {
         self.counts += other.counts;
         self.published += &other.published;
+        for (leader, times) in &other.published_by_leader {
+            *self.published_by_leader.entry(leader.clone()).or_default() += times;
+        }
+        self.rejected += &other.rejected;
         self.cosigned += &other.cosigned;
         self.audited += &other.audited;
         self.proof += &other.proof;

@@ -1,17 +1,21 @@
 //! The checker is only as good as its model, so the model is held against plain maps.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rootbook_books::{Dump, Generator, Loading};
-use rootbook_client::submit::{Kind, Rows, Sign};
+use rootbook_client::submit::{Kind, Sign};
 use rootbook_protocol::{Amount, Asset, Leaf, Subtree, value_hash};
 
+use crate::accounts::Accounts;
+use crate::arrivals::{RUSH, before_close};
 use crate::exchange::{Entry, Exchange};
 use crate::model::Model;
 use crate::random::{Purpose, Random};
 use crate::recipe::Recipe;
 use crate::recompute::recompute;
 use crate::report::Backlog;
+use crate::run::Made;
 use crate::traffic::{Spread, Traffic};
 
 type Books = BTreeMap<(String, Asset), u128>;
@@ -30,16 +34,16 @@ fn genesis(exchange: &Exchange) -> Books {
 }
 
 /// Applies rows as the ledger is documented to, and panics at whatever it would reject.
-fn apply(books: &mut Books, rows: &Rows) {
+fn apply(books: &mut Books, batch: &Made) {
     let mut nets = BTreeMap::<_, i128>::new();
-    for row in rows.chunks().flat_map(|chunk| chunk.read().unwrap()) {
-        let key = (row.account.to_owned(), row.asset);
-        assert!(rows.kind() == Kind::Changes || !nets.contains_key(&key), "a balance is repeated");
+    for row in &*batch.rows {
+        let key = (row.account.to_string(), row.asset);
+        assert!(batch.kind == Kind::Changes || !nets.contains_key(&key), "a balance is repeated");
         *nets.entry(key).or_default() +=
-            row.amount as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
+            row.amount.0 as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
     }
     for (key, net) in nets {
-        let before = books.remove(&key).filter(|_| rows.kind() == Kind::Changes).unwrap_or(0);
+        let before = books.remove(&key).filter(|_| batch.kind == Kind::Changes).unwrap_or(0);
         let after = before.checked_add_signed(net).expect("no overdraft");
         books.extend((after > 0).then_some((key, after)));
     }
@@ -72,18 +76,18 @@ fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
 
 #[test]
 fn the_model_knows_every_balance_at_every_batch() {
-    let mixes = [(5, 5), (100, 0), (0, 100)];
-    for (spread, (inserts, deletes)) in [Spread::Uniform, Spread::Skewed]
+    let mixes = [(5, 5, 0), (100, 0, 0), (0, 100, 0), (5, 5, 30)];
+    for (spread, (inserts, deletes, hot)) in [Spread::Uniform, Spread::Skewed]
         .into_iter()
         .flat_map(|spread| mixes.map(|mix| (spread, mix)))
     {
-        let exchange = Exchange { entries: 500, seed: 7, room: 100 };
-        let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30 };
+        let exchange = Exchange { room: 100, ..Exchange::new(500, 7) };
+        let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30, hot };
         let model = Model::new(exchange);
         let mut history = vec![genesis(&exchange)];
         for _ in 0..20 {
             let mut books = history.last().unwrap().clone();
-            apply(&mut books, &traffic.next_batch(&model).encode(&exchange));
+            apply(&mut books, &traffic.next_batch(&model).named(&exchange, 1));
             history.push(books);
         }
         model.forget_before(3);
@@ -117,7 +121,8 @@ fn batches_have_the_mix_asked_for() {
 #[test]
 fn a_batch_of_balances_has_every_row_asked_for() {
     for spread in [Spread::Uniform, Spread::Skewed] {
-        let traffic = Traffic { changes: 2000, spread, inserts: 50, deletes: 0, balances: 100 };
+        let traffic =
+            Traffic { changes: 2000, spread, inserts: 50, deletes: 0, balances: 100, hot: 0 };
         assert_eq!(traffic.next_batch(&Model::new(Exchange::new(20_000, 1))).rows.len(), 2000);
     }
 }
@@ -158,4 +163,43 @@ fn a_stall_that_passes_is_not_a_growing_backlog() {
     assert!(!Backlog::of(&[]).backlog_grew);
     assert!(!Backlog::of(&[0, 1, 0, 9, 12, 3, 0, 1]).backlog_grew);
     assert!(Backlog::of(&[0, 1, 1, 2, 3, 3, 4, 5]).backlog_grew);
+}
+
+#[test]
+fn each_account_has_a_name_of_its_own_in_every_form() {
+    for (accounts, bytes) in [(Accounts::Numeric, 8), (Accounts::Uuid, 36), (Accounts::Long, 64)] {
+        let books = genesis(&Exchange { accounts, ..Exchange::new(15_000, 1) });
+        let names: BTreeSet<_> = books.keys().map(|(account, _)| account).collect();
+        assert_eq!(names.len(), 2000);
+        assert!(names.iter().all(|name| name.len() == bytes));
+    }
+}
+
+#[test]
+fn hot_entries_are_in_every_part_of_a_batch() {
+    let traffic = Traffic { changes: 10_000, balances: 0, hot: 10, ..Traffic::KESTREL };
+    let batch = traffic.next_batch(&Model::new(Exchange::new(1_000_000, 3)));
+    for part in batch.rows.chunks(500) {
+        assert!((25..80).contains(&part.iter().filter(|&&(slot, _)| slot < 16).count()));
+    }
+}
+
+#[test]
+fn rows_happen_in_order_at_uneven_times_up_to_the_close() {
+    let (interval, mut random) = (Duration::from_millis(500), Random::new(1, Purpose::Arrivals, 1));
+    for (rows, rush) in [(1, 0), (3, 20), (7, 100), (50_000, 0), (50_000, 20)] {
+        let times = before_close(rows, interval, rush, &mut random);
+        assert_eq!((times.len(), times[rows - 1]), (rows, Duration::ZERO));
+        assert!(times[0] < interval && times.is_sorted_by(|early, late| early >= late));
+    }
+
+    let mut in_each_10_ms = [0; 50];
+    for time in before_close(50_000, interval, 0, &mut random) {
+        in_each_10_ms[time.as_millis() as usize / 10] += 1;
+    }
+    in_each_10_ms.sort_unstable();
+    assert!(in_each_10_ms[0] > 0 && in_each_10_ms[49] > 4 * in_each_10_ms[0], "{in_each_10_ms:?}");
+
+    let rushed = before_close(50_000, interval, 20, &mut random);
+    assert_eq!(rushed.iter().filter(|&&time| time < RUSH).count(), 10_000);
 }

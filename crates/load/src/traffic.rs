@@ -2,17 +2,21 @@
 
 use std::collections::hash_map::Entry;
 
-use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
+use rootbook_client::submit::{Kind, Sign};
+use rootbook_protocol::Amount;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::exchange::{Exchange, Slot};
+use crate::exchange::{self, Exchange, Slot};
 use crate::model::Model;
 use crate::random::{Purpose, Random};
+use crate::run::{Change, Made};
 
 /// How many slots to try for one that suits a row. One in sixteen is empty, so an insert finds
 /// one 98 times in 100. Otherwise the row does what it can with the last.
 const TRIES: usize = 64;
+/// The slots of the first two accounts, which stand for those that collect fees.
+const HOT_SLOTS: u32 = 16;
 
 /// Which entries are busy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -61,6 +65,11 @@ pub struct Traffic {
     #[arg(long, default_value_t = Self::KESTREL.balances, value_name = "PERCENT")]
     #[arg(value_parser = percent())]
     pub balances: u8,
+    /// The share of credits and debits that go to the same 16 entries, all through every batch
+    #[arg(long, default_value_t = Self::KESTREL.hot, value_name = "PERCENT")]
+    #[arg(value_parser = percent())]
+    #[serde(default)]
+    pub hot: u8,
 }
 
 pub fn percent() -> clap::builder::RangedI64ValueParser<u8> {
@@ -74,25 +83,25 @@ pub struct MadeUpBatch {
 }
 
 impl MadeUpBatch {
-    pub fn encode(&self, exchange: &Exchange) -> Rows {
-        let mut rows = RowsBuilder::new(self.kind);
-        let mut digits = itoa::Buffer::new();
-        for &(slot, amount) in &self.rows {
-            let row = Row {
-                account: exchange.account(slot, &mut digits),
-                asset: exchange.asset(slot),
-                sign: if amount < 0 { Sign::Minus } else { Sign::Plus },
-                amount: amount.unsigned_abs(),
-            };
-            rows.push(row).expect("made-up rows are well formed");
-        }
-        rows.finish()
+    pub fn named(&self, exchange: &Exchange, id: u64) -> Made {
+        let name = |&(slot, amount): &(Slot, i128)| {
+            let exchange::Entry { account, asset } = exchange.entry(slot);
+            let sign = if amount < 0 { Sign::Minus } else { Sign::Plus };
+            Change { account, asset, sign, amount: Amount(amount.unsigned_abs()) }
+        };
+        Made { id, kind: self.kind, rows: self.rows.iter().map(name).collect() }
     }
 }
 
 impl Traffic {
-    pub const KESTREL: Self =
-        Self { changes: 50_000, spread: Spread::Uniform, inserts: 5, deletes: 5, balances: 10 };
+    pub const KESTREL: Self = Self {
+        changes: 50_000,
+        spread: Spread::Uniform,
+        inserts: 5,
+        deletes: 5,
+        balances: 10,
+        hot: 0,
+    };
 
     /// Makes up the batch after the model's newest, and applies it to the model.
     pub fn next_batch(&self, model: &Model) -> MadeUpBatch {
@@ -109,10 +118,15 @@ impl Traffic {
             let roll = random.below(100) as u8;
             let inserts = roll < self.inserts;
             let deletes = !inserts && roll - self.inserts < self.deletes;
+            let is_hot = self.hot > 0 && !gives_balances && random.chance(self.hot);
+            let (slots, tries) = match is_hot {
+                true => (HOT_SLOTS.min(exchange.slots()), 1),
+                false => (exchange.slots(), TRIES),
+            };
             let is_free = |slot: &Slot| !(gives_balances && first_rows.contains_key(slot));
             let mut last_free = None;
-            let suitable = (0..TRIES)
-                .map(|_| self.spread.pick(exchange.slots(), &mut random))
+            let suitable = (0..tries)
+                .map(|_| self.spread.pick(slots, &mut random))
                 .filter(is_free)
                 .inspect(|&slot| last_free = Some(slot))
                 .find(|&slot| (model.balance(slot) == 0) == inserts);

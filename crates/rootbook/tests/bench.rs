@@ -1,8 +1,9 @@
 //! `bench cluster` and `demo` as they are typed, and proof that the benchmark's checks can fail.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use rootbook_cluster::{Cluster, Supervisor};
@@ -96,6 +97,61 @@ async fn followers_keep_a_head_start_of_the_right_books_and_replace_any_other() 
     };
     let nodes = ["prover-1", "auditor-2-part-1", "auditor-2-part-2", "auditor-1-part-1"];
     assert_eq!(nodes.map(fetched), [false, false, false, true]);
+}
+
+#[tokio::test]
+async fn every_form_and_shape_of_traffic_gives_the_models_books() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    report(rootbook(folder, &format!("bench init c --json {SMALL_CLUSTER} --accounts long")), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+
+    let load = "--seconds 1 --interval-ms 200 --changes 300 --proof-rate 200";
+    for (shape, form, saved, rejected) in [
+        ("--streamed --rush 20 --hot 10 --reject-every 2", "streamed", 3, 2),
+        ("--streamed --backlog 3", "streamed", 8, 0),
+        ("--reject-every 3", "whole", 4, 1),
+        ("--csv", "csv", 5, 0),
+    ] {
+        let run = report(rootbook(folder, &format!("bench cluster -c c --json {load} {shape}")), 0);
+        assert_eq!([&run["form"], &run["accounts"]], [form, "long"], "{run}");
+        assert_eq!([&run["batches"], &run["rejected"]], [saved, rejected], "{run}");
+        assert_ne!(run["published_by_leader"], serde_json::json!({}), "{run}");
+    }
+}
+
+#[test]
+fn the_floor_is_measured_under_each_leader_and_needs_every_peer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut nodes = Vec::new();
+    let mut start = |peers: &[&String]| {
+        let mut command = Command::new(ROOTBOOK);
+        command.args(["bench", "floor-node", "--listen", "127.0.0.1:0", "--scratch"]);
+        command.arg(folder.path()).args(peers.iter().map(|peer| format!("--peers={peer}")));
+        let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut ready = String::new();
+        BufReader::new(node.stderr.as_mut().unwrap()).read_line(&mut ready).unwrap();
+        nodes.push(node);
+        ready.trim().trim_start_matches("ready on ").to_owned()
+    };
+    let alone = start(&[]);
+    let leader = start(&[&alone]);
+    let floor =
+        |nodes: &str| rootbook(folder.path(), &format!("bench floor --json --seconds 0 {nodes}"));
+
+    let both = floor(&format!("{leader} {alone}"));
+    let [without_peer, without_node] = [0, 1].map(|index| {
+        nodes[index].kill().and_then(|()| nodes[index].wait()).unwrap();
+        String::from_utf8(floor(&leader).stderr).unwrap()
+    });
+    let both = report(both, 0);
+    for form in ["streamed", "whole"] {
+        assert_eq!([&both[form]["batches"], &both["by_leader"][&leader][form]["batches"]], [2, 1]);
+    }
+    assert!(without_peer.contains("reaches all its --peers"), "{without_peer}");
+    assert!(without_node.contains("cannot reach"), "{without_node}");
 }
 
 #[test]

@@ -5,36 +5,57 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rootbook_client::submit::{Batch, Outcome, Reason, Submitter};
+use futures::executor::block_on;
+use rootbook_client::submit::{Kind, Outcome, Reason, Sign};
+use rootbook_protocol::Amount;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::{Shared, cosigning};
+use super::handing::{Change, Entrance, Made, Submitted, Way, sleep_until};
+use super::{Form, Shared, cosigning};
+use crate::arrivals;
+use crate::random::{Purpose, Random};
 
-/// How many batches are made and encoded before they are due.
+/// How many batches are made up before they are due.
 const PREPARED: usize = 2;
 /// Bounds our memory when the ledger is stuck. Later batches wait, and their wait is timed.
 pub const UNDER_WAY: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Starts two threads: one makes batches, and one does nothing but close them on time.
-pub fn start(shared: &Arc<Shared>, submitter: Submitter, id_offset: u64) {
-    let prepared = prepare(shared.clone(), id_offset);
+/// What is handed over for one close.
+struct Turn {
+    /// The batch that it should become, or that it stands before.
+    number: u64,
+    batch: Made,
+    way: Way,
+    close: Instant,
+    /// The row for which the ledger must reject it.
+    overdraft: Option<u32>,
+}
+
+/// Starts two threads: one makes batches up, and one does nothing but hand them over on time.
+pub fn start(shared: &Arc<Shared>, entrance: Entrance, id_offset: u64) {
+    let turns = prepare(shared.clone(), id_offset);
     let (shared, runtime, running) = (shared.clone(), Handle::current(), shared.tasks.token());
     thread::spawn(move || {
         let (_in_runtime, _running) = (runtime.enter(), running);
         let under_way = Arc::new(Semaphore::new(UNDER_WAY));
-        for (number, batch) in prepared {
-            let close = shared.schedule.close_of(number);
-            // Tokio's timers are up to 2 ms late, which would be charged to the ledger.
-            thread::sleep(close.saturating_duration_since(Instant::now()));
+        for Turn { number, batch, way, close, overdraft } in turns {
             let place = shared.stop.run_until_cancelled(under_way.clone().acquire_owned());
-            let Some(place) = futures::executor::block_on(place) else { return };
-
-            let first_try = submitter.submit(batch.clone());
-            let (publishing, submitter) = (shared.clone(), submitter.clone());
+            let Some(place) = block_on(place) else { return };
+            if let Some(opens) = close.checked_sub(shared.schedule.interval) {
+                sleep_until(opens);
+            }
+            let first_try = entrance.hand_over(&batch, way, close);
+            if let Some(row) = overdraft {
+                // The next batch has the same id, so it cannot open before this one is decided.
+                let rejection = expect_overdraft(&shared, number, row, close, first_try);
+                block_on(shared.stop.run_until_cancelled(rejection));
+                continue;
+            }
+            let (publishing, entrance) = (shared.clone(), entrance.clone());
             shared.spawn(async move {
-                publish(&publishing, &submitter, number, batch, first_try).await;
+                publish(&publishing, &entrance, number, &batch, first_try).await;
                 drop(place);
             });
             shared.spawn(cosigning::follow(shared.clone(), number));
@@ -42,38 +63,104 @@ pub fn start(shared: &Arc<Shared>, submitter: Submitter, id_offset: u64) {
     });
 }
 
-fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<(u64, Batch)> {
-    let (sender, prepared) = sync_channel(PREPARED);
+fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<Turn> {
+    let (sender, turns) = sync_channel(PREPARED + shared.load.backlog as usize);
     thread::spawn(move || {
         let Shared { load, schedule, judge, .. } = &*shared;
+        let exchange = judge.model.exchange();
         for number in schedule.before + 1..=schedule.last {
-            let rows = load.traffic.next_batch(&judge.model).encode(judge.model.exchange());
+            let batch = load.traffic.next_batch(&judge.model).named(exchange, id_offset + number);
             judge
                 .model
                 .forget_before(shared.published().saturating_sub(shared.remembered_batches()));
-            let id = id_offset + number;
-            if sender.send((number, Batch { id, after: Some(id - 1), rows })).is_err() {
-                return;
+            let (close, mut random) =
+                (schedule.close_of(number), Random::new(exchange.seed, Purpose::Arrivals, number));
+            let spoilt = load.is_after_rejected(number - schedule.before).then(|| {
+                let row = random.below(batch.rows.len() as u64) as u32;
+                (overdrawn(&shared, &batch, row), close - schedule.interval, Some(row))
+            });
+            for (batch, close, overdraft) in spoilt.into_iter().chain([(batch, close, None)]) {
+                let way = match way(&shared, &batch, &mut random) {
+                    Ok(way) => way,
+                    Err(error) => {
+                        let what = format!("cannot write a batch's file: {error}");
+                        return shared.record(|tally| tally.trouble(what));
+                    }
+                };
+                if sender.send(Turn { number, batch, way, close, overdraft }).is_err() {
+                    return;
+                }
             }
-            // The next is made halfway between two closes, when it takes no core from the ledger.
-            if let Some(closed) =
-                number.checked_sub(PREPARED as u64).filter(|&n| n > schedule.before)
+            // The next is made halfway between two closes, when it takes no core from a root.
+            if let Some(closed) = number.checked_sub(PREPARED as u64)
+                && closed > schedule.before + u64::from(load.backlog)
             {
-                let lull = schedule.close_of(closed) + schedule.interval / 2;
-                thread::sleep(lull.saturating_duration_since(Instant::now()));
+                sleep_until(schedule.close_of(closed) + schedule.interval / 2);
             }
         }
     });
-    prepared
+    turns
+}
+
+fn way(Shared { load, .. }: &Shared, batch: &Made, random: &mut Random) -> std::io::Result<Way> {
+    Ok(match load.form() {
+        Form::Whole => Way::Whole,
+        Form::Streamed => Way::Streamed(arrivals::before_close(
+            batch.rows.len(),
+            load.interval(),
+            load.rush,
+            random,
+        )),
+        Form::Csv => Way::Csv(batch.write_csv()?),
+    })
+}
+
+/// Credits to the entries of `batch`, but for one debit from an account that has nothing. If any
+/// were left behind, the batch after would give other balances than the model's.
+fn overdrawn(shared: &Shared, batch: &Made, row: u32) -> Made {
+    let exchange = shared.judge.model.exchange();
+    let mut rows = batch.rows.to_vec();
+    rows.iter_mut().for_each(|row| row.sign = Sign::Plus);
+    let stranger = exchange.entry(exchange.slots());
+    rows[row as usize] = Change {
+        account: stranger.account,
+        asset: stranger.asset,
+        sign: Sign::Minus,
+        amount: Amount(1),
+    };
+    Made { id: batch.id, kind: Kind::Changes, rows: rows.into() }
+}
+
+async fn expect_overdraft(shared: &Shared, number: u64, row: u32, close: Instant, sent: Submitted) {
+    match sent.await {
+        Outcome::Rejected(reason) if reason == (Reason::Overdraft { row }) => {
+            let time = close.elapsed();
+            shared.record(|tally| {
+                tally.rejected.record(time);
+                tally.counts.rejected += 1;
+            });
+        }
+        Outcome::Rejected(reason) if may_pass(reason, false) => {
+            shared.record(|tally| tally.trouble(format!("an overdraft was rejected: {reason}")));
+        }
+        Outcome::Unknown { cause } => {
+            shared.record(|tally| tally.trouble(format!("an overdraft had no outcome: {cause}")));
+        }
+        other => {
+            let what = format!("row {row} before batch {number} overdraws, but it was {other:?}");
+            shared.record(|tally| tally.wrong(what));
+            shared.stop.cancel();
+        }
+    }
 }
 
 /// Keeps at one batch until it is saved, as an exchange would.
 async fn publish(
     shared: &Shared,
-    submitter: &Submitter,
+    entrance: &Entrance,
     number: u64,
-    batch: Batch,
-    first_try: impl Future<Output = Outcome>,
+    batch: &Made,
+    first_try: Submitted,
 ) {
     let mut outcome = first_try.await;
     let mut follows_saved = false;
@@ -98,7 +185,7 @@ async fn publish(
         tokio::time::sleep(RETRY_PAUSE).await;
         shared.until_published(number - 1).await;
         follows_saved = true;
-        outcome = submitter.submit(batch.clone()).await;
+        outcome = entrance.whole(batch).await;
     };
     if let Err(what) = saved {
         // The model and the ledger have parted, so nothing later would mean anything.
@@ -106,11 +193,14 @@ async fn publish(
         return shared.stop.cancel();
     }
 
-    let time = shared.schedule.close_of(number).elapsed();
+    let (time, leader) = (shared.schedule.close_of(number).elapsed(), shared.leader());
     shared.record(|tally| {
         tally.published.record(time);
+        if let Some(leader) = leader {
+            tally.published_by_leader.entry(leader).or_default().record(time);
+        }
         tally.counts.batches += 1;
-        tally.counts.changes += u64::from(batch.rows.count());
+        tally.counts.changes += batch.rows.len() as u64;
         tally.counts.late_roots += u64::from(time > shared.schedule.interval);
     });
     shared.note_published(number);

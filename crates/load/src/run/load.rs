@@ -1,9 +1,11 @@
 //! How hard a run pushes, and when everything in it is due.
 
+use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use serde::Serialize;
 
 use crate::traffic::{Traffic, percent};
 
@@ -19,6 +21,23 @@ pub struct Load {
     pub interval_ms: u32,
     #[command(flatten)]
     pub traffic: Traffic,
+    /// Hand over each row at its own time within the interval, and not the whole batch at its close
+    #[arg(long)]
+    pub streamed: bool,
+    /// Put this share of each batch's rows in its last 5 ms
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, requires = "streamed")]
+    #[arg(value_parser = percent())]
+    pub rush: u8,
+    /// Write each batch to a CSV file beforehand, and start `rootbook submit` at its close
+    #[arg(long, conflicts_with_all = ["streamed", "reject_every", "backlog"])]
+    pub csv: bool,
+    /// Give every Nth close to a batch with an overdraft, which must be rejected for that row
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..))]
+    pub reject_every: Option<u32>,
+    /// Have this many more batches due at the first close, as after an outage
+    #[arg(long, value_name = "BATCHES", default_value_t = 0, conflicts_with = "reject_every")]
+    #[arg(value_parser = value_parser!(u32).range(0..=60))]
+    pub backlog: u32,
     /// Proofs a second, over all proof servers
     #[arg(long, value_name = "N", default_value_t = Self::KESTREL.proof_rate)]
     #[arg(value_parser = value_parser!(u32).range(0..=10_000_000))]
@@ -61,11 +80,35 @@ pub struct Load {
     pub skip_final_root: bool,
 }
 
+/// How batches are handed over. Figures of one form say nothing of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Form {
+    Whole,
+    Streamed,
+    Csv,
+}
+
+impl fmt::Display for Form {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Whole => "whole: each batch was handed over at its close",
+            Self::Streamed => "streamed: each row was handed over at its own time",
+            Self::Csv => "csv: `submit` was started with a file at each close",
+        })
+    }
+}
+
 impl Load {
     pub const KESTREL: Self = Self {
         seconds: 60,
         interval_ms: 500,
         traffic: Traffic::KESTREL,
+        streamed: false,
+        rush: 0,
+        csv: false,
+        reject_every: None,
+        backlog: 0,
         proof_rate: 20_000,
         flat_out: false,
         servers: Vec::new(),
@@ -82,7 +125,23 @@ impl Load {
     pub fn validate(&self) -> Result<()> {
         let Traffic { inserts, deletes, .. } = self.traffic;
         ensure!(inserts + deletes <= 100, "--inserts and --deletes add up to more than 100");
+        let can_overdraw = self.reject_every.is_none() || self.traffic.changes > 0;
+        ensure!(can_overdraw, "--reject-every needs batches with a row");
         Ok(())
+    }
+
+    pub(crate) fn form(&self) -> Form {
+        match (self.streamed, self.csv) {
+            (true, _) => Form::Streamed,
+            (false, true) => Form::Csv,
+            (false, false) => Form::Whole,
+        }
+    }
+
+    /// Whether the close before that of the run's `nth` saved batch, from 1, is a rejected one's.
+    pub(crate) fn is_after_rejected(&self, nth: u64) -> bool {
+        self.reject_every
+            .is_some_and(|every| nth > 1 && (nth - 1).is_multiple_of(u64::from(every) - 1))
     }
 
     /// When the load begins, if getting ready takes `lead` more.
@@ -118,14 +177,19 @@ impl Load {
         Duration::from_millis(self.interval_ms.into())
     }
 
-    pub(crate) fn batches(&self) -> u64 {
-        let closes = (u64::from(self.seconds) * 1000).div_ceil(self.interval_ms.into());
-        if self.proofs_only { 0 } else { closes }
+    /// When each batch that is to be saved closes, from the start.
+    fn closes(&self) -> impl Iterator<Item = Duration> {
+        let count = (u64::from(self.seconds) * 1000).div_ceil(self.interval_ms.into());
+        let turns = 0..if self.proofs_only { 0 } else { count as u32 };
+        let is_saved = |turn: &u32| self.reject_every.is_none_or(|every| turn % every < every - 1);
+        let overdue = if turns.is_empty() { 0 } else { self.backlog as usize };
+        std::iter::repeat_n(0, overdue)
+            .chain(turns.filter(is_saved))
+            .map(|turn| self.interval() * turn)
     }
 }
 
 /// Fixed at the start, so a slow cluster cannot slow the load.
-#[derive(Clone, Copy)]
 pub struct Schedule {
     pub start: Instant,
     /// How long before the start connections are opened.
@@ -134,16 +198,23 @@ pub struct Schedule {
     /// The ledger's newest batch before the run.
     pub before: u64,
     pub last: u64,
+    closes: Vec<Instant>,
 }
 
 impl Schedule {
+    pub fn new(load: &Load, before: u64, lead: Duration) -> Result<Self> {
+        let start = load.start(lead)?;
+        let closes: Vec<_> = load.closes().map(|after| start + after).collect();
+        let last = before + closes.len() as u64;
+        Ok(Self { start, lead, interval: load.interval(), before, last, closes })
+    }
+
     pub fn close_of(&self, batch: u64) -> Instant {
-        self.start + self.interval * (batch - self.before - 1) as u32
+        self.closes[(batch - self.before - 1) as usize]
     }
 
     /// The newest batch that has closed by `time`.
     pub fn closed_by(&self, time: Instant) -> u64 {
-        let closes = |since: Duration| 1 + (since.as_nanos() / self.interval.as_nanos()) as u64;
-        (self.before + time.checked_duration_since(self.start).map_or(0, closes)).min(self.last)
+        self.before + self.closes.partition_point(|&close| close <= time) as u64
     }
 }

@@ -6,6 +6,7 @@
 mod batches;
 mod closing;
 mod cosigning;
+mod handing;
 mod load;
 mod onlooker;
 mod proofs;
@@ -18,8 +19,8 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::{auditors, status};
-use rootbook_client::submit::{Outcome, Submitter};
 use rootbook_cluster::Cluster;
+use rootbook_exchange::{Exchange, Outcome};
 use rootbook_protocol::{PROVABLE_ROOTS, Root};
 use rootbook_wire::{NodeStatus, State, Transport};
 use tokio::sync::watch;
@@ -27,12 +28,14 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-pub use self::load::Load;
+use self::handing::Entrance;
+pub(crate) use self::handing::{Change, Made};
 use self::load::Schedule;
+pub use self::load::{Form, Load};
 use crate::exchange::Slot;
 use crate::judge::Judge;
 use crate::recipe::Recipe;
-use crate::report::{Backlog, Percentiles, Report, Second};
+use crate::report::{Backlog, Latency, Percentiles, Report, Second};
 use crate::tally::Tally;
 
 /// Time to make the first batches before they are due, for each 100,000 rows.
@@ -93,12 +96,12 @@ impl Run {
         let servers = chosen_servers(cluster, &load.servers)?;
         ensure!(!servers.is_empty(), "the main job needs a proof server");
         let transport = cluster.transport()?;
-        let submitter = cluster.submitter()?;
+        let exchange = Exchange::open(cluster.path())?;
         let (mut head, nodes) = seen_head(&transport).await?;
         if load.proofs_only {
             recipe.expect(load.traffic);
         } else {
-            head = settle(head, &submitter).await?;
+            head = settle(head, &exchange).await?;
             recipe.continue_with(head.batch, load.traffic);
             recipe.write(cluster.path())?;
         }
@@ -112,15 +115,11 @@ impl Run {
         judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
         let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
-        let lead = LEAD * (1 + load.traffic.changes / 100_000) + connecting;
-        let schedule = Schedule {
-            start: load.start(lead)?,
-            lead,
-            interval: load.interval(),
-            before: head.batch,
-            last: head.batch + load.batches(),
-        };
-        let all = || (schedule.before + 1..=schedule.last).collect();
+        let making = LEAD * (1 + load.backlog) * (1 + load.traffic.changes / 100_000);
+        let first_rows = if load.streamed { load.interval() } else { Duration::ZERO };
+        let schedule = Schedule::new(&load, head.batch, making + connecting + first_rows)?;
+        let last = schedule.last;
+        let all = || (head.batch + 1..=last).collect();
         let shared = Arc::new(Shared {
             load,
             schedule,
@@ -139,7 +138,8 @@ impl Run {
         } else {
             let watching = watch_nodes(shared.clone(), transport);
             tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
-            batches::start(&shared, submitter, head.id - head.batch);
+            let entrance = Entrance { exchange, folder: cluster.path().into() };
+            batches::start(&shared, entrance, head.id - head.batch);
         }
         let user_tallies = proofs::start(&shared)?;
         shared.tasks.close();
@@ -222,7 +222,14 @@ impl Run {
             }
         };
         self.collect();
+        let by_leader = self.total.published_by_leader.iter();
         Report {
+            form: shared.load.form(),
+            accounts: shared.judge.model.exchange().accounts,
+            published_by_leader: by_leader
+                .map(|(name, times)| (name.clone(), Latency::of(times)))
+                .collect(),
+            rejections: shared.load.reject_every.map(|_| Latency::of(&self.total.rejected)),
             seconds: shared.load.seconds,
             auditors: shared.live_auditors().len(),
             batch,
@@ -277,6 +284,10 @@ impl Shared {
     async fn until_published(&self, batch: u64) {
         let mut published = self.published.subscribe();
         drop(published.wait_for(|&newest| newest >= batch).await.expect("we hold the sender"));
+    }
+
+    fn leader(&self) -> Option<String> {
+        self.nodes.lock().iter().find(|node| node.leader).map(|node| node.name.clone())
     }
 
     fn live_auditors(&self) -> Vec<String> {
@@ -337,9 +348,9 @@ async fn seen_head(transport: &Transport) -> Result<(Head, Vec<NodeStatus>)> {
 }
 
 /// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
-async fn settle(mut head: Head, submitter: &Submitter) -> Result<Head> {
+async fn settle(mut head: Head, exchange: &Exchange) -> Result<Head> {
     loop {
-        match submitter.outcome(head.id + 1).await {
+        match exchange.outcome(head.id + 1).await {
             Outcome::Saved { batch, root } => head = Head { batch, id: head.id + 1, root },
             Outcome::Rejected(_) => break,
             Outcome::Unknown { cause } => bail!("the ledger does not answer: {cause}"),

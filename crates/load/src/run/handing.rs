@@ -1,0 +1,154 @@
+//! Hands a batch to the ledger as an exchange would: whole, row by row, or as a file.
+//!
+//! Beforehand the rows are only values that an exchange would hold anyway. Encoding them, and all
+//! else that the library or the command does, is on the clock.
+
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rootbook_client::submit::{Kind, Sign};
+use rootbook_exchange::{Balances, Batch, Changes, Exchange, Outcome, Rows};
+use rootbook_protocol::{Account, Amount, Asset, Root};
+use serde::Deserialize;
+use tempfile::NamedTempFile;
+use tokio::process::Command;
+
+/// A row, as an exchange holds it.
+#[derive(Clone)]
+pub struct Change {
+    pub account: Account,
+    pub asset: Asset,
+    pub sign: Sign,
+    pub amount: Amount,
+}
+
+#[derive(Clone)]
+pub struct Made {
+    pub id: u64,
+    pub kind: Kind,
+    pub rows: Arc<[Change]>,
+}
+
+pub enum Way {
+    Whole,
+    /// How long before the close each row happens.
+    Streamed(Vec<Duration>),
+    Csv(NamedTempFile),
+}
+
+pub type Submitted = BoxFuture<'static, Outcome>;
+
+#[derive(Clone)]
+pub struct Entrance {
+    pub exchange: Exchange,
+    pub folder: PathBuf,
+}
+
+impl Entrance {
+    /// Blocks until the batch has closed, which is no sooner than `close`.
+    pub fn hand_over(&self, batch: &Made, way: Way, close: Instant) -> Submitted {
+        match way {
+            Way::Whole => {
+                sleep_until(close);
+                self.whole(batch)
+            }
+            Way::Streamed(before_close) => self.streamed(batch, &before_close, close),
+            Way::Csv(file) => {
+                sleep_until(close);
+                let running = self.by_command(batch.id, file);
+                let unknown = |error| Outcome::Unknown { cause: format!("{error:#}") };
+                tokio::spawn(running.map(move |ended| ended.unwrap_or_else(unknown)))
+                    .map(|joined| joined.expect("the task does not panic"))
+                    .boxed()
+            }
+        }
+    }
+
+    pub fn whole(&self, batch: &Made) -> Submitted {
+        let Made { id, .. } = *batch;
+        self.exchange.submit(Batch { id, after: Some(id - 1), rows: batch.encode() }).boxed()
+    }
+
+    fn streamed(&self, batch: &Made, before_close: &[Duration], close: Instant) -> Submitted {
+        let Made { id, .. } = *batch;
+        let mut open = self.exchange.open_batch(id, Some(id - 1), batch.kind);
+        let mut now = Instant::now();
+        for (change, &before) in batch.rows.iter().zip(before_close) {
+            if now < close - before {
+                sleep_until(close - before);
+                now = Instant::now();
+            }
+            let Change { ref account, asset, sign, amount } = *change;
+            let row =
+                rootbook_exchange::Row { account: account.as_str(), asset, sign, amount: amount.0 };
+            open.push(row).expect("made-up rows are well formed");
+        }
+        sleep_until(close);
+        open.close().boxed()
+    }
+
+    fn by_command(&self, id: u64, file: NamedTempFile) -> BoxFuture<'static, Result<Outcome>> {
+        #[derive(Deserialize)]
+        struct Saved {
+            batch: u64,
+            root: Root,
+        }
+        let folder = self.folder.clone();
+        Box::pin(async move {
+            let mut submit = Command::new(std::env::current_exe()?);
+            submit.args(["submit", "--json", "-c"]).arg(folder).arg(file.path());
+            submit.args(["--id", &id.to_string(), "--after", &(id - 1).to_string()]);
+            let output = submit.kill_on_drop(true).output().await.context("cannot run `submit`")?;
+            if !output.status.success() {
+                let said = [output.stdout, output.stderr].concat();
+                bail!("`submit` said {}", String::from_utf8_lossy(&said).trim());
+            }
+            let Saved { batch, root } = serde_json::from_slice(&output.stdout)?;
+            Ok(Outcome::Saved { batch, root })
+        })
+    }
+}
+
+impl Made {
+    pub fn encode(&self) -> Rows {
+        match self.kind {
+            Kind::Changes => {
+                let mut changes = Changes::new();
+                for Change { account, asset, sign, amount } in &*self.rows {
+                    match sign {
+                        Sign::Plus => changes.credit(account, *asset, *amount),
+                        Sign::Minus => changes.debit(account, *asset, *amount),
+                    }
+                }
+                changes.finish()
+            }
+            Kind::Balances => {
+                let mut balances = Balances::new();
+                self.rows.iter().for_each(|row| balances.set(&row.account, row.asset, row.amount));
+                balances.finish()
+            }
+        }
+    }
+
+    pub fn write_csv(&self) -> std::io::Result<NamedTempFile> {
+        let mut file = BufWriter::new(NamedTempFile::with_suffix(".csv")?);
+        let column = if self.kind == Kind::Changes { "change" } else { "balance" };
+        writeln!(file, "account,asset,{column}")?;
+        for Change { account, asset, sign, amount } in &*self.rows {
+            let minus = if *sign == Sign::Minus { "-" } else { "" };
+            writeln!(file, "{account},{asset},{minus}{amount}")?;
+        }
+        Ok(file.into_inner()?)
+    }
+}
+
+/// Tokio's timers are up to 2 ms late, which would be charged to the ledger.
+pub fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}
