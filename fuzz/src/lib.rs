@@ -2,6 +2,7 @@
 
 mod allocations;
 mod chain;
+mod chunks;
 mod feed;
 mod files;
 mod messages;
@@ -23,6 +24,7 @@ pub const TARGETS: &[Target] = &[
     protocol::EVIDENCE,
     protocol::DISPUTES,
     messages::SUBMIT,
+    chunks::CHUNKS,
     messages::LEDGER_RECORDS,
     messages::RAFT_FRAMES,
     files::RAFT_LOG,

@@ -3,19 +3,21 @@
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 
-use super::rows::read_plain;
-use super::{Kind, Malformed, Row};
+use super::rows::{put_plain, read_plain};
+use super::{Kind, Malformed, Row, packed};
 
 /// How a chunk's bytes hold its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
     /// One row after another, as in `POST /v1/submit`.
     Plain = 0,
+    /// About half the bytes, for any names that a program made up.
+    Packed = 1,
 }
 
 impl Encoding {
     pub fn from_byte(byte: u8) -> Option<Self> {
-        (byte == 0).then_some(Self::Plain)
+        [Self::Plain, Self::Packed].into_iter().find(|encoding| *encoding as u8 == byte)
     }
 }
 
@@ -49,14 +51,72 @@ impl RowsChunk {
     pub fn read<'a>(
         &'a self,
         kind: Kind,
-        _scratch: &'a mut Vec<u8>,
+        scratch: &'a mut Vec<u8>,
     ) -> Result<Vec<Row<'a>>, Malformed> {
         if Sha256::digest(&self.bytes)[..] != self.checksum {
             return Err(Malformed::Checksum);
         }
+        let indexes = self.first_row..self.end_row();
         match self.encoding {
-            Encoding::Plain => read_plain(kind, self.first_row..self.end_row(), &self.bytes),
+            Encoding::Plain => read_plain(kind, indexes, &self.bytes),
+            Encoding::Packed => packed::read(kind, indexes, &self.bytes, scratch),
         }
+    }
+
+    pub(super) fn smallest(first_row: u32, count: u32, plain: &[u8]) -> Self {
+        let (encoding, bytes) = match &packed::pack(count, plain) {
+            Ok(packed) if packed.len() < plain.len() => (Encoding::Packed, packed.to_vec()),
+            _ => (Encoding::Plain, plain.to_vec()),
+        };
+        Self::new(first_row, count, encoding, bytes.into())
+    }
+}
+
+/// The rows of a chunk to be. Adding one is only a copy, so that another thread can do the packing.
+#[derive(Clone, Debug)]
+pub struct ChunkBuilder {
+    kind: Kind,
+    first_row: u32,
+    count: u32,
+    plain: Vec<u8>,
+}
+
+impl ChunkBuilder {
+    /// For a batch's first rows.
+    pub fn new(kind: Kind) -> Self {
+        Self { kind, first_row: 0, count: 0, plain: Vec::new() }
+    }
+
+    /// Adds a row, or names it by its index in the batch and leaves it out.
+    ///
+    /// # Panics
+    /// If it holds [`RowsChunk::MAX_ROWS`] already.
+    pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
+        assert!(self.count < RowsChunk::MAX_ROWS, "a full chunk is taken before the next row");
+        let row = row.checked(self.kind, self.end_row())?;
+        put_plain(&mut self.plain, row);
+        self.count += 1;
+        Ok(())
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The index in the batch of the next row.
+    pub fn end_row(&self) -> u32 {
+        self.first_row + self.count
+    }
+
+    /// Hands over the rows so far, and goes on with the batch's next chunk.
+    pub fn take(&mut self) -> Self {
+        let (first_row, plain) = (self.end_row(), Vec::with_capacity(self.plain.len()));
+        std::mem::replace(self, Self { first_row, plain, ..Self::new(self.kind) })
+    }
+
+    /// In whichever encoding is shorter. The same rows always give the same chunk.
+    pub fn pack(&self) -> RowsChunk {
+        RowsChunk::smallest(self.first_row, self.count, &self.plain)
     }
 }
 

@@ -12,12 +12,13 @@ pub mod frames;
 mod leader;
 mod open;
 mod outcome;
+mod packed;
 pub mod request;
 mod rows;
 mod submitter;
 
 pub use batch::{Batch, Dated};
-pub use chunk::{ChunkTable, Encoding, RowsChunk};
+pub use chunk::{ChunkBuilder, ChunkTable, Encoding, RowsChunk};
 pub use cutter::Cutter;
 pub use open::OpenBatch;
 pub use outcome::{Outcome, Reason};

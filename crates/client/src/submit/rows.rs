@@ -18,7 +18,7 @@ const MAX_ROW_BYTES: usize = 1 + Account::MAX_BYTES + 1 + Asset::MAX_BYTES + 1 +
 pub(super) const HEAD_BYTES: usize = 1 + 4;
 /// A chunk's length and digest.
 const TABLE_ENTRY_BYTES: usize = 4 + 32;
-const MINUS_BIT: u8 = 0x80;
+pub(super) const MINUS_BIT: u8 = 0x80;
 
 /// What the amounts of a batch mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,16 @@ impl Kind {
 pub enum Sign {
     Plus,
     Minus,
+}
+
+impl Sign {
+    pub(super) fn bit(self) -> u8 {
+        if self == Self::Minus { MINUS_BIT } else { 0 }
+    }
+
+    pub(super) fn of_marker(marker: u8) -> Self {
+        if marker & MINUS_BIT == 0 { Self::Plus } else { Self::Minus }
+    }
 }
 
 /// One row. `amount` counts units of 10^-18.
@@ -80,15 +90,7 @@ impl RowsBuilder {
 
     /// Adds a row. A rejection names rows by the order of these calls, from 0.
     pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
-        let row = row.checked(self.kind, self.count)?;
-        for text in [row.account.as_bytes(), row.asset.as_bytes()] {
-            self.chunks.put_u8(text.len() as u8);
-            self.chunks.put_slice(text);
-        }
-        let digits = &row.amount.to_be_bytes()[row.amount.leading_zeros() as usize / 8..];
-        let sign_bit = if row.sign == Sign::Minus { MINUS_BIT } else { 0 };
-        self.chunks.put_u8(sign_bit | digits.len() as u8);
-        self.chunks.put_slice(digits);
+        put_plain(&mut self.chunks, row.checked(self.kind, self.count)?);
         self.count += 1;
         if (self.count as usize).is_multiple_of(CHUNK_ROWS) {
             self.close_chunk();
@@ -119,7 +121,7 @@ impl RowsBuilder {
 
 impl Row<'_> {
     /// Applies the rules that builder and reader share. Minus zero is zero.
-    fn checked(self, kind: Kind, row: u32) -> Result<Self, Malformed> {
+    pub(super) fn checked(self, kind: Kind, row: u32) -> Result<Self, Malformed> {
         let sign = if self.amount == 0 { Sign::Plus } else { self.sign };
         if !(1..=Account::MAX_BYTES).contains(&self.account.len()) {
             Err(Malformed::Account { row })
@@ -176,6 +178,12 @@ impl Rows {
 
     pub fn to_chunks(&self) -> impl Iterator<Item = RowsChunk> {
         self.chunks().map(|chunk| chunk.label.holding(self.encoded.slice_ref(chunk.bytes)))
+    }
+
+    /// The same rows in fewer bytes. Each chunk is packed when it is asked for.
+    pub fn packed_chunks(&self) -> impl Iterator<Item = RowsChunk> {
+        self.to_chunks()
+            .map(|chunk| RowsChunk::smallest(chunk.first_row, chunk.count, &chunk.bytes))
     }
 
     pub fn chunks(&self) -> impl Iterator<Item = Chunk<'_>> {
@@ -272,23 +280,71 @@ pub(super) fn read_plain(
 ) -> Result<Vec<Row<'_>>, Malformed> {
     let mut rows = Vec::with_capacity(indexes.len());
     for row in indexes {
-        rows.push(take_row(&mut rest, row)?.checked(kind, row)?);
+        let PlainRow { account, asset, sign, amount } = PlainRow::take(&mut rest)?;
+        let account = str::from_utf8(account).map_err(|_| Malformed::Account { row })?;
+        let asset = Asset::new(asset).map_err(|_| Malformed::Asset { row })?;
+        rows.push(Row { account, asset, sign, amount }.checked(kind, row)?);
     }
     if rest.is_empty() { Ok(rows) } else { Err(Malformed::Format) }
 }
 
-fn take_row<'a>(rest: &mut &'a [u8], row: u32) -> Result<Row<'a>, Malformed> {
-    let mut take = |length: u8| rest.split_off(..length as usize).ok_or(Malformed::Format);
-    let length = take(1)?[0];
-    let account = str::from_utf8(take(length)?).map_err(|_| Malformed::Account { row })?;
-    let length = take(1)?[0];
-    let asset = Asset::new(take(length)?).map_err(|_| Malformed::Asset { row })?;
-    let marker = take(1)?[0];
-    let digits = take(marker & !MINUS_BIT)?;
-    if digits.len() > size_of::<u128>() {
-        return Err(Malformed::Format);
+/// A row of the plain encoding, whose names are not checked.
+pub(super) struct PlainRow<'a> {
+    pub account: &'a [u8],
+    pub asset: &'a [u8],
+    pub sign: Sign,
+    pub amount: u128,
+}
+
+impl<'a> PlainRow<'a> {
+    #[inline]
+    pub fn take(rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let (account, asset, marker) = (take_text(rest)?, take_text(rest)?, take_byte(rest)?);
+        let amount = take_digits(rest, marker & !MINUS_BIT)?;
+        Ok(Self { account, asset, sign: Sign::of_marker(marker), amount })
     }
-    let amount = digits.iter().fold(0, |amount, &digit| amount << 8 | u128::from(digit));
-    let sign = if marker & MINUS_BIT == 0 { Sign::Plus } else { Sign::Minus };
-    Ok(Row { account, asset, sign, amount })
+}
+
+pub(super) fn put_plain(out: &mut Vec<u8>, row: Row<'_>) {
+    for text in [row.account.as_bytes(), row.asset.as_bytes()] {
+        out.push(text.len() as u8);
+        out.extend_from_slice(text);
+    }
+    put_digits(out, row.sign.bit(), row.amount);
+}
+
+/// Writes `marker` plus the number's length, and then the number with no leading zero bytes.
+#[inline]
+pub(super) fn put_digits(out: &mut Vec<u8>, marker: u8, number: u128) {
+    let spare = number.leading_zeros() / 8;
+    out.push(marker + 16 - spare as u8);
+    // A copy of a fixed length needs no call and no branch.
+    out.extend_from_slice(&number.unbounded_shl(8 * spare).to_be_bytes());
+    out.truncate(out.len() - spare as usize);
+}
+
+#[inline]
+pub(super) fn take_digits(rest: &mut &[u8], length: u8) -> Result<u128, Malformed> {
+    let spare = 16u8.checked_sub(length).ok_or(Malformed::Format)?;
+    let (ahead, digits) = (rest.first_chunk().copied(), take(rest, length.into())?);
+    Ok(match ahead {
+        Some(ahead) => u128::from_be_bytes(ahead).unbounded_shr(8 * u32::from(spare)),
+        None => digits.iter().fold(0, |number, &digit| number << 8 | u128::from(digit)),
+    })
+}
+
+#[inline]
+pub(super) fn take<'a>(rest: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
+    rest.split_off(..length).ok_or(Malformed::Format)
+}
+
+#[inline]
+pub(super) fn take_byte(rest: &mut &[u8]) -> Result<u8, Malformed> {
+    Ok(take(rest, 1)?[0])
+}
+
+#[inline]
+pub(super) fn take_text<'a>(rest: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let length = take_byte(rest)?;
+    take(rest, length.into())
 }
