@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{BlindRecord, Blinder, Digest, Form, OpenRecord, Totals};
-use rootbook_store::Change;
 
 /// The kind of record that a replica keeps.
 pub trait Kept: Hashable {
@@ -45,12 +44,17 @@ impl Books {
         Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
     }
 
-    pub fn after<R: Kept>(&self, changes: &[Change<R>], blinder: Option<Blinder>) -> Self {
-        if R::FORM == Form::Blind || changes.is_empty() {
+    /// `changes` has the old and new record of each entry that changed.
+    pub fn after<R: Kept>(
+        &self,
+        changes: impl ExactSizeIterator<Item = (Option<R>, R)>,
+        blinder: Option<Blinder>,
+    ) -> Self {
+        if R::FORM == Form::Blind || changes.len() == 0 {
             return Self { blinder, ..self.clone() };
         }
         let mut totals = Totals::clone(&self.totals);
-        for Change { old, new, .. } in changes {
+        for (old, new) in changes {
             old.iter().filter_map(R::as_open).for_each(|old| totals.remove(old));
             new.as_open().into_iter().for_each(|new| totals.add(new));
         }

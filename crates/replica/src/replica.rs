@@ -78,7 +78,7 @@ impl<R: Kept> Replica<R> {
             let blinder = secret.blinder(&published.header().ledger, slice.batch(), slice.number());
             !slice
                 .books()
-                .after::<R>(&[], Some(blinder))
+                .after::<R>([].into_iter(), Some(blinder))
                 .contradict(published.table[slice.number()].totals)
         })
     }

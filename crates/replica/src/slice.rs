@@ -69,8 +69,34 @@ impl<R: Kept> Slice<R> {
         let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(Some(resolve(index, old)));
         let applied = self.tree.apply(self.tree.batch() + 1, assets, paths, resolver);
         let changes = applied.map_err(|ApplyError::Store(error)| error)?.changes;
-        self.books.push_back(self.books().after(&changes, blinder));
+        self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
         Ok(changes)
+    }
+
+    /// Starts the next batch with no changes. Its books follow at [`Self::close`].
+    pub fn open(&mut self, assets: &AssetList) -> Result<(), Error> {
+        self.tree.apply_records(self.tree.batch() + 1, assets, &[]).map(drop)
+    }
+
+    /// Changes the open batch as [`Self::stage`] would. `None` removes an entry.
+    pub fn amend(
+        &mut self,
+        assets: &AssetList,
+        paths: &[Path],
+        mut resolve: impl FnMut(usize, Option<&R>) -> Option<R>,
+    ) -> Result<Vec<Change<R>>, Error> {
+        let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(resolve(index, old));
+        let applied = self.tree.amend(assets, paths, resolver);
+        Ok(applied.map_err(|ApplyError::Store(error)| error)?.changes)
+    }
+
+    /// Makes the newest batch's books, from the old and new record of each entry that it changed.
+    pub fn close(
+        &mut self,
+        changes: impl ExactSizeIterator<Item = (Option<R>, R)>,
+        blinder: Option<Blinder>,
+    ) {
+        self.books.push_back(self.books().after(changes, blinder));
     }
 
     /// Stages a later `batch` from the records of every delta up to it, oldest first.
@@ -82,7 +108,7 @@ impl<R: Kept> Slice<R> {
         records: &[R],
     ) -> Result<(), Error> {
         let changes = self.tree.leap(batch, assets, records)?.changes;
-        self.books.push_back(self.books().after(&changes, blinder));
+        self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
         Ok(())
     }
 

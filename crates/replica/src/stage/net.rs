@@ -25,6 +25,10 @@ impl Net {
         Self { high: self.high + step * i64::from(wrapped), low }
     }
 
+    pub fn is_zero(self) -> bool {
+        self == Self::default()
+    }
+
     /// The balance that `old` becomes.
     pub fn applied_to(self, old: u128) -> Result<u128, OutOfRange> {
         match self.add(Sign::Plus, old) {

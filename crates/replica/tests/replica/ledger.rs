@@ -17,15 +17,15 @@ use crate::support::*;
 
 const WINDOW: usize = 4;
 
-struct Node {
+pub struct Node {
     host: Host,
-    replica: Replica,
+    pub replica: Replica,
     archive: Archive,
     fold_limit: watch::Sender<u64>,
     _running: DropGuard,
 }
 
-fn found(chain: &Chain) -> MemoryDisk {
+pub fn found(chain: &Chain) -> MemoryDisk {
     let (disk, genesis) = (MemoryDisk::new(), chain.at(0));
     for slice in 0..chain.slicing.count() {
         let assets = Arc::new(genesis.assets.clone());
@@ -41,7 +41,7 @@ fn found(chain: &Chain) -> MemoryDisk {
 }
 
 impl Node {
-    async fn start(world: &World, disk: &MemoryDisk, at_least: u64) -> Self {
+    pub async fn start(world: &World, disk: &MemoryDisk, at_least: u64) -> Self {
         let (host, shutdown) = (host(disk), CancellationToken::new());
         let archive = Archive::open(&host, Default::default()).await.unwrap();
         let (writing, stop) = (archive.clone(), shutdown.clone());
@@ -51,6 +51,10 @@ impl Node {
         tokio::spawn(replica.upkeep(Some(limit), shutdown.clone()));
         replica.restore(&world.feed(&host), Some(&archive), at_least).await.unwrap();
         Self { host, replica, archive, fold_limit, _running: shutdown.drop_guard() }
+    }
+
+    pub async fn repair(&mut self, world: &World) {
+        self.replica.restore(&world.feed(&self.host), Some(&self.archive), 0).await.unwrap();
     }
 
     /// Stages the chain's batch from its new balances, with the first `repeated` rows given twice.
@@ -87,7 +91,7 @@ impl Node {
     }
 }
 
-async fn lone_world(chain: &Chain) -> World {
+pub async fn lone_world(chain: &Chain) -> World {
     let world = World::new(chain.clone(), 1).await;
     world.hub().is_down = true;
     world

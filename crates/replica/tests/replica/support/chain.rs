@@ -120,14 +120,20 @@ impl Chain {
         Draft { assets, slices }
     }
 
-    /// Takes the draft at its word, whatever rules it breaks.
-    pub fn compute(&self, Draft { assets, slices }: Draft) -> Unsigned {
+    /// The model as it stands after the newest batch, with this list of assets.
+    pub fn model(&self, assets: &AssetList) -> Model {
         let blank = Model::new(self.slicing.into());
         let mut model = Model { assets: assets.clone(), stamp: Stamp::regular, ..blank };
         if let Some(last) = self.batches.last() {
             let held = last.entries.iter().map(|(&path, &old)| (path, model.in_both_forms(old)));
             (model.entries, model.head) = (held.collect(), Some(*last.published.header()));
         }
+        model
+    }
+
+    /// Takes the draft at its word, whatever rules it breaks.
+    pub fn compute(&self, Draft { assets, slices }: Draft) -> Unsigned {
+        let mut model = self.model(&assets);
         let in_both_forms =
             |records: Vec<_>| records.into_iter().map(|new| model.in_both_forms(new)).collect();
         let made = model.commit_as_given(slices.into_iter().map(in_both_forms).collect());
