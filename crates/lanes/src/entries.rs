@@ -1,14 +1,15 @@
 //! The commitment's hashes, many at a time. `rootbook_protocol` defines each, one at a time.
+//!
+//! The forms that end in `_into` fill a slice as long as their input, and allocate nothing.
 
-use rootbook_protocol::{Asset, AssetIndex, AssetList, BlindRecord, OpenRecord, Path, Record};
-use rootbook_protocol::{Secret, Tag, ValueHash};
+use rootbook_protocol::{AssetIndex, AssetList, BlindRecord, OpenRecord, Path, Record};
+use rootbook_protocol::{Tag, ValueHash};
 
-use crate::{Digest, HmacKey, Lanes, Message};
+use crate::messages::GROUP;
+use crate::{Digest, Lanes};
 
 const LEAF_PREFIX: u8 = 0;
 const INNER_PREFIX: u8 = 1;
-const NONCE_PREFIX: u8 = 2;
-const TAG_PREFIX: u8 = 3;
 
 /// A record named an asset past the end of the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,31 +17,50 @@ pub struct UnknownAsset(pub AssetIndex);
 
 /// A record of either form, from which a leaf follows.
 pub trait Hashable: Record {
-    fn paths(lanes: Lanes, records: &[Self]) -> Vec<Path>;
+    fn paths_into(lanes: Lanes, records: &[Self], paths: &mut [Digest]);
+
+    /// Zeros for a delete.
+    fn value_hashes_into(
+        lanes: Lanes,
+        records: &[Self],
+        assets: &AssetList,
+        hashes: &mut [Digest],
+    ) -> Result<(), UnknownAsset>;
+
+    /// The record that deletes this one's entry.
+    fn deleted(self) -> Self;
+
+    fn paths(lanes: Lanes, records: &[Self]) -> Vec<Path> {
+        let mut paths = vec![[0; 32]; records.len()];
+        Self::paths_into(lanes, records, &mut paths);
+        paths.into_iter().map(Path).collect()
+    }
 
     /// Zeros for a delete.
     fn value_hashes(
         lanes: Lanes,
         records: &[Self],
         assets: &AssetList,
-    ) -> Result<Vec<ValueHash>, UnknownAsset>;
-
-    /// The record that deletes this one's entry.
-    fn deleted(self) -> Self;
+    ) -> Result<Vec<ValueHash>, UnknownAsset> {
+        let mut hashes = vec![[0; 32]; records.len()];
+        Self::value_hashes_into(lanes, records, assets, &mut hashes)?;
+        Ok(hashes.into_iter().map(ValueHash).collect())
+    }
 }
 
 impl Hashable for OpenRecord {
-    fn paths(lanes: Lanes, records: &[Self]) -> Vec<Path> {
-        lanes.paths_by(records, |record| &record.tag)
+    fn paths_into(lanes: Lanes, records: &[Self], paths: &mut [Digest]) {
+        lanes.hash_digests(records, paths, |record| &record.tag.0);
     }
 
-    fn value_hashes(
+    fn value_hashes_into(
         lanes: Lanes,
         records: &[Self],
         assets: &AssetList,
-    ) -> Result<Vec<ValueHash>, UnknownAsset> {
+        hashes: &mut [Digest],
+    ) -> Result<(), UnknownAsset> {
         let mut unknown = None;
-        let hashes = lanes.short_messages(records, |Self { tag, asset, amount }, block| {
+        lanes.short_messages(records, hashes, |Self { tag, asset, amount }, block| {
             let Some(name) = assets.get(*asset) else {
                 unknown = unknown.or(Some(UnknownAsset(*asset)));
                 return 0;
@@ -50,11 +70,10 @@ impl Hashable for OpenRecord {
             block[32..][..name.padded().len()].copy_from_slice(name.padded());
             32 + name.as_bytes().len()
         });
-        let mut hashes: Vec<_> = hashes.into_iter().map(ValueHash).collect();
         for (hash, _) in hashes.iter_mut().zip(records).filter(|(_, record)| record.is_delete()) {
-            *hash = ValueHash::ZERO;
+            *hash = ValueHash::ZERO.0;
         }
-        unknown.map_or(Ok(hashes), Err)
+        unknown.map_or(Ok(()), Err)
     }
 
     fn deleted(self) -> Self {
@@ -63,16 +82,20 @@ impl Hashable for OpenRecord {
 }
 
 impl Hashable for BlindRecord {
-    fn paths(_: Lanes, records: &[Self]) -> Vec<Path> {
-        records.iter().map(|record| record.path).collect()
+    fn paths_into(_: Lanes, records: &[Self], paths: &mut [Digest]) {
+        assert_eq!(records.len(), paths.len());
+        paths.iter_mut().zip(records).for_each(|(path, record)| *path = record.path.0);
     }
 
-    fn value_hashes(
+    fn value_hashes_into(
         _: Lanes,
         records: &[Self],
         _: &AssetList,
-    ) -> Result<Vec<ValueHash>, UnknownAsset> {
-        Ok(records.iter().map(|record| record.value_hash).collect())
+        hashes: &mut [Digest],
+    ) -> Result<(), UnknownAsset> {
+        assert_eq!(records.len(), hashes.len());
+        hashes.iter_mut().zip(records).for_each(|(hash, record)| *hash = record.value_hash.0);
+        Ok(())
     }
 
     fn deleted(self) -> Self {
@@ -81,33 +104,23 @@ impl Hashable for BlindRecord {
 }
 
 impl Lanes {
-    /// The tag of each (account, asset). A few thousand rows a call keep the work in cache.
-    pub fn tags(self, secret: &Secret, rows: &[(impl AsRef<[u8]>, Asset)]) -> Vec<Tag> {
-        let mut proof_keys = vec![[0; 32]; rows.len()];
-        let write_account = |i: usize, message: &mut Message| _ = message.push(rows[i].0.as_ref());
-        self.hmacs(&HmacKey::new(&secret.0), &mut proof_keys, write_account);
-        let mut nonces = vec![[0; 32]; rows.len()];
-        self.messages(&mut nonces, |i, message| {
-            message.push(&[NONCE_PREFIX]).push(&proof_keys[i]).push(rows[i].1.padded());
-        });
-        self.collect(rows.len(), Tag, |i, message| {
-            let (account, asset) = &rows[i];
-            let length = asset.as_bytes().len();
-            message.push(&[TAG_PREFIX]).push(&nonces[i]).push(&[length as u8]);
-            message.push_padded(asset.padded(), length).push(account.as_ref());
-        })
-    }
-
     pub fn paths(self, tags: &[Tag]) -> Vec<Path> {
-        self.paths_by(tags, |tag| tag)
+        let mut paths = vec![[0; 32]; tags.len()];
+        self.hash_digests(tags, &mut paths, |tag| &tag.0);
+        paths.into_iter().map(Path).collect()
     }
 
-    fn paths_by<T>(self, items: &[T], tag_of: impl Fn(&T) -> &Tag) -> Vec<Path> {
-        let write = |item: &T, block: &mut [u8; 64]| {
-            block[..32].copy_from_slice(&tag_of(item).0);
+    /// SHA-256 of the 32 bytes that each item holds.
+    pub(crate) fn hash_digests<T>(
+        self,
+        items: &[T],
+        hashes: &mut [Digest],
+        bytes: impl Fn(&T) -> &Digest,
+    ) {
+        self.short_messages(items, hashes, |item, block| {
+            block[..32].copy_from_slice(bytes(item));
             32
-        };
-        self.short_messages(items, write).into_iter().map(Path).collect()
+        });
     }
 
     /// The blind form of records, deletes included.
@@ -123,7 +136,6 @@ impl Lanes {
 
     /// The hash of each leaf.
     pub fn leaves(self, paths: &[Path], value_hashes: &[ValueHash]) -> Vec<Digest> {
-        const GROUP: usize = 32;
         assert_eq!(paths.len(), value_hashes.len());
         let mut leaves = vec![[0; 32]; paths.len()];
         let mut pairs = [[[0; 32]; 2]; GROUP];
@@ -132,24 +144,18 @@ impl Lanes {
             for ((pair, path), value_hash) in pairs.iter_mut().zip(paths).zip(value_hashes) {
                 *pair = [path.0, value_hash.0];
             }
-            self.nodes(LEAF_PREFIX, &pairs[..leaves.len()], leaves);
+            self.leaves_into(&pairs[..leaves.len()], leaves);
         }
         leaves
+    }
+
+    /// The hash of the leaf for each pair of a path and a value hash.
+    pub fn leaves_into(self, pairs: &[[Digest; 2]], leaves: &mut [Digest]) {
+        self.nodes(LEAF_PREFIX, pairs, leaves);
     }
 
     /// The hash of the inner node over each pair of children.
     pub fn inner_nodes(self, children: &[[Digest; 2]], digests: &mut [Digest]) {
         self.nodes(INNER_PREFIX, children, digests);
-    }
-
-    fn collect<T>(
-        self,
-        count: usize,
-        name: impl Fn(Digest) -> T,
-        write: impl FnMut(usize, &mut Message),
-    ) -> Vec<T> {
-        let mut digests = vec![[0; 32]; count];
-        self.messages(&mut digests, write);
-        digests.into_iter().map(name).collect()
     }
 }

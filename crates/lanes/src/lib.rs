@@ -1,27 +1,53 @@
-//! SHA-256 of many short messages at once.
+//! SHA-256 of many messages at once.
 //!
 //! One SHA-256 is a chain of dependent rounds, so a processor that hashes one message at a time is
 //! mostly idle. [`Lanes`] hashes independent messages side by side, in the widest way that the
 //! processor allows. Every back end gives the same digests.
+//!
+//! A call with a multiple of 32 messages fills the widest lanes. Any count is allowed.
 
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
 mod avx512;
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+mod constants;
 mod entries;
 mod messages;
 mod portable;
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod sha_ni;
-mod state;
 mod tags;
+#[cfg(target_arch = "x86_64")]
+mod wide;
 
 pub use entries::{Hashable, UnknownAsset};
-pub use messages::{HmacKey, Message};
-use state::State;
+use portable::Portable;
 
 pub type Digest = [u8; 32];
 type Block = [u8; 64];
+
+/// The state before the first block. States are kept as digests are, in big-endian words.
+const START: Digest = {
+    let (mut bytes, mut at) = ([0; 32], 0);
+    while at < 32 {
+        bytes[at] = constants::INITIAL[at / 4].to_be_bytes()[at % 4];
+        at += 1;
+    }
+    bytes
+};
+
+/// What a back end provides. Both slices of a call have the same length.
+trait Kernels: Copy {
+    /// See [`Lanes::nodes`].
+    fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]);
+
+    /// Takes each state through its message. All the messages have as many blocks.
+    fn compress(self, states: &mut [Digest], messages: &[&[Block]]);
+}
 
 /// A way of hashing that this processor is known to support.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,12 +59,39 @@ enum BackEnd {
     Avx512(avx512::Avx512, Option<sha_ni::ShaNi>),
     #[cfg(target_arch = "x86_64")]
     ShaNi(sha_ni::ShaNi),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(avx2::Avx2),
     Portable,
 }
 
-/// With this few messages left, the SHA extensions finish before one pass over 16 lanes would.
-#[cfg(target_arch = "x86_64")]
-const FEW: usize = 8;
+/// Evaluates `$call` with the back end's kernels.
+macro_rules! with_kernels {
+    ($lanes:expr, |$kernels:ident| $call:expr) => {
+        match $lanes.0 {
+            #[cfg(target_arch = "x86_64")]
+            BackEnd::Avx512(wide, Some(narrow)) => {
+                let $kernels = wide::WithRest { wide, narrow, few: 7 };
+                $call
+            }
+            #[cfg(target_arch = "x86_64")]
+            BackEnd::Avx512(wide, None) => {
+                let $kernels = wide::WithRest { wide, narrow: Portable, few: 1 };
+                $call
+            }
+            #[cfg(target_arch = "x86_64")]
+            BackEnd::ShaNi($kernels) => $call,
+            #[cfg(target_arch = "x86_64")]
+            BackEnd::Avx2(wide) => {
+                let $kernels = wide::WithRest { wide, narrow: Portable, few: 1 };
+                $call
+            }
+            BackEnd::Portable => {
+                let $kernels = Portable;
+                $call
+            }
+        }
+    };
+}
 
 impl Default for Lanes {
     fn default() -> Self {
@@ -57,64 +110,34 @@ impl Lanes {
         let special = {
             let sha_ni = sha_ni::ShaNi::detect();
             let avx512 = avx512::Avx512::detect().map(|wide| BackEnd::Avx512(wide, sha_ni));
-            [avx512, sha_ni.map(BackEnd::ShaNi)]
+            [avx512, sha_ni.map(BackEnd::ShaNi), avx2::Avx2::detect().map(BackEnd::Avx2)]
         };
         #[cfg(not(target_arch = "x86_64"))]
         let special = [None];
         special.into_iter().flatten().chain([BackEnd::Portable]).map(Self)
     }
 
-    /// `avx512`, `sha-ni` or `portable`.
+    /// `avx512`, `sha-ni`, `avx2` or `portable`.
     pub fn name(self) -> &'static str {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
             BackEnd::Avx512(..) => "avx512",
             #[cfg(target_arch = "x86_64")]
             BackEnd::ShaNi(_) => "sha-ni",
+            #[cfg(target_arch = "x86_64")]
+            BackEnd::Avx2(_) => "avx2",
             BackEnd::Portable => "portable",
         }
     }
 
-    /// Hashes tree nodes: `digests[i]` becomes SHA-256 of `prefix` and the two halves of `pairs[i]`.
+    /// Hashes tree nodes: `digests[i]` becomes SHA-256 of `prefix` and then `pairs[i]`.
     pub fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
         assert_eq!(pairs.len(), digests.len());
-        match self.0 {
-            #[cfg(target_arch = "x86_64")]
-            BackEnd::Avx512(wide, narrow) => {
-                let split = wide_share(digests.len(), narrow);
-                wide.nodes(prefix, &pairs[..split], &mut digests[..split]);
-                if let Some(narrow) = narrow {
-                    narrow.nodes(prefix, &pairs[split..], &mut digests[split..]);
-                }
-            }
-            #[cfg(target_arch = "x86_64")]
-            BackEnd::ShaNi(narrow) => narrow.nodes(prefix, pairs, digests),
-            BackEnd::Portable => portable::nodes(prefix, pairs, digests),
-        }
+        with_kernels!(self, |kernels| kernels.nodes(prefix, pairs, digests));
     }
 
-    /// Continues from `start` through padded messages of `width` blocks each.
-    fn padded(self, start: &State, width: usize, blocks: &[Block], digests: &mut [Digest]) {
-        assert_eq!(blocks.len(), digests.len() * width);
-        match self.0 {
-            #[cfg(target_arch = "x86_64")]
-            BackEnd::Avx512(wide, narrow) => {
-                let split = wide_share(digests.len(), narrow);
-                wide.padded(start, width, &blocks[..split * width], &mut digests[..split]);
-                if let Some(narrow) = narrow {
-                    narrow.padded(start, width, &blocks[split * width..], &mut digests[split..]);
-                }
-            }
-            #[cfg(target_arch = "x86_64")]
-            BackEnd::ShaNi(narrow) => narrow.padded(start, width, blocks, digests),
-            BackEnd::Portable => portable::padded(start, width, blocks, digests),
-        }
+    fn compress(self, states: &mut [Digest], messages: &[&[Block]]) {
+        assert_eq!(states.len(), messages.len());
+        with_kernels!(self, |kernels| kernels.compress(states, messages));
     }
-}
-
-/// How many of `count` messages go through the 16 lanes.
-#[cfg(target_arch = "x86_64")]
-fn wide_share(count: usize, narrow: Option<sha_ni::ShaNi>) -> usize {
-    let rest = count % avx512::LANES;
-    if narrow.is_some() && rest <= FEW { count - rest } else { count }
 }

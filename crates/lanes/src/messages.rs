@@ -1,177 +1,120 @@
-//! Padding short messages of mixed lengths, and sorting them into lanes.
+//! Padding messages, and keeping the lanes full when their lengths differ.
 
-use crate::state::{self, INITIAL, State};
-use crate::{Block, Digest, Lanes};
+use crate::{Block, Digest, Lanes, START};
 
-const MAX_BLOCKS: usize = 4;
 /// The byte 0x80 and the 64-bit length.
 const PADDING_BYTES: usize = 9;
 /// Messages padded at a time: enough to fill the lanes, few enough to stay in the first cache.
-const GROUP: usize = 32;
+pub const GROUP: usize = 32;
+/// Long messages in progress at a time. More than fill the lanes, since some end early.
+const LONG_GROUP: usize = 64;
 
-/// One message, as it is being written.
-pub struct Message<'a> {
-    bytes: &'a mut [u8],
-    length: usize,
+/// A state from which messages go on, and how many bytes led to it.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub state: Digest,
+    pub bytes: usize,
 }
 
-impl Message<'_> {
-    pub const MAX_BYTES: usize = MAX_BLOCKS * 64 - PADDING_BYTES;
-
-    /// Panics past [`Self::MAX_BYTES`].
-    #[inline]
-    pub fn push(&mut self, bytes: &[u8]) -> &mut Self {
-        self.bytes[self.length..][..bytes.len()].copy_from_slice(bytes);
-        self.length += bytes.len();
-        self
-    }
-
-    /// Pushes the first `length` bytes of `padded`, whose others are zeros. A copy of fixed size
-    /// is far cheaper than one whose size varies.
-    #[inline]
-    pub(crate) fn push_padded<const N: usize>(
-        &mut self,
-        padded: &[u8; N],
-        length: usize,
-    ) -> &mut Self {
-        self.push(padded).length -= N - length;
-        self
-    }
-}
-
-/// An HMAC-SHA256 key, with the two blocks that depend on it alone already hashed.
-#[derive(Clone)]
-pub struct HmacKey {
-    inner: State,
-    outer: State,
-}
-
-impl HmacKey {
-    pub fn new(key: &[u8; 32]) -> Self {
-        let after_pad = |pad: u8| {
-            let mut running = INITIAL;
-            let block = std::array::from_fn(|i| key.get(i).unwrap_or(&0) ^ pad);
-            state::compress(&mut running, &block);
-            running
-        };
-        Self { inner: after_pad(0x36), outer: after_pad(0x5c) }
-    }
+impl Start {
+    pub const FRESH: Self = Self { state: START, bytes: 0 };
 }
 
 impl Lanes {
-    /// `digests[i]` becomes SHA-256 of whatever `write(i, _)` pushes.
-    pub fn messages(self, digests: &mut [Digest], write: impl FnMut(usize, &mut Message)) {
-        self.resume(&INITIAL, 0, digests, write);
-    }
-
-    /// SHA-256 of a message for each item, which `write` puts at the start of a block of zeros. It
-    /// returns the length, which leaves room for the padding.
-    #[inline]
-    pub(crate) fn short_messages<T>(
-        self,
-        items: &[T],
-        mut write: impl FnMut(&T, &mut Block) -> usize,
-    ) -> Vec<Digest> {
-        let mut digests = vec![[0; 32]; items.len()];
-        let mut blocks = [[0; 64]; GROUP];
-        for (items, digests) in items.chunks(GROUP).zip(digests.chunks_mut(GROUP)) {
-            for (item, block) in items.iter().zip(&mut blocks) {
-                *block = [0; 64];
-                let length = write(item, block);
-                assert!(length + PADDING_BYTES <= 64);
-                pad(std::slice::from_mut(block), length, 0);
+    /// SHA-256 of each message, whatever their lengths. It takes 32 or more to fill the lanes.
+    pub fn long_messages(self, messages: &[&[u8]]) -> Vec<Digest> {
+        let mut digests = vec![START; messages.len()];
+        for (messages, states) in messages.chunks(LONG_GROUP).zip(digests.chunks_mut(LONG_GROUP)) {
+            let mut ends = vec![[[0; 64]; 2]; messages.len()];
+            let (mut bodies, mut tails) = ([&[][..]; LONG_GROUP], [&[][..]; LONG_GROUP]);
+            for (i, (message, end)) in messages.iter().zip(&mut ends).enumerate() {
+                let (body, rest) = message.as_chunks();
+                end[0][..rest.len()].copy_from_slice(rest);
+                (bodies[i], tails[i]) = (body, pad(end, rest.len(), message.len()));
             }
-            self.padded(&INITIAL, 1, &blocks[..items.len()], digests);
+            self.compress_uneven(states, &mut bodies[..messages.len()]);
+            self.compress_uneven(states, &mut tails[..messages.len()]);
         }
         digests
     }
 
-    /// `digests[i]` becomes HMAC-SHA256 of whatever `write(i, _)` pushes.
-    pub fn hmacs(
+    /// Hashes a message of one block for each item. `write` puts it at the start of a block of
+    /// zeros, and returns its length, which must leave room for the padding.
+    #[inline]
+    pub(crate) fn short_messages<T>(
         self,
-        key: &HmacKey,
+        items: &[T],
         digests: &mut [Digest],
-        write: impl FnMut(usize, &mut Message),
+        mut write: impl FnMut(&T, &mut Block) -> usize,
     ) {
-        let mut inner = vec![[0; 32]; digests.len()];
-        self.resume(&key.inner, 64, &mut inner, write);
-        self.resume(&key.outer, 64, digests, |i, message| _ = message.push(&inner[i]));
+        assert_eq!(items.len(), digests.len());
+        let mut slots = [[[0; 64]; 1]; GROUP];
+        for (items, digests) in items.chunks(GROUP).zip(digests.chunks_mut(GROUP)) {
+            self.group(&Start::FRESH, &mut slots, digests, |i, [block]| write(&items[i], block));
+        }
     }
 
-    /// Hashes messages that each follow `skipped` bytes, which led to the state `start`.
-    fn resume(
+    /// Hashes up to [`GROUP`] messages. `write` puts message `i` at the start of a slot whose first
+    /// block is zeros, and returns its length.
+    #[inline]
+    pub(crate) fn group<const BLOCKS: usize>(
         self,
-        start: &State,
-        skipped: usize,
+        start: &Start,
+        slots: &mut [[Block; BLOCKS]],
         digests: &mut [Digest],
-        mut write: impl FnMut(usize, &mut Message),
+        mut write: impl FnMut(usize, &mut [Block; BLOCKS]) -> usize,
     ) {
-        // A message is written where it belongs if it fits one block, as nearly all do. It may run
-        // on into the places of the next ones, and is then moved to a group of its own width.
-        let mut short = [[0; 64]; GROUP + MAX_BLOCKS];
-        let mut long: [Group; MAX_BLOCKS - 1] = Default::default();
-        for first in (0..digests.len()).step_by(GROUP) {
-            let count = GROUP.min(digests.len() - first);
-            let mut any_short = false;
-            for place in 0..count {
-                let blocks = &mut short[place..place + MAX_BLOCKS];
-                blocks[0] = [0; 64];
-                let bytes = &mut blocks.as_flattened_mut()[..Message::MAX_BYTES];
-                let mut message = Message { bytes, length: 0 };
-                write(first + place, &mut message);
-                let length = message.length;
-                match pad(blocks, length, skipped) {
-                    1 => any_short = true,
-                    width => long[width - 2].push(first + place, &blocks[..width]),
+        let (count, mut messages, mut blocks) = (digests.len(), [&[][..]; GROUP], 0);
+        for (i, (slot, message)) in slots[..count].iter_mut().zip(&mut messages).enumerate() {
+            slot[0] = [0; 64];
+            let length = write(i, slot);
+            *message = pad(slot, length, start.bytes + length);
+            blocks += message.len();
+        }
+        digests.fill(start.state);
+        if blocks == count {
+            self.compress(digests, &messages[..count]);
+        } else {
+            self.compress_uneven(digests, &mut messages[..count]);
+        }
+    }
+
+    /// Takes each state through its message. All go on together until the shortest ends, and the
+    /// rest then close ranks, so only the last set of lanes is ever partly empty.
+    fn compress_uneven(self, states: &mut [Digest], messages: &mut [&[Block]]) {
+        let mut places = [0; LONG_GROUP];
+        let mut running = [START; LONG_GROUP];
+        let mut steps = [&[][..]; LONG_GROUP];
+        let lengths = |messages: &[&[Block]]| {
+            messages.iter().map(|message| message.len()).filter(|&blocks| blocks > 0).min()
+        };
+        while let Some(shortest) = lengths(messages) {
+            let mut count = 0;
+            for (place, message) in messages.iter_mut().enumerate() {
+                if let Some((step, rest)) = message.split_at_checked(shortest) {
+                    (places[count], running[count], steps[count]) = (place, states[place], step);
+                    *message = rest;
+                    count += 1;
                 }
             }
-            if any_short {
-                self.padded(start, 1, &short[..count], &mut digests[first..first + count]);
-            }
-            let is_last = first + count == digests.len();
-            for group in &mut long {
-                if group.places.len() >= GROUP || is_last {
-                    group.finish(self, start, digests);
-                }
+            self.compress(&mut running[..count], &steps[..count]);
+            for (&place, &state) in places[..count].iter().zip(&running) {
+                states[place] = state;
             }
         }
     }
 }
 
-/// Pads a message whose first block began as zeros, and returns its width in blocks.
+/// Pads the last `length` bytes of a message of `total`, and returns the blocks that they take.
+/// Whatever they leave of the first block must be zeros.
 #[inline]
-fn pad(blocks: &mut [Block], length: usize, skipped: usize) -> usize {
-    let width = (length + PADDING_BYTES).div_ceil(64);
-    let bytes = blocks[..width].as_flattened_mut();
-    if width > 1 {
+fn pad(blocks: &mut [Block], length: usize, total: usize) -> &[Block] {
+    let blocks = &mut blocks[..(length + PADDING_BYTES).div_ceil(64)];
+    let bytes = blocks.as_flattened_mut();
+    if bytes.len() > 64 {
         bytes[length..].fill(0);
     }
     bytes[length] = 0x80;
-    let bits = 8 * (skipped + length) as u64;
-    bytes[64 * width - 8..].copy_from_slice(&bits.to_be_bytes());
-    width
-}
-
-/// Padded messages of one width, and where their digests go.
-#[derive(Default)]
-struct Group {
-    places: Vec<usize>,
-    blocks: Vec<Block>,
-}
-
-impl Group {
-    fn push(&mut self, place: usize, blocks: &[Block]) {
-        self.places.push(place);
-        self.blocks.extend_from_slice(blocks);
-    }
-
-    fn finish(&mut self, lanes: Lanes, start: &State, digests: &mut [Digest]) {
-        let Some(width) = self.blocks.len().checked_div(self.places.len()) else { return };
-        let mut finished = [[0; 32]; 2 * GROUP];
-        lanes.padded(start, width, &self.blocks, &mut finished[..self.places.len()]);
-        for (place, digest) in self.places.drain(..).zip(finished) {
-            digests[place] = digest;
-        }
-        self.blocks.clear();
-    }
+    *bytes.last_chunk_mut().expect("there is a block") = (8 * total as u64).to_be_bytes();
+    blocks
 }

@@ -1,15 +1,13 @@
-//! The SHA extensions, with two messages interleaved so that each hides the other's latency.
+//! The SHA extensions, with two messages interleaved so that each hides the other's latency. A
+//! message takes 6 of the 16 registers that these instructions can reach, so a third does not fit.
 //!
 //! Safety: a [`ShaNi`] exists only once the instructions have been detected, and every load and
 //! store goes through a reference of exactly the width accessed.
 
 use std::arch::x86_64::*;
 
-use crate::state::{INITIAL, NODE_BITS, ROUND_CONSTANTS, State};
-use crate::{Block, Digest};
-
-/// A message takes 6 of the 16 registers that these instructions can reach.
-const WAYS: usize = 2;
+use crate::constants::{ROUND_CONSTANTS, SECOND_BLOCKS};
+use crate::{Block, Digest, Kernels, START};
 
 /// Proof that the processor has the SHA extensions and SSE 4.1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,15 +17,17 @@ impl ShaNi {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("sha") && is_x86_feature_detected!("sse4.1")).then_some(Self(()))
     }
+}
 
-    pub fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
+impl Kernels for ShaNi {
+    fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
         // SAFETY: `self` proves that the instructions exist.
         unsafe { nodes(prefix, pairs, digests) }
     }
 
-    pub fn padded(self, start: &State, width: usize, blocks: &[Block], digests: &mut [Digest]) {
+    fn compress(self, states: &mut [Digest], messages: &[&[Block]]) {
         // SAFETY: `self` proves that the instructions exist.
-        unsafe { padded(start, width, blocks, digests) }
+        unsafe { compress(states, messages) }
     }
 }
 
@@ -38,9 +38,9 @@ type Schedule = [__m128i; 4];
 
 /// Runs the 64 rounds of every way. A macro, since a function with target features cannot be
 /// forced inline.
-macro_rules! compress {
+macro_rules! rounds {
     ($states:ident, |$way:ident, $step:ident| $words:expr) => {
-        compress!($states, $way, $step, $words, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
+        rounds!($states, $way, $step, $words, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
     };
     ($states:ident, $way:ident, $step:ident, $words:expr, $($value:literal)*) => {{
         let mut working = $states;
@@ -56,73 +56,70 @@ macro_rules! compress {
     }};
 }
 
-/// A node's second block is one byte and padding, so there are only 256. These are their
-/// schedules, with the round constants added.
-static SECOND_BLOCKS: [[__m128i; 16]; 256] = {
-    let mut table = [[0u32; 64]; 256];
-    let mut byte = 0;
-    while byte < 256 {
-        table[byte] = second_block(byte as u8);
-        byte += 1;
-    }
-    // SAFETY: both types are plain words of the same size in all.
-    unsafe { std::mem::transmute(table) }
-};
-
-const fn second_block(last_byte: u8) -> [u32; 64] {
-    let mut words = [0u32; 64];
-    (words[0], words[15]) = (u32::from_be_bytes([last_byte, 0x80, 0, 0]), NODE_BITS);
-    let (mut sums, mut t) = (ROUND_CONSTANTS, 0);
-    while t < 64 {
-        if t >= 16 {
-            let (w15, w2) = (words[t - 15], words[t - 2]);
-            let s0 = w15.rotate_right(7) ^ w15.rotate_right(18) ^ w15 >> 3;
-            let s1 = w2.rotate_right(17) ^ w2.rotate_right(19) ^ w2 >> 10;
-            words[t] = words[t - 16].wrapping_add(s0).wrapping_add(words[t - 7]).wrapping_add(s1);
-        }
-        sums[t] = sums[t].wrapping_add(words[t]);
-        t += 1;
-    }
-    sums
-}
-
 #[target_feature(enable = "sha,sse4.1")]
 fn nodes(prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
-    for (pairs, digests) in pairs.chunks(WAYS).zip(digests.chunks_mut(WAYS)) {
-        let mut firsts = [[_mm_setzero_si128(); 4]; WAYS];
-        let mut seconds = [&SECOND_BLOCKS[0]; WAYS];
-        for way in 0..WAYS {
-            // The prefix pushes every byte one place along, and the last into a second block.
-            let pair = pairs[way.min(pairs.len() - 1)].as_flattened();
-            let mut previous = _mm_set1_epi8(prefix as i8);
-            for (words, bytes) in firsts[way].iter_mut().zip(pair.as_chunks().0) {
-                *words = swap_bytes(_mm_alignr_epi8(load(bytes), previous, 15));
-                previous = load(bytes);
-            }
-            seconds[way] = &SECOND_BLOCKS[usize::from(pair[63])];
-        }
-        let mut states = [pack(&INITIAL); WAYS];
-        compress!(states, |way, STEP| next_words::<STEP>(&mut firsts[way]));
-        compress!(states, |way, STEP| seconds[way][STEP]);
-        store(states, digests);
+    let ((twos, odd), (two_digests, odd_digest)) = (pairs.as_chunks(), digests.as_chunks_mut());
+    for (pairs, digests) in twos.iter().zip(two_digests) {
+        nodes_in_ways::<2>(prefix, pairs, digests);
+    }
+    if let (Some(pair), Some(digest)) = (odd.first_chunk(), odd_digest.first_chunk_mut()) {
+        nodes_in_ways::<1>(prefix, pair, digest);
     }
 }
 
 #[target_feature(enable = "sha,sse4.1")]
-fn padded(start: &State, width: usize, blocks: &[Block], digests: &mut [Digest]) {
-    for (blocks, digests) in blocks.chunks(WAYS * width).zip(digests.chunks_mut(WAYS)) {
-        let mut states = [pack(start); WAYS];
-        for block in 0..width {
-            let mut schedules = [[_mm_setzero_si128(); 4]; WAYS];
-            for (way, schedule) in schedules.iter_mut().enumerate() {
-                let quarters = blocks[way.min(digests.len() - 1) * width + block].as_chunks().0;
-                for (words, bytes) in schedule.iter_mut().zip(quarters) {
-                    *words = swap_bytes(load(bytes));
-                }
-            }
-            compress!(states, |way, STEP| next_words::<STEP>(&mut schedules[way]));
+fn compress(states: &mut [Digest], messages: &[&[Block]]) {
+    let ((twos, odd), (two_states, odd_state)) = (messages.as_chunks(), states.as_chunks_mut());
+    for (messages, states) in twos.iter().zip(two_states) {
+        compress_in_ways::<2>(states, messages);
+    }
+    if let (Some(message), Some(state)) = (odd.first_chunk(), odd_state.first_chunk_mut()) {
+        compress_in_ways::<1>(state, message);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn nodes_in_ways<const WAYS: usize>(
+    prefix: u8,
+    pairs: &[[Digest; 2]; WAYS],
+    digests: &mut [Digest; WAYS],
+) {
+    let mut firsts = [[_mm_setzero_si128(); 4]; WAYS];
+    for (first, pair) in firsts.iter_mut().zip(pairs) {
+        // The prefix pushes every byte one place along, and the last into a second block.
+        let mut previous = _mm_set1_epi8(prefix as i8);
+        for (words, bytes) in first.iter_mut().zip(pair.as_flattened().as_chunks().0) {
+            *words = swap_bytes(_mm_alignr_epi8(load(bytes), previous, 15));
+            previous = load(bytes);
         }
-        store(states, digests);
+    }
+    let mut states = [pack(&START); WAYS];
+    rounds!(states, |way, STEP| next_words::<STEP>(&mut firsts[way]));
+    rounds!(states, |way, STEP| load(&SECOND_BLOCKS.groups(pairs[way][1][31])[STEP]));
+    for (digest, state) in digests.iter_mut().zip(states) {
+        *digest = unpack(state);
+    }
+}
+
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn compress_in_ways<const WAYS: usize>(digests: &mut [Digest; WAYS], messages: &[&[Block]; WAYS]) {
+    let mut states = [[_mm_setzero_si128(); 2]; WAYS];
+    for (state, digest) in states.iter_mut().zip(&*digests) {
+        *state = pack(digest);
+    }
+    for block in 0..messages[0].len() {
+        let mut schedules = [[_mm_setzero_si128(); 4]; WAYS];
+        for (schedule, message) in schedules.iter_mut().zip(messages) {
+            for (words, bytes) in schedule.iter_mut().zip(message[block].as_chunks().0) {
+                *words = swap_bytes(load(bytes));
+            }
+        }
+        rounds!(states, |way, STEP| next_words::<STEP>(&mut schedules[way]));
+    }
+    for (digest, state) in digests.iter_mut().zip(states) {
+        *digest = unpack(state);
     }
 }
 
@@ -142,22 +139,25 @@ fn next_words<const STEP: usize>(schedule: &mut Schedule) -> __m128i {
 }
 
 #[inline]
-#[target_feature(enable = "sse2")]
-fn pack(state: &State) -> Packed {
-    let [a, b, c, d, e, f, g, h] = state.map(|word| word as i32);
-    [_mm_set_epi32(a, b, e, f), _mm_set_epi32(c, d, g, h)]
+#[target_feature(enable = "sse4.1")]
+fn pack(state: &Digest) -> Packed {
+    let halves = state.as_chunks().0;
+    let (abcd, efgh) = (reverse(load(&halves[0])), reverse(load(&halves[1])));
+    [_mm_unpackhi_epi64(efgh, abcd), _mm_unpacklo_epi64(efgh, abcd)]
 }
 
 #[inline]
 #[target_feature(enable = "sse4.1")]
-fn store(states: [Packed; WAYS], digests: &mut [Digest]) {
-    let reverse = _mm_set_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-    for ([abef, cdgh], digest) in states.into_iter().zip(digests) {
-        let front = _mm_shuffle_epi8(_mm_unpackhi_epi64(cdgh, abef), reverse);
-        let back = _mm_shuffle_epi8(_mm_unpacklo_epi64(cdgh, abef), reverse);
-        // SAFETY: both types are 32 plain bytes.
-        *digest = unsafe { std::mem::transmute::<Packed, Digest>([front, back]) };
-    }
+fn unpack([abef, cdgh]: Packed) -> Digest {
+    let halves = [reverse(_mm_unpackhi_epi64(cdgh, abef)), reverse(_mm_unpacklo_epi64(cdgh, abef))];
+    // SAFETY: both types are 32 plain bytes.
+    unsafe { std::mem::transmute(halves) }
+}
+
+#[inline]
+#[target_feature(enable = "sse4.1")]
+fn reverse(bytes: __m128i) -> __m128i {
+    _mm_shuffle_epi8(bytes, _mm_set_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15))
 }
 
 #[inline]

@@ -1,7 +1,6 @@
-//! Every back end against the `sha2` and `hmac` crates.
+//! Every back end against the `sha2` crate.
 
-use hmac::{Hmac, Mac};
-use rootbook_lanes::{Digest, HmacKey, Lanes, Message};
+use rootbook_lanes::{Digest, Lanes};
 use sha2::{Digest as _, Sha256};
 
 fn noise(seed: usize, length: usize) -> Vec<u8> {
@@ -27,28 +26,29 @@ fn nodes_match_at_every_count_around_the_lane_width() {
 }
 
 #[test]
-fn messages_and_hmacs_match_at_every_length_alone_and_mixed() {
-    let lengths = 0..=Message::MAX_BYTES;
-    let mixed = (0..1000).map(|i| noise(i, i * 37 % (Message::MAX_BYTES + 1))).collect();
-    let alike = lengths.map(|length| (0..length % 41).map(|i| noise(i, length)).collect());
-    let key = [7; 32];
-    for messages in alike.chain([mixed]) {
-        let messages: Vec<Vec<u8>> = messages;
+fn nodes_match_for_every_last_byte() {
+    let pairs = Vec::from_iter((0..=255).map(|byte| [[7; 32], [byte; 32]]));
+    let hash = |pair: &[Digest; 2]| Sha256::digest([&[1], pair.as_flattened()].concat()).into();
+    let expected: Vec<Digest> = pairs.iter().map(hash).collect();
+    for lanes in Lanes::available() {
+        let mut digests = vec![[0; 32]; pairs.len()];
+        lanes.nodes(1, &pairs, &mut digests);
+        assert_eq!(digests, expected, "{}", lanes.name());
+    }
+}
+
+#[test]
+fn messages_match_at_every_length_alone_and_mixed() {
+    let bytes = noise(0, 1 << 16);
+    let alike = (0..300).map(|length| vec![length; length % 71]);
+    let mixed = (0..140).map(|count| Vec::from_iter((0..count).map(|i| i * i * 37 % 701)));
+    let one_far_longer = [vec![3, 60_000, 0, 64, 5000]];
+    for lengths in alike.chain(mixed).chain(one_far_longer) {
+        let message = |(start, length): (usize, &usize)| &bytes[start..][..*length];
+        let messages = Vec::from_iter(lengths.iter().enumerate().map(message));
+        let expected: Vec<Digest> = messages.iter().map(|it| Sha256::digest(it).into()).collect();
         for lanes in Lanes::available() {
-            let write = |i: usize, message: &mut Message| {
-                let (front, back) = messages[i].split_at(messages[i].len() / 3);
-                message.push(front).push(back);
-            };
-            let mut digests = vec![[0; 32]; messages.len()];
-            let mut hmacs = digests.clone();
-            lanes.messages(&mut digests, write);
-            lanes.hmacs(&HmacKey::new(&key), &mut hmacs, write);
-            for (i, message) in messages.iter().enumerate() {
-                let case = format!("{} with {} bytes", lanes.name(), message.len());
-                assert_eq!(digests[i][..], Sha256::digest(message)[..], "{case}");
-                let expected = Hmac::<Sha256>::new_from_slice(&key).unwrap().chain_update(message);
-                assert_eq!(hmacs[i][..], expected.finalize().into_bytes()[..], "{case}");
-            }
+            assert_eq!(lanes.long_messages(&messages), expected, "{} {lengths:?}", lanes.name());
         }
     }
 }

@@ -28,6 +28,13 @@ fn bulk_hashes_match_the_definitions_for_every_length_of_name() {
     for lanes in Lanes::available() {
         assert_eq!(lanes.tags(&secret, &rows), tags);
         assert_eq!(lanes.paths(&tags), paths);
+        // A stride mixes messages of one, two and three blocks in each set of lanes.
+        for count in [0, 1, 2, 9, 17, 33, 100] {
+            let places = || (0..count).map(|i| i * 331 % rows.len());
+            let names = Vec::from_iter(places().map(|i| (&*rows[i].0, rows[i].1)));
+            let located = Vec::from_iter(places().map(|i| (tags[i], paths[i])));
+            assert_eq!(lanes.locate(&secret, &names), located);
+        }
         assert_eq!(lanes.blind(&records, &assets).unwrap(), blind);
         assert_eq!(lanes.leaves(&paths, &values), leaves);
         assert_eq!(lanes.blind(&records, &assets.prefix(5).unwrap()), Err(UnknownAsset(5)));

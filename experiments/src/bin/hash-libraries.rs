@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use commonware_cryptography::Hasher;
 use rootbook_lanes::Lanes;
+use rootbook_protocol::Tag;
 use sha2::Digest;
 
 const COUNT: usize = 1024;
@@ -45,9 +46,10 @@ fn main() {
         });
         if length == 32 {
             for lanes in Lanes::available() {
-                let write =
-                    |out: &mut _| lanes.messages(out, |i, m| _ = m.push(&messages[i][..32]));
-                report(lanes.name(), &expected, write);
+                let tags = Vec::from_iter(messages.iter().map(|m| Tag(m.as_chunks().0[0])));
+                report(lanes.name(), &expected, |out| {
+                    out.iter_mut().zip(lanes.paths(&tags)).for_each(|(out, path)| *out = path.0);
+                });
             }
             continue;
         }

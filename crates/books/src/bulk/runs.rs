@@ -85,11 +85,8 @@ impl<'a> Runs<'a> {
 
     fn read(&self, pile: &Pile, first: u64) -> Result<(Vec<Spilled>, Vec<[u8; 32]>), Error> {
         let rows = pile.read(first, self.run_rows()).map_err(Error::Write)?;
-        let mut paths = vec![[0; 32]; rows.len()];
-        Lanes::fastest().messages(&mut paths, |index, message| {
-            message.push(&rows[index].tag());
-        });
-        Ok((rows, paths))
+        let paths = Lanes::fastest().paths(&Vec::from_iter(rows.iter().map(|row| Tag(row.tag()))));
+        Ok((rows, paths.into_iter().map(|path| path.0).collect()))
     }
 }
 

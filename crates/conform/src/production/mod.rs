@@ -30,7 +30,7 @@ const NEVER_MS: u64 = 3_600_000;
 /// None of these may change an answer.
 #[derive(clap::Args, Debug)]
 pub struct Production {
-    /// avx512, sha-ni or portable [default: the fastest]
+    /// avx512, sha-ni, avx2 or portable [default: the fastest]
     #[arg(long, value_name = "NAME")]
     hashing: Option<Hashing>,
     /// Hashing threads
