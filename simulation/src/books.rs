@@ -138,19 +138,17 @@ impl Batch {
         format!("account,asset,{column}\n") + &String::from_iter(self.rows.iter().map(line))
     }
 
-    pub fn encode(&self) -> Rows {
-        let mut builder = RowsBuilder::new(self.kind);
-        for &(entry, amount) in &self.rows {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'static>> {
+        self.rows.iter().map(|&(entry, amount)| {
             let Entry { account, asset, .. } = &ENTRIES[entry];
             let sign = if amount < 0 { Sign::Minus } else { Sign::Plus };
-            let row = Row {
-                account: account.as_str(),
-                asset: *asset,
-                sign,
-                amount: amount.unsigned_abs(),
-            };
-            builder.push(row).expect("the row is valid");
-        }
+            Row { account: account.as_str(), asset: *asset, sign, amount: amount.unsigned_abs() }
+        })
+    }
+
+    pub fn encode(&self) -> Rows {
+        let mut builder = RowsBuilder::new(self.kind);
+        self.rows().for_each(|row| builder.push(row).expect("the row is valid"));
         builder.finish()
     }
 }

@@ -67,7 +67,7 @@ impl<'a> History<'a> {
         Ok(history)
     }
 
-    /// Each batch must be a whole submit that had begun, and that nobody was told had failed.
+    /// Each batch must be a whole submit that had been closed, and that nobody was told had failed.
     fn result_of(&self, signed: &SignedHeader, sent_at: Duration) -> Result<(&'a Submit, Books)> {
         let (header, record) = (signed.header, self.record);
         let last = self.chain.len().min(header.batch as usize).saturating_sub(1);
@@ -79,7 +79,7 @@ impl<'a> History<'a> {
             let is_rejected = submit.answers().any(|it| matches!(it, Outcome::Rejected(_)));
             !(is_rejected && record.must_remember(submit.began_at, submit.answered_at.max(sent_at)))
                 && submit.after.is_none_or(|id| id == before.id)
-                && submit.began_at <= sent_at
+                && submit.closed_at.is_some_and(|at| at <= sent_at)
         };
         let result = |submit: &'a Submit| Some((submit, self.books[last].after(&submit.batch)?));
         // Two submits of an id can give one root. The one that was called saved has the first claim.
@@ -94,7 +94,7 @@ impl<'a> History<'a> {
             );
         };
         // The exchange's clock is right. Others can hold a time back, but never put it forward.
-        let handed_over = of_id().map(|it| it.began_at).filter(|&at| at <= sent_at).max();
+        let handed_over = of_id().filter_map(|it| it.closed_at).filter(|&at| at <= sent_at).max();
         let closed_ms = handed_over.map(|at| EPOCH_MS + at.as_millis() as u64);
         let is_in_time = Some(header.time_ms) <= closed_ms.max(Some(before.time_ms));
         ensure!(is_in_time, "batch {} is dated after it closed", header.batch);

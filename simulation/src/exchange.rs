@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::{join, join_all};
-use rand::Rng;
+use futures::future::{join, join_all, join3};
+use futures::stream::StreamExt;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rootbook_client::submit::{self, Outcome, SubmitterSettings};
-use rootbook_exchange::Exchange;
+use rootbook_exchange::{Exchange, OpenBatch};
 use rootbook_protocol::SignedHeader;
 use tokio::time::sleep;
 
@@ -41,7 +42,10 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
         let session = Session::open(world, process, PATIENCES[random.random_range(0..3)])?;
         // A command, or a server that lives for a while.
         for _ in (0..[1, 1, 3, 8][random.random_range(0..4)]).take_while(|_| goes_on()) {
-            session.burst(&asker, &mut random).await;
+            match random.random_bool(0.5) {
+                true => session.burst(&asker, &mut random).await,
+                false => session.stream(&asker, &mut random).await,
+            }
             sleep(Duration::from_millis(random.random_range(0..300))).await;
         }
     }
@@ -75,15 +79,30 @@ impl<'a> Session<'a> {
         let sent = self.exchange.submit(submit::Batch { id, after, rows: batch.encode() });
         let submit = Submit { knew: self.knows.get(), ..Submit::new(id, after, batch) };
         let place = self.world.record.lock().begin(submit);
-        let noted = async move {
-            let outcome = sent.await;
-            if let Outcome::Saved { batch, .. } = outcome {
-                self.knows.set(self.knows.get().max(batch));
-            }
-            self.world.record.lock().answer(place, |it| it.outcome = outcome.clone());
-            outcome
-        };
-        (place, noted)
+        (place, self.note(place, sent))
+    }
+
+    async fn note(&self, place: usize, sent: impl Future<Output = Outcome>) -> Outcome {
+        let outcome = sent.await;
+        if let Outcome::Saved { batch, .. } = outcome {
+            self.knows.set(self.knows.get().max(batch));
+        }
+        self.world.record.lock().answer(place, |it| it.outcome = outcome.clone());
+        outcome
+    }
+
+    /// Opens a batch that has no rows yet. Gives its place in the record too.
+    fn open_batch(&self, id: u64, after: Option<u64>, batch: &Batch) -> (usize, OpenBatch) {
+        let whole = Submit::new(id, after, batch.clone());
+        let submit = Submit { knew: self.knows.get(), closed_at: None, ..whole };
+        (self.world.record.lock().begin(submit), self.exchange.open_batch(id, after, batch.kind))
+    }
+
+    /// Opens a batch and sends its rows, as a writer that then hangs would.
+    pub fn stall(&self, id: u64, batch: &Batch) -> OpenBatch {
+        let (_, mut open) = self.open_batch(id, None, batch);
+        batch.rows().for_each(|row| open.push(row).expect("the row is valid"));
+        open
     }
 
     async fn ask(&self, place: usize) {
@@ -104,7 +123,52 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Sends a few batches, pipelined.
+    /// Sends a few batches row by row, each opened as the last is closed. Some are abandoned, some
+    /// are asked about while they are open, and now and then another writer gets in the way.
+    async fn stream(&self, asker: &Self, random: &mut SmallRng) {
+        let (last_saved, last_used) = self.world.record.lock().last_ids();
+        let mut id = if random.random_bool(0.5) { last_saved } else { last_used };
+        let rival = random.random_bool(0.15).then(|| (id + 1, Batch::random(random)));
+        let [before, held] = [0..100, 0..2000].map(|ms| random.random_range(ms));
+        let interfere = async move {
+            let Some((id, batch)) = rival else { return };
+            sleep(Duration::from_millis(before)).await;
+            let _stalled = asker.stall(id, &batch);
+            sleep(Duration::from_millis(held)).await;
+        };
+
+        let (closed, outcomes) = futures::channel::mpsc::unbounded();
+        let mut random = SmallRng::from_rng(random);
+        let write = async move {
+            let mut previous = last_saved;
+            for _ in 0..random.random_range(1..6) {
+                id += random.random_range(1..3);
+                let batch = Batch::random(&mut random);
+                let (place, mut open) = self.open_batch(id, Some(previous), &batch);
+                let pauses = random.random_range(0.0..6.0) / (batch.rows.len() as f64).max(6.0);
+                for row in batch.rows() {
+                    open.push(row).expect("the row is valid");
+                    if random.random_bool(pauses) {
+                        sleep(Duration::from_millis(random.random_range(0..60))).await;
+                    }
+                }
+                match random.random_range(0..20) {
+                    0 | 1 => continue,
+                    2 => asker.ask(place).await,
+                    3..10 => sleep(Duration::from_millis(random.random_range(0..40))).await,
+                    _ => {}
+                }
+                self.world.record.lock().submits[place].closed_at = Some(now());
+                closed.unbounded_send(self.note(place, open.close())).expect("it is being read");
+                previous = id;
+            }
+        };
+        let read = outcomes.for_each_concurrent(None, |noted| async { drop(noted.await) });
+        join3(write, read, interfere).await;
+        asker.settle().await;
+    }
+
+    /// Sends a few whole batches, pipelined.
     async fn burst(&self, asker: &Self, random: &mut SmallRng) {
         let (last_saved, last_used) = self.world.record.lock().last_ids();
         // An id that was rejected may be used again, with other rows.

@@ -77,6 +77,8 @@ pub struct Submit {
     pub after: Option<u64>,
     pub batch: Batch,
     pub began_at: Duration,
+    /// `None` while the batch is open, and for ever if it was abandoned.
+    pub closed_at: Option<Duration>,
     /// What `submit` said.
     pub outcome: Outcome,
     /// What `outcome` said of its id, if that was asked after it began.
@@ -89,7 +91,7 @@ pub struct Submit {
 }
 
 impl Submit {
-    /// One that begins now.
+    /// A whole batch that is handed over now.
     pub fn new(id: u64, after: Option<u64>, batch: Batch) -> Self {
         let outcome = Outcome::Unknown { cause: "no answer yet".into() };
         let (fenced, is_asked, knew) = Default::default();
@@ -98,6 +100,7 @@ impl Submit {
             after,
             batch,
             began_at: now(),
+            closed_at: Some(now()),
             outcome,
             fenced,
             is_asked,
@@ -111,7 +114,8 @@ impl Submit {
     }
 
     pub fn is_unsettled(&self) -> bool {
-        self.answers().all(|answer| matches!(answer, Outcome::Unknown { .. }))
+        self.closed_at.is_some()
+            && self.answers().all(|answer| matches!(answer, Outcome::Unknown { .. }))
     }
 
     pub fn answers(&self) -> impl Iterator<Item = &Outcome> {

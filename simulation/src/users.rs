@@ -180,8 +180,14 @@ impl Users {
         }
         let batch = Batch { kind: Kind::Changes, rows: vec![(0, 1)] };
         let id = self.world.record.lock().last_ids().1 + 1;
-        let last =
-            Session::open(&self.world, &self.process, FOR_EVER)?.submit(id, None, batch).1.await;
+        let session = || Session::open(&self.world, &self.process, FOR_EVER);
+        // A writer that hangs with a batch open must not keep the next one out.
+        let _stalled = match id % 2 {
+            0 => Some(session()?.stall(id, &Batch { rows: vec![(0, 2)], ..batch })),
+            _ => None,
+        };
+        sleep(Duration::from_millis(50)).await;
+        let last = session()?.submit(id, None, batch).1.await;
         let Outcome::Saved { batch: head, .. } = last else { bail!("the last batch: {last:?}") };
         ensure!(now() <= calm + HEALING, "a batch took until {:?} after the faults", now() - calm);
         while let Err(lacking) = self.is_whole(head).await {

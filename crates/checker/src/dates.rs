@@ -1,4 +1,4 @@
-//! A header's time is when the exchange handed its batch to the client library.
+//! A header's time is when the exchange closed its batch.
 
 use std::collections::BTreeMap;
 
@@ -14,8 +14,8 @@ const READING_LASTS: Micros = 60_000_000;
 
 pub fn check(history: &History, chain: &Chain, findings: &mut Findings) {
     let mut handed_over = BTreeMap::<_, Vec<_>>::new();
-    for call in history.calls.iter().filter(|call| call.sent.is_some()) {
-        let span = call.began_at..=call.under_way_at.min(call.ended_at);
+    for call in history.calls.iter().filter(|call| call.closing_at != Micros::MAX) {
+        let span = call.closing_at..=call.closed_at.min(call.ended_at);
         handed_over.entry(call.id).or_default().push(span);
     }
     for (pair, &seen_at) in chain.headers.windows(2).zip(chain.seen_at.iter().skip(1)) {
@@ -33,7 +33,7 @@ pub fn check(history: &History, chain: &Chain, findings: &mut Findings) {
         });
         if !fits {
             findings.add(Promise::Saved, seen_at, "wrong time", || {
-                format!("batch {} is dated {time}, but was submitted in {spans:?}", pair[1].batch)
+                format!("batch {} is dated {time}, but was closed in {spans:?}", pair[1].batch)
             });
         }
     }

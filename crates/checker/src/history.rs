@@ -38,6 +38,9 @@ pub struct Call {
     pub sent: Option<Sent>,
     pub began_at: Micros,
     pub under_way_at: Micros,
+    /// The batch was closed between these. Both are `MAX` for one that never was.
+    pub closing_at: Micros,
+    pub closed_at: Micros,
     pub ended_at: Micros,
     pub outcome: Outcome,
 }
@@ -113,6 +116,8 @@ impl History {
                 sent,
                 began_at: at,
                 under_way_at: Micros::MAX,
+                closing_at: Micros::MAX,
+                closed_at: Micros::MAX,
                 ended_at: Micros::MAX,
                 outcome,
             }
@@ -130,15 +135,12 @@ impl History {
             Event::Submit { call, id, after, recipe, digest } => {
                 calls.insert(call, unanswered(id, Some(Sent { after, recipe, digest })));
             }
-            Event::UnderWay { call } => {
-                calls
-                    .get_mut(&call)
-                    .context("a call is under way that never began")?
-                    .under_way_at = at;
-            }
+            Event::UnderWay { call } => begun(calls, call)?.under_way_at = at,
+            Event::Closing { call } => begun(calls, call)?.closing_at = at,
+            Event::Closed { call } => begun(calls, call)?.closed_at = at,
             Event::AskOutcome { call, id } => drop(calls.insert(call, unanswered(id, None))),
             Event::Answer { call, outcome } => {
-                let call = calls.get_mut(&call).context("an answer is to no call")?;
+                let call = begun(calls, call)?;
                 (call.ended_at, call.outcome) = (at, outcome);
             }
             Event::Header { node, signed } => self.headers.push(SeenHeader { at, node, signed }),
@@ -166,6 +168,7 @@ impl History {
         let mut counts = BTreeMap::new();
         for call in self.calls.iter().filter(|call| call.sent.is_some()) {
             let name = match &call.outcome {
+                _ if call.closing_at == Micros::MAX => "abandoned",
                 Outcome::Saved { .. } => "saved",
                 Outcome::Rejected(reason) => &reason.code,
                 Outcome::Unknown { .. } => "unknown",
@@ -174,4 +177,8 @@ impl History {
         }
         counts
     }
+}
+
+fn begun(calls: &mut BTreeMap<u64, Call>, call: u64) -> Result<&mut Call> {
+    calls.get_mut(&call).with_context(|| format!("call {call} never began"))
 }

@@ -50,8 +50,15 @@ pub enum Event {
         recipe: Recipe,
         digest: Hex,
     },
-    /// The client library has taken the submit.
+    /// The client library has taken the submit, or opened its batch.
     UnderWay {
+        call: u64,
+    },
+    /// The batch is about to be closed. A whole one is closed by handing it over.
+    Closing {
+        call: u64,
+    },
+    Closed {
         call: u64,
     },
     AskOutcome {

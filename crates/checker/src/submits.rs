@@ -89,10 +89,12 @@ impl<'a, I: Inputs> Replay<'a, I> {
         let before = &self.chain.headers[header.batch as usize - 1];
         let seen_at = self.chain.seen_at[header.batch as usize];
         let submits = self.calls(header.id).filter(|call| call.began_at <= seen_at);
-        let mut submits: Vec<_> =
-            submits.filter_map(|call| Some((self.is_ended(call), call.sent.as_ref()?))).collect();
-        submits.sort_by_key(|&(is_ended, sent)| (is_ended, sent.after != before.id));
-        for (is_ended, sent) in submits {
+        let standing = |call: &'a Call| {
+            Some((call.closing_at > seen_at, self.is_ended(call), call.sent.as_ref()?))
+        };
+        let mut submits: Vec<_> = submits.filter_map(standing).collect();
+        submits.sort_by_key(|&(is_open, is_ended, it)| (is_open, is_ended, it.after != before.id));
+        for (is_open, is_ended, sent) in submits {
             let batch = self.rows(sent)?;
             let Ok(writes) = books.judge(&batch) else { continue };
             let undo = books.write(&writes);
@@ -101,7 +103,9 @@ impl<'a, I: Inputs> Replay<'a, I> {
                 continue;
             }
             let place = || format!("batch {} (id {})", header.batch, header.id);
-            if is_ended {
+            if is_open {
+                findings.add(Promise::Saved, seen_at, "unclosed batch applied", place);
+            } else if is_ended {
                 findings.add(Promise::Saved, seen_at, "rejected batch applied", place);
             } else if sent.after != before.id {
                 findings.add(Promise::Saved, seen_at, "batch applied out of turn", place);

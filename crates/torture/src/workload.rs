@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use rootbook_books::Generator;
 use rootbook_checker::record::Recipe;
 use rootbook_checker::{Batch, Entry, Hash, Inputs};
-use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
+use rootbook_client::submit::{Kind, Malformed, Row, Rows, RowsBuilder, Sign};
 use rootbook_load::Exchange;
 use rootbook_protocol::Asset;
 use serde::Deserialize;
@@ -66,14 +66,25 @@ impl Workload {
         entry.is_multiple_of(2) && (entry as usize) < self.names.len()
     }
 
-    pub fn encode(&self, batch: &Batch) -> Result<Rows> {
-        let mut rows =
-            RowsBuilder::new(if batch.gives_balances { Kind::Balances } else { Kind::Changes });
-        for &(entry, amount) in &batch.rows {
+    pub fn kind(batch: &Batch) -> Kind {
+        if batch.gives_balances { Kind::Balances } else { Kind::Changes }
+    }
+
+    pub fn push_rows(
+        &self,
+        rows: &[(Entry, i128)],
+        mut push: impl FnMut(Row<'_>) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        rows.iter().try_for_each(|&(entry, amount)| {
             let (account, asset) = (&self.account(entry), *self.asset_of(entry));
             let sign = if amount < 0 { Sign::Minus } else { Sign::Plus };
-            rows.push(Row { account, asset, sign, amount: amount.unsigned_abs() })?;
-        }
+            push(Row { account, asset, sign, amount: amount.unsigned_abs() })
+        })
+    }
+
+    pub fn encode(&self, batch: &Batch) -> Result<Rows> {
+        let mut rows = RowsBuilder::new(Self::kind(batch));
+        self.push_rows(&batch.rows, |row| rows.push(row))?;
         Ok(rows.finish())
     }
 }

@@ -8,20 +8,24 @@ use anyhow::Result;
 use fastrand::Rng;
 use rootbook_checker::Inputs;
 use rootbook_checker::record::{Event, Hex, Outcome, Recipe};
-use rootbook_client::submit::{self, Batch, Submitter, SubmitterSettings};
+use rootbook_client::submit::{self, Batch, OpenBatch, Submitter, SubmitterSettings};
 use rootbook_wire::Transport;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Clients;
+use crate::workload::Workload;
 
 const PIPELINE: usize = 4;
 /// After an outage, this many batches are sent as fast as the ledger takes them.
 const LARGEST_BACKLOG: u32 = 40;
 /// One submit in this many overdraws, one is given up within moments, one is raced by a question
-/// about its outcome, and one is repeated later.
+/// about its outcome, one is repeated later, and one meets another writer that hangs with a batch open.
 const ODD_ONE_IN: u32 = 25;
+/// The rows of a streamed batch are handed over in this many parts.
+const PARTS: u32 = 8;
+const LONGEST_STALL_MS: u64 = 3000;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_REJECTION: Duration = Duration::from_millis(50);
 
@@ -38,6 +42,8 @@ pub struct Exchange {
     main: Desk,
     /// As another process would, it repeats submits and asks for outcomes.
     second: Desk,
+    /// It opens batches, and never closes one.
+    hanging: Desk,
     random: Rng,
     due: Instant,
     in_flight: VecDeque<(Order, Pending)>,
@@ -57,6 +63,7 @@ impl Exchange {
         Self {
             main: desk(),
             second: desk(),
+            hanging: desk(),
             random,
             due: Instant::now(),
             in_flight: VecDeque::new(),
@@ -86,7 +93,7 @@ impl Exchange {
                 Some(repeated) = self.repeats.join_next() => drop(repeated??),
                 () = sleep_until(self.due), if has_room => {
                     self.due = self.due.max(Instant::now() - period * LARGEST_BACKLOG) + period;
-                    self.close_batch()?;
+                    self.send_batch().await?;
                 }
             }
         }
@@ -126,12 +133,30 @@ impl Exchange {
         Order { id, after, recipe: Recipe { seed: self.random.u64(..), rows, overdraws } }
     }
 
-    fn close_batch(&mut self) -> Result<()> {
+    /// While the exchange is on time, half of its batches are streamed through the interval.
+    async fn send_batch(&mut self) -> Result<()> {
         let (overdraws, gives_up) = (self.is_odd(), self.is_odd());
         let order = self.next_order(overdraws);
         let patience =
             if gives_up { Duration::from_micros(self.random.u64(..30_000)) } else { 2 * PATIENCE };
-        self.in_flight.push_back((order, self.main.submit(order, patience)?));
+        let is_streamed = self.random.bool() && self.due > Instant::now();
+        if self.is_odd() {
+            self.stall(order);
+        }
+        let pending = if is_streamed {
+            if self.is_odd() {
+                let (desk, wait) = (self.second.clone(), self.due - Instant::now());
+                self.repeats.spawn(async move {
+                    sleep(wait / 2).await;
+                    desk.outcome(order.id).await
+                });
+            }
+            let (call, open) = self.main.stream(order, self.due - Instant::now()).await?;
+            self.main.close(call, patience, || open.close())?
+        } else {
+            self.main.submit(order, patience)?
+        };
+        self.in_flight.push_back((order, pending));
         if self.is_odd() {
             self.ask_outcome(order.id);
         }
@@ -139,6 +164,18 @@ impl Exchange {
             self.repeat_saved()?;
         }
         Ok(())
+    }
+
+    /// Another writer sends other rows under the same id, and never closes them.
+    fn stall(&mut self, order: Order) {
+        let recipe = Recipe { seed: self.random.u64(..), ..order.recipe };
+        let held = Duration::from_millis(self.random.u64(..LONGEST_STALL_MS));
+        let desk = self.hanging.clone();
+        self.repeats.spawn(async move {
+            let _open = desk.stream(Order { recipe, ..order }, Duration::ZERO).await?;
+            sleep(held).await;
+            Ok(Outcome::Unknown { cause: "it was never closed".into() })
+        });
     }
 
     fn ask_outcome(&mut self, id: u64) {
@@ -200,16 +237,45 @@ struct Desk {
 }
 
 impl Desk {
-    fn submit(&self, Order { id, after, recipe }: Order, patience: Duration) -> Result<Pending> {
+    fn begin(&self, Order { id, after, recipe }: Order) -> Result<(u64, rootbook_checker::Batch)> {
         let Clients { workload, recorder, .. } = &*self.clients;
-        let (rows, digest) = block_in_place(|| {
-            let batch = workload.batch(&recipe);
-            (workload.encode(&batch), Hex(batch.digest().into()))
-        });
-        let call = recorder.next_call();
+        let batch = block_in_place(|| workload.batch(&recipe));
+        let (call, digest) = (recorder.next_call(), Hex(block_in_place(|| batch.digest()).into()));
         recorder.event(Event::Submit { call, id, after, recipe, digest })?;
-        let submit = self.submitter.submit(Batch { id, after: Some(after), rows: rows? });
-        recorder.event(Event::UnderWay { call })?;
+        Ok((call, batch))
+    }
+
+    fn submit(&self, order: Order, patience: Duration) -> Result<Pending> {
+        let (call, batch) = self.begin(order)?;
+        let rows = block_in_place(|| self.clients.workload.encode(&batch))?;
+        let batch = Batch { id: order.id, after: Some(order.after), rows };
+        let pending = self.close(call, patience, || self.submitter.submit(batch))?;
+        self.clients.recorder.event(Event::UnderWay { call })?;
+        Ok(pending)
+    }
+
+    /// Opens a batch, and hands over its rows within about `span`.
+    async fn stream(&self, order: Order, span: Duration) -> Result<(u64, OpenBatch)> {
+        let (call, batch) = self.begin(order)?;
+        let kind = Workload::kind(&batch);
+        let mut open = self.submitter.open_batch(order.id, Some(order.after), kind);
+        self.clients.recorder.event(Event::UnderWay { call })?;
+        for part in batch.rows.chunks(batch.rows.len().div_ceil(PARTS as usize).max(1)) {
+            sleep(span / (PARTS + 2)).await;
+            block_in_place(|| self.clients.workload.push_rows(part, |row| open.push(row)))?;
+        }
+        Ok((call, open))
+    }
+
+    fn close(
+        &self,
+        call: u64,
+        patience: Duration,
+        close: impl FnOnce() -> submit::Pending,
+    ) -> Result<Pending> {
+        self.clients.recorder.event(Event::Closing { call })?;
+        let submit = close();
+        self.clients.recorder.event(Event::Closed { call })?;
         let desk = self.clone();
         Ok(AbortOnDropHandle::new(tokio::spawn(async move {
             let given_up = submit::Outcome::Unknown { cause: "the exchange gave up".into() };
