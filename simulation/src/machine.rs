@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use rootbook_cluster::{Platform, RealPlatform};
-use rootbook_host::{Clock, Disk, Entropy, Job, Lane, Listener, Metrics, Network, Stream, Workers};
+use rootbook_host::{Clock, Disk, Entropy, Job, Lane, Listener, Network, Stream, Workers};
 use rootbook_wire::{Credentials, Roster, Transport};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::sleep;
@@ -52,8 +52,6 @@ pub struct Hardware {
     pub volumes: Arc<Volumes>,
     name: String,
     is_dead: AtomicBool,
-    /// Of each process that it has run.
-    metrics: Mutex<Vec<Metrics>>,
     random: Mutex<SmallRng>,
 }
 
@@ -75,7 +73,6 @@ impl Machine {
             volumes,
             name: name.to_owned(),
             is_dead: AtomicBool::new(false),
-            metrics: Mutex::default(),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
         }))
     }
@@ -98,13 +95,6 @@ impl Machine {
     fn require_alive(&self) -> io::Result<()> {
         if self.is_dead.load(Relaxed) { Err(io::Error::other("it was killed")) } else { Ok(()) }
     }
-
-    /// A counter's total over all of its processes.
-    pub fn counted(&self, counter: &str) -> u64 {
-        let text = Metrics::encode(&Vec::from_iter(&*self.metrics.lock()));
-        let prefix = format!("rootbook_{counter}_total ");
-        text.lines().filter_map(|line| line.strip_prefix(&prefix)?.parse::<u64>().ok()).sum()
-    }
 }
 
 impl Platform for Machine {
@@ -117,11 +107,7 @@ impl Platform for Machine {
     }
 
     fn transport(&self, name: &str, keys: &Credentials, roster: Roster) -> Result<Transport> {
-        let transport = Transport::in_the_clear(self.network(), name, keys, roster)?;
-        if name == self.name {
-            self.metrics.lock().push(transport.vitals().metrics().clone());
-        }
-        Ok(transport)
+        Ok(Transport::in_the_clear(self.network(), name, keys, roster)?)
     }
 
     fn clock(&self) -> Arc<dyn Clock> {

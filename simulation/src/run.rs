@@ -80,8 +80,7 @@ pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
 
 fn tally(world: &World, faults: &Faults) -> Tally {
     let record = world.record.lock();
-    let tagged_early =
-        world.nodes().iter().map(|it| it.machine.counted("chunks_tagged_early")).sum();
+    let abandoned = record.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
     let Notebook { chores_done, restores, .. } = *world.notebook.lock();
     let counts = [
         ("faults", faults.count),
@@ -90,7 +89,7 @@ fn tally(world: &World, faults: &Faults) -> Tally {
         ("proofs", record.proofs.len() as u64),
         ("chores", chores_done),
         ("restores", restores),
-        ("chunks tagged early", tagged_early),
+        ("batches left open", abandoned),
         ("runs lost most ledger disks", record.has_lost_most().into()),
         ("of them forked with nobody left to ask", record.second_header.is_some().into()),
     ];
