@@ -119,6 +119,26 @@ pub enum Cause {
     Duplicate { first_line: u64 },
     #[error("too many rows: this ledger takes at most {limit} in a batch (see init --max-rows)")]
     TooManyRows { limit: u32 },
+    #[error("this line is not UTF-8 text")]
+    LineNotUtf8,
+    #[error("this line has no end within 1 MiB; end each with a line feed")]
+    EndlessLine,
+    #[error(
+        r#"expected {{"open": ID}}, a row with a `balance` or a `change`, or {{"close": ID, "rows": N}} with no other key but `closed_at`"#
+    )]
+    NotRowOrMark,
+    #[error(r#"no batch is open; begin each with {{"open": ID}}"#)]
+    NothingOpen,
+    #[error("id {id} is open, and must be closed first")]
+    StillOpen { id: u64 },
+    #[error("wrong count: `rows` is {stated}, but the batch has {found}")]
+    WrongCount { stated: u64, found: u32 },
+    #[error("`{0}` must be a whole number from 0 to 2^64 - 1")]
+    NotWhole(&'static str),
+    #[error(
+        "`closed_at` must be a string with a date, a time and a zone, such as 2027-01-01T00:00:00Z"
+    )]
+    NotATime,
 }
 
 impl Cause {

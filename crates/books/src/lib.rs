@@ -13,9 +13,9 @@ mod read;
 mod sort;
 
 pub use accounts::{Accounts, Holder};
-pub use batch::{BatchFile, read_batch};
+pub use batch::{BatchFile, BatchReader, RowLines, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};
 pub use find::{account_on_line, scan};
 pub use gather::Gathered;
-pub use read::{DecimalMark, Ending, Input, Source};
+pub use read::{DecimalMark, Ending, Input, Mark, Source, StreamReader};

@@ -6,6 +6,7 @@
 //! | Send rows as they happen | [`Exchange::open_changes`] |
 //! | Give users their proof keys and links | [`Issuer`] |
 //! | Keep trading while the ledger is loading or down | [`spool`] |
+//! | Take batches from a pipe | [`stream`] |
 //! | Hold the books against a published root | [`Exchange::reconcile`] |
 //!
 //! ```no_run
@@ -18,6 +19,7 @@ mod open;
 pub mod reconcile;
 mod rows;
 pub mod spool;
+pub mod stream;
 
 pub use exchange::Exchange;
 pub use issuer::Issuer;

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use rootbook_client::submit::{self, Kind, Malformed, Outcome, Row, Sign};
 use rootbook_protocol::{Account, Amount, Asset};
+use tokio::time::Instant;
 
 use crate::{Balances, Changes, Exchange};
 
@@ -22,23 +23,35 @@ impl Exchange {
     /// Opens batch `id` for credits and debits. It is saved only if `after` is then the last saved
     /// id. The batch before it need not be decided yet.
     pub fn open_changes(&self, id: u64, after: Option<u64>) -> OpenBatch<Changes> {
-        OpenBatch::new(self, id, after, Kind::Changes)
+        OpenBatch::new(self, Instant::now(), id, after, Kind::Changes)
     }
 
     /// Like [`Self::open_changes`], for new balances.
     pub fn open_balances(&self, id: u64, after: Option<u64>) -> OpenBatch<Balances> {
-        OpenBatch::new(self, id, after, Kind::Balances)
+        OpenBatch::new(self, Instant::now(), id, after, Kind::Balances)
     }
 
     /// Like [`Self::open_changes`], for rows of either kind that are still to be checked.
     pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
-        OpenBatch::new(self, id, after, kind)
+        OpenBatch::new(self, Instant::now(), id, after, kind)
+    }
+
+    /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
+    /// Open the exchange before `began`, or it cannot tell of a restore since.
+    pub fn open_batch_since(
+        &self,
+        began: Instant,
+        id: u64,
+        after: Option<u64>,
+        kind: Kind,
+    ) -> OpenBatch {
+        OpenBatch::new(self, began, id, after, kind)
     }
 }
 
 impl<K> OpenBatch<K> {
-    fn new(exchange: &Exchange, id: u64, after: Option<u64>, kind: Kind) -> Self {
-        let batch = exchange.submitter().open_batch(id, after, kind);
+    fn new(exchange: &Exchange, began: Instant, id: u64, after: Option<u64>, kind: Kind) -> Self {
+        let batch = exchange.submitter().open_batch_since(began, id, after, kind);
         Self { exchange: exchange.clone(), batch, kind: PhantomData }
     }
 

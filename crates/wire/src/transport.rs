@@ -39,7 +39,8 @@ struct Shared {
 
 #[derive(Clone)]
 enum Security {
-    Mutual(TlsAcceptor, TlsConnector),
+    /// With this member's public key.
+    Mutual(TlsAcceptor, TlsConnector, [u8; 32]),
     /// The public key that this member states.
     Stated([u8; 32]),
     Plain,
@@ -47,7 +48,8 @@ enum Security {
 
 impl Security {
     fn mutual(credentials: &Credentials) -> Result<Self, CredentialError> {
-        tls::mutual(credentials).map(|(acceptor, connector)| Self::Mutual(acceptor, connector))
+        let (acceptor, connector) = tls::mutual(credentials)?;
+        Ok(Self::Mutual(acceptor, connector, NodeKey::from_pem(&credentials.key_pem)?.public()))
     }
 
     fn stated(credentials: &Credentials) -> Result<Self, CredentialError> {
@@ -139,6 +141,16 @@ impl Transport {
         Ok(())
     }
 
+    /// Whether the roster no longer lists the key that this member shows, as after a restore.
+    pub fn is_shut_out(&self) -> bool {
+        match self.security() {
+            Security::Mutual(.., key) | Security::Stated(key) => {
+                self.roster().admit(&key).is_none()
+            }
+            Security::Plain => false,
+        }
+    }
+
     fn security(&self) -> Security {
         self.shared.security.lock().clone()
     }
@@ -193,7 +205,7 @@ impl Transport {
             holder.ok_or_else(|| io::Error::other("the server's key is not the one in the roster"))
         };
         let connector = match self.security() {
-            Security::Mutual(_, connector) => connector,
+            Security::Mutual(_, connector, _) => connector,
             Security::Stated(own) => {
                 let member = holder(Some(swap_keys(&mut stream, own).await?))?;
                 return Ok((Box::new(stream), member));
@@ -219,7 +231,7 @@ impl Transport {
     ) -> io::Result<(Box<dyn Stream>, Option<Member>)> {
         let mut stream = self.vitals().meter(stream);
         let acceptor = match self.security() {
-            Security::Mutual(acceptor, _) => acceptor,
+            Security::Mutual(acceptor, ..) => acceptor,
             Security::Stated(own) => {
                 let key = swap_keys(&mut stream, own).await?;
                 return Ok((Box::new(stream), self.roster().admit(&key)));

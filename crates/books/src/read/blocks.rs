@@ -8,7 +8,7 @@ use super::foreign;
 use crate::{Cause, Error};
 
 /// Also the longest row: a block without the end of a row in it is refused.
-const BLOCK_BYTES: usize = 1 << 20;
+pub const BLOCK_BYTES: usize = 1 << 20;
 /// The least that a disk loses.
 const LOST_SECTOR: [u8; 512] = [0; 512];
 

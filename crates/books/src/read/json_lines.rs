@@ -76,22 +76,31 @@ pub fn rows(
     wanted: Wanted,
     mut take: impl FnMut(RawRow) -> Result<(), Cause>,
 ) -> Result<(), Error> {
-    let mut read = |line, text| {
-        let (object, row_kind) = Object::parse(text, wanted)?;
-        if row_kind != kind {
-            return Err(Cause::BalancesAndChanges);
-        }
-        let account = string("account", object.account)?;
-        let (asset, amount) = match (wanted, object.asset) {
-            (Wanted::Accounts, None) => Default::default(),
-            (Wanted::Accounts, asset) => (string("asset", asset)?, Cow::default()),
-            (Wanted::Amounts, asset) => (
-                string("asset", asset)?,
-                string(amount_column(kind), object.balance.or(object.change))?,
-            ),
-        };
-        take(RawRow { line, account: &account, asset: &asset, amount: &amount })
+    lines(text, first_line).try_for_each(|(line, text)| {
+        row(line, text, Some(kind), wanted, |_, raw| take(raw)).map_err(|cause| cause.at(line))
+    })
+}
+
+/// `expected` is the kind of the rows before it.
+pub fn row(
+    line: u64,
+    text: &str,
+    expected: Option<Kind>,
+    wanted: Wanted,
+    take: impl FnOnce(Kind, RawRow) -> Result<(), Cause>,
+) -> Result<(), Cause> {
+    let (object, kind) = Object::parse(text, wanted)?;
+    if expected.is_some_and(|expected| kind != expected) {
+        return Err(Cause::BalancesAndChanges);
+    }
+    let account = string("account", object.account)?;
+    let (asset, amount) = match (wanted, object.asset) {
+        (Wanted::Accounts, None) => Default::default(),
+        (Wanted::Accounts, asset) => (string("asset", asset)?, Cow::default()),
+        (Wanted::Amounts, asset) => (
+            string("asset", asset)?,
+            string(amount_column(kind), object.balance.or(object.change))?,
+        ),
     };
-    lines(text, first_line)
-        .try_for_each(|(line, text)| read(line, text).map_err(|cause| cause.at(line)))
+    take(kind, RawRow { line, account: &account, asset: &asset, amount: &amount })
 }

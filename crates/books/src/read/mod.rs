@@ -9,6 +9,7 @@ mod foreign;
 mod json_lines;
 mod number;
 mod source;
+mod stream;
 mod table;
 
 use std::io::Read;
@@ -22,6 +23,7 @@ pub(crate) use blocks::{Block, Blocks};
 pub use number::DecimalMark;
 use number::Notation;
 pub use source::{Ending, Source};
+pub use stream::{Mark, StreamReader};
 use table::Table;
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -143,7 +145,9 @@ impl Layout {
         block: &Block,
         mut take: impl FnMut(u64, Row) -> Result<(), Cause>,
     ) -> Result<(), Error> {
-        self.raw_rows(block.text()?, block.first_line, |raw| take(raw.line, self.check(&raw)?))
+        self.raw_rows(block.text()?, block.first_line, |raw| {
+            take(raw.line, raw.check(self.kind, self.notation)?)
+        })
     }
 
     /// The same, for a file of which only the accounts and any assets are wanted.
@@ -177,22 +181,6 @@ impl Layout {
         }
     }
 
-    fn check<'a>(&self, raw: &RawRow<'a>) -> Result<Row<'a>, Cause> {
-        let (account, asset) = (raw.account()?, raw.asset()?);
-        let text = raw.amount.trim();
-        if text.is_empty() {
-            return Err(Cause::MissingValue(amount_column(self.kind)));
-        }
-        let (negative, size) = self.notation.rewrite(text)?;
-        let Amount(amount) =
-            size.parse().map_err(|error| Cause::Amount { value: text.to_owned(), error })?;
-        let sign = if negative && amount != 0 { Sign::Minus } else { Sign::Plus };
-        if sign == Sign::Minus && self.kind == Kind::Balances {
-            return Err(Cause::NegativeBalance(text.to_owned()));
-        }
-        Ok(Row { account, asset, sign, amount })
-    }
-
     /// Commas and JSON mean decimal points. Other files are written both ways, so the first amount
     /// that has only one reading decides.
     fn notation_of(&self, text: &str) -> Notation {
@@ -219,6 +207,22 @@ struct RawRow<'a> {
 }
 
 impl<'a> RawRow<'a> {
+    fn check(&self, kind: Kind, notation: Notation) -> Result<Row<'a>, Cause> {
+        let (account, asset) = (self.account()?, self.asset()?);
+        let text = self.amount.trim();
+        if text.is_empty() {
+            return Err(Cause::MissingValue(amount_column(kind)));
+        }
+        let (negative, size) = notation.rewrite(text)?;
+        let Amount(amount) =
+            size.parse().map_err(|error| Cause::Amount { value: text.to_owned(), error })?;
+        let sign = if negative && amount != 0 { Sign::Minus } else { Sign::Plus };
+        if sign == Sign::Minus && kind == Kind::Balances {
+            return Err(Cause::NegativeBalance(text.to_owned()));
+        }
+        Ok(Row { account, asset, sign, amount })
+    }
+
     fn account(&self) -> Result<&'a str, Cause> {
         match self.account.len() {
             0 => Err(Cause::MissingValue("account")),

@@ -20,8 +20,18 @@ impl Submitter {
     /// Opens batch `id`, to be saved only if `after` is then the last saved id. The batch before it
     /// need not be decided yet, but must be closed before this one is.
     pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
-        let rows = RowsBuilder::new(kind);
-        OpenBatch { submitter: self.clone(), began: Instant::now(), id, after, rows }
+        self.open_batch_since(Instant::now(), id, after, kind)
+    }
+
+    /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
+    pub fn open_batch_since(
+        &self,
+        began: Instant,
+        id: u64,
+        after: Option<u64>,
+        kind: Kind,
+    ) -> OpenBatch {
+        OpenBatch { submitter: self.clone(), began, id, after, rows: RowsBuilder::new(kind) }
     }
 }
 

@@ -171,6 +171,11 @@ impl Submitter {
         self.0.finder.newest_header()
     }
 
+    /// The newest reason why a call failed, for a caller who is still waiting.
+    pub fn trouble(&self) -> String {
+        self.0.finder.trouble()
+    }
+
     /// Shows `saved` to the ledger with every call, until it answers with a newer header.
     pub fn remember(&self, saved: SignedHeader) {
         self.0.finder.note_saved(saved);

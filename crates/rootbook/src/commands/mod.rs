@@ -20,6 +20,7 @@ mod signing_key;
 mod split_keys;
 mod spool;
 mod status;
+mod stream;
 mod submit;
 mod table;
 mod verify;

@@ -25,7 +25,7 @@ use crate::output::{Output, note, note_exchange_warnings, with_causes};
 /// The exit code that says nothing of a batch.
 pub(super) const UNKNOWN: u8 = 2;
 /// Long enough for an election, and short enough for a refusal.
-const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Ask {
@@ -121,7 +121,7 @@ impl Submit {
 }
 
 /// "Rejected" is the word of the ledger or of the rows. No error leads to it.
-enum Verdict {
+pub(super) enum Verdict {
     Saved { batch: u64, root: Root },
     Rejected(String),
     Unknown(String),
@@ -132,7 +132,7 @@ impl Verdict {
         on_this_thread(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
-    fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {
+    pub fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {
         match earlier {
             Outcome::Rejected(_) => Self::Rejected(fault),
             Outcome::Saved { batch, .. } => Self::Unknown(format!(
@@ -148,7 +148,7 @@ impl Verdict {
         }
     }
 
-    fn of(outcome: Outcome, explain: impl FnOnce(&Reason) -> String) -> Self {
+    pub fn of(outcome: Outcome, explain: impl FnOnce(&Reason) -> String) -> Self {
         match outcome {
             Outcome::Saved { batch, root } => Self::Saved { batch, root },
             Outcome::Rejected(reason) => Self::Rejected(explain(&reason)),
@@ -157,7 +157,7 @@ impl Verdict {
     }
 
     /// The exit code tells the outcome even if nothing can be printed.
-    fn print(self, id: u64, output: Output) -> ExitCode {
+    pub fn print(self, id: u64, output: Output) -> ExitCode {
         let (code, outcome, text) = match &self {
             Self::Saved { batch, root } => {
                 (0, "saved", format!("id {id} is batch {batch}, root {root}"))

@@ -12,7 +12,7 @@ use super::{
     auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, monitor, past,
 };
 use super::{
-    prove, prover, reconcile, run, signing_key, split_keys, spool, status, submit, verify,
+    prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, verify,
 };
 use crate::help::Group;
 use crate::output::Output;
@@ -88,6 +88,9 @@ pub enum Exchange {
     Submit(submit::Submit),
     /// Say for certain what became of a batch
     Outcome(submit::Ask),
+    /// Submit batches from standard input, sending each row as it comes. Exits 1 at the first that
+    /// cannot be saved
+    Stream(stream::Stream),
     /// Keep batches in a folder, and submit them through any outage
     #[command(subcommand)]
     Spool(spool::Spool),
@@ -110,6 +113,7 @@ impl Exchange {
         match self {
             Self::Submit(submit) => Ok(submit.run(output)),
             Self::Outcome(ask) => Ok(ask.run(output)),
+            Self::Stream(stream) => Ok(stream.run(output)),
             Self::Spool(spool) => spool.run(output),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),
@@ -253,6 +257,13 @@ impl Test {
 
 pub(super) fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     block_on(Builder::new_current_thread(), command)
+}
+
+/// Tasks run on a second thread, so a command that parses on this one does not hold up its sending.
+pub(super) fn on_two_threads<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1);
+    block_on(builder, command)
 }
 
 fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {

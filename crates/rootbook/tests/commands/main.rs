@@ -25,4 +25,5 @@ mod shell;
 mod short_of_memory;
 mod signing_key;
 mod spool;
+mod stream;
 mod unread_output;

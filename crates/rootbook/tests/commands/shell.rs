@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -131,6 +131,13 @@ impl Shell {
         Self::spawn(self.command(line))
     }
 
+    /// With the pipe to its standard input.
+    pub fn start_piped(&self, line: &str) -> (Running, ChildStdin) {
+        let mut running = Self::spawn_with(self.command(line), Stdio::piped());
+        let input = running.child.stdin.take().unwrap();
+        (running, input)
+    }
+
     pub fn start_with_file_limit(&self, files: usize, line: &str) -> Running {
         self.start_script(&format!("ulimit -n {files} && exec \"$0\" {line}"))
     }
@@ -159,8 +166,12 @@ impl Shell {
         (Running { child: child.unwrap(), lines: mpsc::channel().1 }, unread)
     }
 
-    fn spawn(mut command: Command) -> Running {
-        let mut child = command.stdin(Stdio::null()).spawn().unwrap();
+    fn spawn(command: Command) -> Running {
+        Self::spawn_with(command, Stdio::null())
+    }
+
+    fn spawn_with(mut command: Command, input: Stdio) -> Running {
+        let mut child = command.stdin(input).spawn().unwrap();
         let (sender, lines) = mpsc::channel();
         let stdout = BufReader::new(child.stdout.take().unwrap());
         std::thread::spawn(move || stdout.lines().try_for_each(|line| sender.send(line.unwrap())));

@@ -1,0 +1,233 @@
+//! Input that has been read and not yet parsed: in memory, and past a limit on disk.
+//!
+//! The files have no names, so nothing outlives the process. The writer still has every batch
+//! that is not saved.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// Small enough that parsing one does not hold up an outcome.
+const PIECE_BYTES: usize = 64 << 10;
+/// A file's room is given back only once all of it has been read.
+const FILE_BYTES: u64 = 64 << 20;
+/// The disk is left with this much, or with a twentieth of its size if that is less.
+const SPARE_DISK_BYTES: u64 = 1 << 30;
+const FULL_POLL: Duration = Duration::from_millis(5);
+
+/// What one read of the input gave, and when. No bytes mean its end.
+pub struct Piece {
+    pub bytes: Vec<u8>,
+    pub read_at: Instant,
+    pub read_on: SystemTime,
+}
+
+pub struct Backlog(Arc<Shared>);
+
+struct Shared {
+    queue: Mutex<Queue>,
+    filled: Notify,
+}
+
+/// In order: `memory`, then `files`, then `end`.
+struct Queue {
+    memory: VecDeque<Piece>,
+    memory_bytes: usize,
+    most_memory_bytes: usize,
+    files: VecDeque<SpillFile>,
+    folders: Vec<PathBuf>,
+    epoch: Instant,
+    end: Option<io::Result<Piece>>,
+}
+
+/// Pieces, each after three numbers: its length, and its two times in nanoseconds.
+struct SpillFile {
+    file: File,
+    read: u64,
+    written: u64,
+}
+
+impl Backlog {
+    /// Reads `input` on a thread of its own, which waits only when none of `folders` has room.
+    pub fn of(
+        input: impl Read + Send + 'static,
+        most_memory_bytes: usize,
+        folders: Vec<PathBuf>,
+    ) -> io::Result<Self> {
+        let ((memory, memory_bytes, files, end), epoch) = (Default::default(), Instant::now());
+        let queue = Queue { memory, memory_bytes, most_memory_bytes, files, folders, epoch, end };
+        let shared = Arc::new(Shared { queue: Mutex::new(queue), filled: Notify::new() });
+        let filling = Arc::downgrade(&shared);
+        std::thread::Builder::new().name("input".into()).spawn(move || fill(&filling, input))?;
+        Ok(Self(shared))
+    }
+
+    /// Safe to cancel.
+    pub async fn next(&self) -> io::Result<Piece> {
+        loop {
+            if let Some(piece) = self.0.queue.lock().pop() {
+                return piece;
+            }
+            self.0.filled.notified().await;
+        }
+    }
+}
+
+/// Ends with the input, or once the backlog has been dropped.
+fn fill(backlog: &Weak<Shared>, mut input: impl Read) -> Option<()> {
+    let (mut buffer, mut has_warned) = (vec![0; PIECE_BYTES], false);
+    loop {
+        let read = input.read(&mut buffer).map(|length| Piece {
+            bytes: buffer[..length].to_vec(),
+            read_at: Instant::now(),
+            read_on: SystemTime::now(),
+        });
+        let mut piece = match read {
+            Ok(piece) if !piece.bytes.is_empty() => piece,
+            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+            // Some runtimes hand a child a pipe that does not block.
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                std::thread::sleep(Duration::from_micros(200));
+                continue;
+            }
+            end => {
+                let shared = backlog.upgrade()?;
+                shared.queue.lock().end = Some(end);
+                shared.filled.notify_one();
+                return None;
+            }
+        };
+        loop {
+            let shared = backlog.upgrade()?;
+            let pushed = shared.queue.lock().push(piece);
+            shared.filled.notify_one();
+            let Err((unqueued, error)) = pushed else { break };
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("cannot spill to disk, so the writer is held up: {error}");
+            }
+            piece = unqueued;
+            std::thread::sleep(FULL_POLL);
+        }
+    }
+}
+
+impl Piece {
+    fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+impl Queue {
+    fn push(&mut self, piece: Piece) -> Result<(), (Piece, io::Error)> {
+        if self.files.is_empty() && self.memory_bytes < self.most_memory_bytes {
+            self.memory_bytes += piece.memory_bytes();
+            self.memory.push_back(piece);
+            return Ok(());
+        }
+        self.spill(&piece).map_err(|error| (piece, error))
+    }
+
+    fn spill(&mut self, piece: &Piece) -> io::Result<()> {
+        let since_1970 = piece.read_on.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let times = [piece.read_at - self.epoch, since_1970].map(|time| time.as_nanos() as u64);
+        let head = [piece.bytes.len() as u64, times[0], times[1]].map(u64::to_ne_bytes);
+        let record = [head.as_flattened(), &piece.bytes].concat();
+        let last = self.files.back_mut().filter(|last| last.written < FILE_BYTES);
+        let mut appended = last.map_or(Err(ErrorKind::NotFound.into()), |it| it.append(&record));
+        for folder in &self.folders {
+            appended = appended.or_else(|_| {
+                let file = tempfile::tempfile_in(folder)?;
+                let mut file = SpillFile { file, read: 0, written: 0 };
+                file.append(&record).map(|()| self.files.push_back(file))
+            });
+        }
+        appended
+    }
+
+    fn pop(&mut self) -> Option<io::Result<Piece>> {
+        if let Some(piece) = self.memory.pop_front() {
+            self.memory_bytes -= piece.memory_bytes();
+            return Some(Ok(piece));
+        }
+        let Some(first) = self.files.front_mut() else { return self.end.take() };
+        let piece = first.take(self.epoch);
+        self.files.pop_front_if(|first| first.read == first.written);
+        Some(piece)
+    }
+}
+
+impl SpillFile {
+    fn append(&mut self, record: &[u8]) -> io::Result<()> {
+        let disk = rustix::fs::fstatvfs(&self.file)?;
+        let spare_bytes = (disk.f_blocks * disk.f_frsize / 20).min(SPARE_DISK_BYTES);
+        if disk.f_bavail * disk.f_frsize < spare_bytes {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.file.write_all_at(record, self.written)?;
+        self.written += record.len() as u64;
+        Ok(())
+    }
+
+    fn take(&mut self, epoch: Instant) -> io::Result<Piece> {
+        let mut head = [[0; 8]; 3];
+        self.file.read_exact_at(head.as_flattened_mut(), self.read)?;
+        let [length, since_epoch, since_1970] = head.map(u64::from_ne_bytes);
+        let (mut bytes, start) = (vec![0; length as usize], self.read + size_of_val(&head) as u64);
+        self.file.read_exact_at(&mut bytes, start)?;
+        self.read = start + length;
+        let read_on = UNIX_EPOCH + Duration::from_nanos(since_1970);
+        Ok(Piece { bytes, read_at: epoch + Duration::from_nanos(since_epoch), read_on })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    async fn assert_gives(backlog: &Backlog, expected: &[u8]) -> Piece {
+        let (mut read, mut last) = (Vec::new(), None);
+        while read.len() < expected.len() {
+            read.extend_from_slice(&last.insert(backlog.next().await.unwrap()).bytes);
+        }
+        assert!(read == expected);
+        last.unwrap()
+    }
+
+    fn numbers(count: u32) -> Vec<u8> {
+        (0..count).flat_map(u32::to_ne_bytes).collect()
+    }
+
+    #[tokio::test]
+    async fn a_writer_is_not_held_up_and_its_bytes_keep_their_order_and_times() {
+        let (folder, (input, mut writer)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        let folders = vec![folder.path().join("missing"), folder.path().to_owned()];
+        let backlog = Backlog::of(input, 1000, folders).unwrap();
+        for bytes in [numbers(500_000), numbers(1), numbers(300_000)] {
+            let before = (Instant::now(), SystemTime::now());
+            writer.write_all(&bytes).unwrap();
+            let last = assert_gives(&backlog, &bytes).await;
+            assert!((before.0..=Instant::now()).contains(&last.read_at));
+            assert!((before.1..=SystemTime::now()).contains(&last.read_on));
+            assert!(backlog.0.queue.lock().files.is_empty());
+        }
+        drop(writer);
+        assert!(backlog.next().await.unwrap().bytes.is_empty());
+    }
+
+    #[tokio::test]
+    async fn with_nowhere_to_spill_nothing_is_lost() {
+        let bytes = numbers(200_000);
+        let backlog = Backlog::of(io::Cursor::new(bytes.clone()), 1000, Vec::new()).unwrap();
+        assert_gives(&backlog, &bytes).await;
+    }
+}

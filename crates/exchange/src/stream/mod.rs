@@ -1,0 +1,241 @@
+//! Submits the batches that a writer puts down a pipe, in order, through any outage.
+//! `docs/exchange.md` has the format.
+
+mod backlog;
+
+use std::collections::VecDeque;
+use std::io::Read;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rootbook_books::{Mark, RowLines, StreamReader};
+use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
+use rootbook_cluster::Cluster;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Exchange, OpenBatch};
+use backlog::Backlog;
+
+/// Twice what a ledger works on at once. Later batches wait unparsed.
+const PIPELINE_DEPTH: usize = 8;
+/// A few seconds of a busy exchange, so that a change of leader never touches the disk.
+const BACKLOG_MEMORY_BYTES: usize = 32 << 20;
+/// The most that Linux gives without privileges.
+const PIPE_BYTES: usize = 1 << 20;
+/// How long an outage lasts before it is reported, and between reports.
+const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
+
+pub struct Stream {
+    pub cluster: Cluster,
+    /// The id that the first batch must follow.
+    pub after: u64,
+    /// Where input goes while the ledger is behind: the first of these that has room.
+    pub spill_folders: Vec<PathBuf>,
+}
+
+pub enum Event<'a> {
+    /// In the order of the input. `lines` explains a rejection.
+    Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
+    /// The ledger is out of reach. Nobody need act on the stream.
+    Outage { cause: &'a str },
+}
+
+/// Every batch before the one that ended the stream is saved, and none after it.
+#[derive(Debug)]
+pub enum End {
+    AllSaved,
+    Rejected,
+    /// The last batch that was told of may be saved yet, and so may those behind it.
+    Unknown,
+    /// The input ended inside this batch.
+    Unclosed {
+        id: u64,
+    },
+    /// `id` is the batch that the line is in, if it is in one.
+    BadLine {
+        id: Option<u64>,
+        fault: rootbook_books::Error,
+    },
+}
+
+impl Stream {
+    /// It may be dropped or killed at any instant. It parses as it is polled, so on a runtime with
+    /// more than one thread, sending goes on meanwhile.
+    pub async fn run(
+        self,
+        input: impl Read + AsFd + Send + 'static,
+        mut tell: impl FnMut(Event),
+    ) -> Result<End> {
+        #[cfg(target_os = "linux")]
+        let _may_be_no_pipe = rustix::pipe::fcntl_setpipe_size(&input, PIPE_BYTES);
+        let settings = SubmitterSettings { patience: Duration::MAX, ..Default::default() };
+        let exchange = Exchange::of(self.cluster.clone(), settings)?;
+        // From now on it takes up changes to the folder, and refuses a restore's key.
+        exchange.submitter();
+        let backlog = Backlog::of(input, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
+        let mut pipeline = Pipeline {
+            reader: StreamReader::new(self.cluster.max_rows()?),
+            exchange,
+            highest_id: self.after,
+            filling: None,
+            closed: VecDeque::new(),
+            read: (Instant::now(), SystemTime::now()),
+            has_input_ended: false,
+        };
+        let (mut end, mut report_at) = (None, Instant::now());
+        loop {
+            if pipeline.closed.is_empty() {
+                report_at = Instant::now() + OUTAGE_PERIOD;
+            }
+            let mut wants_input = false;
+            if end.is_none() {
+                match pipeline.parse() {
+                    Parsed::All => wants_input = true,
+                    Parsed::Enough => {}
+                    Parsed::End(reached) => end = Some(reached),
+                }
+            }
+            let Some(oldest) = pipeline.closed.front_mut() else {
+                match end {
+                    Some(end) => return Ok(end),
+                    None => pipeline.take(backlog.next().await)?,
+                }
+                continue;
+            };
+            tokio::select! {
+                biased;
+                outcome = &mut oldest.outcome => {
+                    let end = match outcome {
+                        Outcome::Saved { .. } => None,
+                        Outcome::Rejected(_) => Some(End::Rejected),
+                        Outcome::Unknown { .. } => Some(End::Unknown),
+                    };
+                    tell(Event::Decided { id: oldest.id, outcome, lines: &oldest.lines });
+                    if let Some(end) = end {
+                        return Ok(end);
+                    }
+                    pipeline.closed.pop_front();
+                    report_at = Instant::now() + OUTAGE_PERIOD;
+                }
+                () = sleep_until(report_at) => {
+                    ensure!(
+                        !pipeline.exchange.transport.is_shut_out(),
+                        "the exchange's key was replaced, as by a restore; start again"
+                    );
+                    tell(Event::Outage { cause: &pipeline.exchange.submitter().trouble() });
+                    report_at = Instant::now() + OUTAGE_PERIOD;
+                }
+                piece = backlog.next(), if wants_input => pipeline.take(piece)?,
+            }
+        }
+    }
+}
+
+struct Pipeline {
+    exchange: Exchange,
+    reader: StreamReader,
+    highest_id: u64,
+    filling: Option<Filling>,
+    /// A batch is saved only behind the one before, as long as that one's outcome is untaken when it
+    /// is opened. So taking outcomes and opening batches must stay in one task.
+    closed: VecDeque<Closed>,
+    /// When the bytes that are being parsed came in.
+    read: (Instant, SystemTime),
+    has_input_ended: bool,
+}
+
+struct Filling {
+    id: u64,
+    after: u64,
+    began: Instant,
+    /// Opened by the first row, which shows the kind.
+    batch: Option<OpenBatch>,
+}
+
+struct Closed {
+    id: u64,
+    is_out_of_order: bool,
+    lines: RowLines,
+    outcome: BoxFuture<'static, Outcome>,
+}
+
+enum Parsed {
+    All,
+    /// No more until a batch is decided.
+    Enough,
+    End(End),
+}
+
+impl Pipeline {
+    fn take(&mut self, piece: std::io::Result<backlog::Piece>) -> Result<()> {
+        let piece = piece.context("cannot read the input")?;
+        self.reader.push(&piece.bytes);
+        (self.read, self.has_input_ended) =
+            ((piece.read_at, piece.read_on), piece.bytes.is_empty());
+        Ok(())
+    }
+
+    fn parse(&mut self) -> Parsed {
+        while self.has_room() {
+            let (exchange, filling) = (&self.exchange, &mut self.filling);
+            let mark = self.reader.next(|kind, row| {
+                let filling = filling.as_mut().expect("rows come only after an open");
+                filling.open(exchange, kind).push(row).expect("the reader has checked it");
+            });
+            match mark {
+                Ok(Some(Mark::Open { id })) => {
+                    let (after, began) = (self.highest_id, self.read.0);
+                    self.filling = Some(Filling { id, after, began, batch: None });
+                    self.highest_id = after.max(id);
+                }
+                Ok(Some(Mark::Close { closed_at, lines })) => {
+                    self.close(closed_at.unwrap_or(self.read.1), lines);
+                }
+                Ok(None) if !self.has_input_ended => return Parsed::All,
+                Ok(None) => return Parsed::End(self.give_up(None)),
+                Err(fault) => return Parsed::End(self.give_up(Some(fault))),
+            }
+        }
+        Parsed::Enough
+    }
+
+    /// An id that does not increase can only repeat a saved batch. It follows nothing and nothing
+    /// follows it, so it goes alone.
+    fn has_room(&self) -> bool {
+        let goes_alone = self.filling.as_ref().is_some_and(Filling::is_out_of_order)
+            || self.closed.back().is_some_and(|last| last.is_out_of_order);
+        self.closed.len() < if goes_alone { 1 } else { PIPELINE_DEPTH }
+    }
+
+    fn close(&mut self, time: SystemTime, lines: RowLines) {
+        let mut filling = self.filling.take().expect("a close comes only after an open");
+        let (id, is_out_of_order) = (filling.id, filling.is_out_of_order());
+        filling.open(&self.exchange, Kind::Changes);
+        let outcome = filling.batch.expect("just opened").close_at(time).boxed();
+        self.closed.push_back(Closed { id, is_out_of_order, lines, outcome });
+    }
+
+    fn give_up(&mut self, fault: Option<rootbook_books::Error>) -> End {
+        match (self.filling.take().map(|filling| filling.id), fault) {
+            // A writer that dies may leave half a line.
+            (Some(id), _) if self.has_input_ended => End::Unclosed { id },
+            (id, Some(fault)) => End::BadLine { id, fault },
+            _ => End::AllSaved,
+        }
+    }
+}
+
+impl Filling {
+    fn open(&mut self, exchange: &Exchange, kind: Kind) -> &mut OpenBatch {
+        let open = || exchange.open_batch_since(self.began, self.id, Some(self.after), kind);
+        self.batch.get_or_insert_with(open)
+    }
+
+    fn is_out_of_order(&self) -> bool {
+        self.id <= self.after
+    }
+}
