@@ -4,6 +4,7 @@
 //! tree's path order in bounded memory, for genesis and for [`root`]. `docs/files.md` has the rules.
 
 mod accounts;
+mod arriving;
 mod batch;
 mod bulk;
 mod error;
@@ -13,6 +14,7 @@ mod read;
 mod sort;
 
 pub use accounts::{Accounts, Holder};
+pub use arriving::ArrivingFile;
 pub use batch::{BatchFile, BatchReader, RowLines, read_batch};
 pub use bulk::{Commitment, Dump, Generator, Loading, Run, Runs, Sorted, root};
 pub use error::{Cause, Error};

@@ -2,8 +2,8 @@
 
 use std::io::Cursor;
 
-use rootbook_books::{Accounts, DecimalMark, Ending, Input, read_batch};
-use rootbook_client::submit::{Reason, Sign};
+use rootbook_books::{Accounts, ArrivingFile, DecimalMark, Ending, Input, read_batch};
+use rootbook_client::submit::{Reason, Row, Sign};
 use rootbook_protocol::Amount;
 
 fn input(file: impl AsRef<[u8]>) -> Input {
@@ -16,15 +16,36 @@ fn read_input(input: Input) -> String {
         Ok(file) => file.rows,
         Err(error) => return error.to_string(),
     };
-    let rows = rows.chunks().flat_map(|chunk| chunk.read().unwrap()).map(|row| {
-        let sign = if row.sign == Sign::Minus { "-" } else { "" };
-        format!("{}|{}|{sign}{}", row.account, row.asset, Amount(row.amount))
-    });
+    let rows = rows.chunks().flat_map(|chunk| chunk.read().unwrap()).map(shown);
     rows.collect::<Vec<_>>().join(" ")
 }
 
+fn shown(row: Row) -> String {
+    let sign = if row.sign == Sign::Minus { "-" } else { "" };
+    format!("{}|{}|{sign}{}", row.account, row.asset, Amount(row.amount))
+}
+
+/// The same as [`read_input`], with the file handed over `step` bytes at a time.
+fn read_arriving(file: &[u8], step: usize) -> String {
+    let (mut reader, mut rows) = (ArrivingFile::new(Ending::Closed, None, 1_000_000), Vec::new());
+    let mut rest = file;
+    loop {
+        rest = &rest[reader.fill(&rest[..step.min(rest.len())])..];
+        let is_full = reader.is_full();
+        if is_full || rest.is_empty() {
+            match reader.read(|_, row| rows.push(shown(row))) {
+                Ok(_) if is_full => {}
+                Ok(_) => return rows.join(" "),
+                Err(error) => return error.to_string(),
+            }
+        }
+    }
+}
+
 fn read(file: impl AsRef<[u8]>) -> String {
-    read_input(input(file))
+    let read = read_input(input(&file));
+    assert!(read_arriving(file.as_ref(), 7) == read, "a file that arrives in parts reads alike");
+    read
 }
 
 #[test]
@@ -247,6 +268,22 @@ fn rows_and_lines_survive_any_cut_between_blocks() {
         assert_eq!(whole.rows.count() as usize, rows + 1);
         let blamed = whole.explain(&Reason::Overdraft { row: rows as u32 });
         assert!(blamed.starts_with(&format!("line {}: overdraft", 2 * rows + 1)), "{blamed}");
+    }
+}
+
+#[test]
+fn a_file_that_arrives_in_parts_reads_alike_whatever_ends_at_a_block() {
+    let csv = "account,asset,change\na,A,1\n".to_owned();
+    let json = r#"{"account": "a", "asset": "A", "change": "1"}"#.to_owned() + "\n";
+    for start in [csv, json] {
+        let last_row = start.lines().last().unwrap();
+        for length in [(1 << 20) - 1, 1 << 20, (1 << 20) + 1, 2 << 20] {
+            let blank = (" ".repeat(999) + "\n").repeat(length / 1000 - 1);
+            let spaces = " ".repeat(length - start.len() - blank.len() - last_row.len() - 1);
+            let file = format!("{start}{blank}{spaces}\n{last_row}");
+            assert_eq!((file.len(), read(&file).as_str()), (length, "a|A|1 a|A|1"));
+            assert!(read(file + "\nx").starts_with("line "));
+        }
     }
 }
 

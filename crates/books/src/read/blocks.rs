@@ -54,6 +54,18 @@ impl Blocks {
         }
     }
 
+    /// Takes bytes that come before the stream's, as many as a block has room for.
+    pub fn fill(&mut self, bytes: &[u8]) -> usize {
+        let length = bytes.len().min(BLOCK_BYTES - self.pending.len());
+        self.pending.extend_from_slice(&bytes[..length]);
+        length
+    }
+
+    /// Whether the next block needs nothing from the stream.
+    pub fn is_full(&self) -> bool {
+        self.pending.len() == BLOCK_BYTES
+    }
+
     /// The next block, or `None` at the end of the stream.
     pub fn next(&mut self) -> Result<Option<Block>, Error> {
         let wanted = BLOCK_BYTES.saturating_sub(self.pending.len());

@@ -68,27 +68,7 @@ impl Input {
 
     pub(crate) fn start_for(self, wanted: Wanted) -> Result<(Layout, Blocks), Error> {
         let mut blocks = Blocks::new(self.stream);
-        let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
-        let text = first.text()?.trim_start_matches(BYTE_ORDER_MARK);
-        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text, wanted)?
-        {
-            Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
-            None => {
-                let (table, line, below) = Table::find(text, wanted)?;
-                let kind = table.kind;
-                (Format::Table(table), kind, line, below, line + 1)
-            }
-        };
-        // A row of JSON that is cut short lacks its brace.
-        if let Format::Table(_) = format {
-            (blocks.quotes_join_lines, blocks.if_no_last_break) = (true, self.ending.doubt());
-        }
-        blocks.put_back(first_line, rows.as_bytes());
-        let mut layout = Layout { format, wanted, kind, kind_line, notation: Notation::Unknown };
-        layout.notation = match self.decimal_mark {
-            Some(mark) => Notation::Stated(mark),
-            None => layout.notation_of(rows),
-        };
+        let layout = Layout::find(&mut blocks, self.ending, self.decimal_mark, wanted)?;
         Ok((layout, blocks))
     }
 }
@@ -135,6 +115,37 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
+    /// Reads `blocks` up to the first row.
+    pub fn find(
+        blocks: &mut Blocks,
+        ending: Ending,
+        decimal_mark: Option<DecimalMark>,
+        wanted: Wanted,
+    ) -> Result<Self, Error> {
+        let first = blocks.next()?.ok_or(Cause::Empty.at(1))?;
+        let text = first.text()?.trim_start_matches(BYTE_ORDER_MARK);
+        let (format, kind, kind_line, rows, first_line) = match json_lines::recognise(text, wanted)?
+        {
+            Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
+            None => {
+                let (table, line, below) = Table::find(text, wanted)?;
+                let kind = table.kind;
+                (Format::Table(table), kind, line, below, line + 1)
+            }
+        };
+        // A row of JSON that is cut short lacks its brace.
+        if let Format::Table(_) = format {
+            (blocks.quotes_join_lines, blocks.if_no_last_break) = (true, ending.doubt());
+        }
+        blocks.put_back(first_line, rows.as_bytes());
+        let mut layout = Self { format, wanted, kind, kind_line, notation: Notation::Unknown };
+        layout.notation = match decimal_mark {
+            Some(mark) => Notation::Stated(mark),
+            None => layout.notation_of(rows),
+        };
+        Ok(layout)
+    }
+
     pub fn is_json_lines(&self) -> bool {
         matches!(self.format, Format::JsonLines)
     }
