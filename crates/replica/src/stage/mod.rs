@@ -213,8 +213,7 @@ impl Replica<OpenRecord> {
 /// Hashes several slices' bytes side by side.
 fn sum_up(lanes: Lanes, slices: Vec<(&Slice<OpenRecord>, Encoded)>) -> Vec<Closed> {
     let messages = slices.iter().flat_map(|(_, it)| [&it.open[..], &it.blind, &it.rows]);
-    let _ = lanes;
-    let digests = Vec::from_iter(messages.map(|it| Digest::of(it).0));
+    let digests = lanes.long_messages(&Vec::from_iter(messages));
     let closed =
         slices.into_iter().zip(digests.as_chunks().0).map(|((slice, encoded), digests)| {
             let [open, blind, rows_digest] = *digests;
