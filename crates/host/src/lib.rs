@@ -18,6 +18,8 @@ mod network;
 mod os_disk;
 mod ownership;
 mod pipes;
+#[allow(unsafe_code)]
+mod pool;
 mod public;
 mod reached;
 mod read_only_disk;

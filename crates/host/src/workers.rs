@@ -6,10 +6,9 @@ use std::io;
 use std::num::NonZero;
 
 use parking_lot::Mutex;
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
+use crate::pool::Pool;
 use crate::scheduling;
 
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -28,7 +27,8 @@ pub enum Lane {
 pub trait Workers: Send + Sync {
     /// Starts a job. Jobs may run in any order.
     fn spawn(&self, lane: Lane, job: Job);
-    /// Calls `task` with each of `0..count` on the compute threads, and returns when all are done.
+    /// Calls `task` with each of `0..count` on this thread and the compute threads, and returns when
+    /// all are done. Each call beyond the first may wake a thread, so give each enough to do.
     fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync));
     fn compute_threads(&self) -> usize;
 }
@@ -62,9 +62,9 @@ impl dyn Workers {
 
 /// Real threads.
 pub struct Threads {
-    compute: ThreadPool,
-    disk: ThreadPool,
-    background: ThreadPool,
+    compute: Pool,
+    disk: Pool,
+    background: Pool,
 }
 
 const DISK_THREADS: usize = 8;
@@ -72,46 +72,34 @@ const DISK_THREADS: usize = 8;
 impl Threads {
     /// With `compute_threads` 0, there is one for each core.
     pub fn new(compute_threads: usize) -> io::Result<Self> {
-        let named = |name: &'static str, threads: usize| {
-            ThreadPoolBuilder::new()
-                .num_threads(threads)
-                .thread_name(move |n| format!("{name}-{n}"))
-        };
         let count = match compute_threads {
             0 => std::thread::available_parallelism().map_or(1, NonZero::get),
             count => count,
         };
-        let compute = named("compute", count)
-            .start_handler(move |place| scheduling::settle_to_compute(place, count))
-            .build()
-            .map_err(io::Error::other)?;
-        let disk = named("disk", DISK_THREADS)
-            .start_handler(|_| scheduling::take_short_turns())
-            .build()
-            .map_err(io::Error::other)?;
-        let background = named("background", (count / 2).max(2))
-            .start_handler(|_| scheduling::give_way())
-            .build()
-            .map_err(io::Error::other)?;
-        Ok(Self { compute, disk, background })
+        Ok(Self {
+            compute: Pool::new("compute", count, move |n| scheduling::settle_to_compute(n, count))?,
+            disk: Pool::new("disk", DISK_THREADS, |_| scheduling::take_short_turns())?,
+            background: Pool::new("background", (count / 2).max(2), |_| scheduling::give_way())?,
+        })
     }
 }
 
 impl Workers for Threads {
     fn spawn(&self, lane: Lane, job: Job) {
         match lane {
-            Lane::Compute => self.compute.spawn_fifo(job),
-            Lane::Disk => self.disk.spawn_fifo(job),
-            Lane::Background => self.background.spawn_fifo(job),
+            // A thread that keeps to one core may find it taken for milliseconds. Two seldom do.
+            Lane::Compute => self.compute.spawn(job, 2),
+            Lane::Disk => self.disk.spawn(job, 1),
+            Lane::Background => self.background.spawn(job, 1),
         }
     }
 
     fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
-        self.compute.install(|| (0..count).into_par_iter().with_max_len(1).for_each(task));
+        self.compute.for_each(count, task);
     }
 
     fn compute_threads(&self) -> usize {
-        self.compute.current_num_threads()
+        self.compute.threads()
     }
 }
 

@@ -2,9 +2,9 @@
 #![cfg(target_os = "linux")]
 
 use std::collections::BTreeSet;
-use std::sync::{Barrier, Mutex};
+use std::sync::{Arc, Barrier, mpsc};
 
-use rootbook_host::{Threads, Workers};
+use rootbook_host::{Lane, Threads, Workers};
 use rustix::thread::{CpuSet, sched_getaffinity};
 
 fn own_cores() -> Vec<usize> {
@@ -13,12 +13,16 @@ fn own_cores() -> Vec<usize> {
 }
 
 fn cores_of_each(threads: usize) -> BTreeSet<Vec<usize>> {
-    let (all_running, seen) = (Barrier::new(threads), Mutex::new(BTreeSet::new()));
-    Threads::new(threads).unwrap().for_each(threads, &|_| {
-        all_running.wait();
-        seen.lock().unwrap().insert(own_cores());
-    });
-    seen.into_inner().unwrap()
+    let (workers, (report, reports)) = (Threads::new(threads).unwrap(), mpsc::channel());
+    for all_running in std::iter::repeat_n(Arc::new(Barrier::new(threads)), threads) {
+        let report = report.clone();
+        let job = move || {
+            all_running.wait();
+            report.send(own_cores()).unwrap();
+        };
+        workers.spawn(Lane::Compute, Box::new(job));
+    }
+    reports.iter().take(threads).collect()
 }
 
 #[test]
