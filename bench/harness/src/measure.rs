@@ -15,9 +15,8 @@ pub struct Cost {
 
 impl Cost {
     pub fn so_far() -> Self {
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
         Self {
-            cpu: Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32),
+            cpu: read_clock(ClockId::ProcessCPUTime),
             reads: proc_number("io", "syscr:"),
             read_bytes: proc_number("io", "read_bytes:"),
             written_bytes: proc_number("io", "write_bytes:"),
@@ -32,6 +31,16 @@ impl Cost {
         self.read_bytes += now.read_bytes - start.read_bytes;
         self.written_bytes += now.written_bytes - start.written_bytes;
     }
+}
+
+/// The processor time of the calling thread.
+pub fn thread_cpu() -> Duration {
+    read_clock(ClockId::ThreadCPUTime)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Resident memory, without the page cache.

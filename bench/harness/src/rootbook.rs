@@ -1,4 +1,4 @@
-//! The engine as a node drives it: slices in parallel, a synced log beside them, folding behind.
+//! The engine as a node drives it: slices in parallel, a synced log beside them, upkeep behind.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -10,13 +10,15 @@ use rootbook_host::{Disk, File, Lane, OsDisk, Threads, Workers};
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Slicing, Tag, ValueHash};
-use rootbook_store::{Folder, Reader, Settings, Slice, Store, Usage};
+use rootbook_store::{Folder, Reader, Scrubber, Settings, Slice, Store};
 
 use crate::measure::Timing;
 use crate::traffic::{Key, Update, genesis};
 
 const SLICING: Slicing = Slicing::DEFAULT;
 const ASSETS: u16 = 200;
+/// As a node scrubs by default, with a batch every 500 ms.
+const SCRUBBED_A_BATCH: usize = 50_000;
 const LOG_FILE_BYTES: u64 = 64 << 20;
 /// A real log is trimmed behind the archive, which this benchmark does not have.
 const LOG_FILES: usize = 2;
@@ -49,9 +51,12 @@ pub struct Rootbook<R> {
     /// The top of each retained version, newest last.
     crowns: VecDeque<Crown>,
     retained: usize,
+    /// How long the last batch took to hash its keys and deal them out to slices.
+    pub dealt: Duration,
     log: Arc<Mutex<Log>>,
-    folder: Arc<Mutex<Folder<R>>>,
-    folding: Option<mpsc::Receiver<Result<Duration>>>,
+    upkeep: Arc<Mutex<(Folder<R>, Scrubber)>>,
+    /// The outcome of the step of upkeep under way.
+    step: Option<mpsc::Receiver<Result<()>>>,
 }
 
 impl<R: FromUpdate> Rootbook<R> {
@@ -73,12 +78,13 @@ impl<R: FromUpdate> Rootbook<R> {
             store: Store::new(disk.folder("store")?, SLICING, SLICING.all(), settings)
                 .with_lanes(lanes),
             assets,
+            dealt: Duration::ZERO,
             slices: Vec::new(),
             readers: Arc::new([]),
             crowns: VecDeque::new(),
             log: Arc::new(Mutex::new(Log { disk: disk.folder("log")?, files: 0, current: None })),
-            folder: Arc::default(),
-            folding: None,
+            upkeep: Arc::default(),
+            step: None,
         })
     }
 
@@ -135,14 +141,17 @@ impl<R: FromUpdate> Rootbook<R> {
         // As in a node, a compute thread leads both steps, so the others do not sleep in between.
         let applied = workers.map([&mut self.slices], |slices| {
             let parts = workers.map(updates.chunks(1024), |part| Part::<R>::new(lanes, part));
-            workers.map(slices.iter_mut().enumerate(), |(index, slice)| {
+            let dealt = start.elapsed();
+            let applied = workers.map(slices.iter_mut().enumerate(), |(index, slice)| {
                 let (paths, records) = Part::gather(&parts, index);
                 let set = |at: usize, _: Option<&R>| Ok::<_, Infallible>(Some(records[at]));
                 let applied = slice.apply(batch, assets, &paths, set);
                 applied.map(|applied| (applied.subtree, applied.changes.len()))
-            })
+            });
+            (dealt, applied)
         });
-        let applied = applied.into_iter().flatten().collect::<Result<Vec<_>, _>>()?;
+        let (dealt, applied) = applied.into_iter().next().expect("there was one job");
+        let applied = applied.into_iter().collect::<Result<Vec<_>, _>>()?;
         let crown = Crown::new(SLICING, applied.iter().map(|&(subtree, _)| subtree));
         let root = start.elapsed();
         ensure!(applied.iter().map(|(_, changes)| changes).sum::<usize>() == updates.len());
@@ -152,28 +161,30 @@ impl<R: FromUpdate> Rootbook<R> {
         let durable = start.elapsed();
         self.crowns.push_back(crown);
         self.crowns.drain(..self.crowns.len().saturating_sub(self.retained));
+        self.dealt = dealt;
         Ok(Timing { root: Some(root), durable })
     }
 
-    /// Starts a step of folding in the background, unless the last is still running.
-    pub fn start_folding(&mut self) -> Result<()> {
-        match self.folding.as_ref().map(mpsc::Receiver::try_recv) {
+    /// Starts a step of folding and scrubbing in the background, unless the last is still running.
+    pub fn start_upkeep(&mut self) -> Result<()> {
+        match self.step.as_ref().map(mpsc::Receiver::try_recv) {
             Some(Err(_)) => return Ok(()),
-            Some(Ok(outcome)) => drop(outcome?),
+            Some(Ok(outcome)) => outcome?,
             None => {}
         }
-        let (folder, readers) = (self.folder.clone(), self.readers.clone());
-        self.folding = Some(self.spawn(Lane::Background, move || {
-            let start = Instant::now();
-            folder.lock().unwrap().step(&readers, u64::MAX).map_err(|(_, error)| error)?;
-            Ok(start.elapsed())
+        let (upkeep, readers) = (self.upkeep.clone(), self.readers.clone());
+        let assets = self.assets.clone();
+        self.step = Some(self.spawn(Lane::Background, move || {
+            let (folder, scrubber) = &mut *upkeep.lock().unwrap();
+            folder.step(&readers, u64::MAX).map_err(|(_, error)| error)?;
+            Ok(scrubber.step(&readers, &assets, SCRUBBED_A_BATCH).map_err(|(_, error)| error)?)
         }));
         Ok(())
     }
 
-    /// Waits for the step of folding under way, and says how long it took.
-    pub fn finish_folding(&mut self) -> Result<Duration> {
-        self.folding.take().map_or(Ok(Duration::ZERO), |folding| folding.recv()?)
+    /// Waits for the step under way.
+    pub fn finish_upkeep(&mut self) -> Result<()> {
+        self.step.take().map_or(Ok(()), |step| step.recv()?)
     }
 
     fn spawn<T: Send + 'static>(
@@ -198,6 +209,10 @@ impl<R: FromUpdate> Rootbook<R> {
         Ok(Proved { path, proof, root: crown.root().0 })
     }
 
+    pub fn workers(&self) -> &Arc<dyn Workers> {
+        &self.workers
+    }
+
     pub fn crown(&self) -> &Crown {
         self.crowns.back().expect("the store is open")
     }
@@ -205,18 +220,6 @@ impl<R: FromUpdate> Rootbook<R> {
     /// How many batches a restart would replay for the slice that is furthest behind.
     pub fn replay_batches(&self) -> u64 {
         self.slices[0].batch() - self.readers.iter().map(Reader::segment_batch).min().unwrap_or(0)
-    }
-
-    pub fn overlay_bytes(&self) -> u64 {
-        self.store.overlay_bytes()
-    }
-
-    pub fn usage(&self) -> Usage {
-        self.slices.iter().map(Slice::usage).fold(Usage::default(), |sum, usage| Usage {
-            tree: sum.tree + usage.tree,
-            index: sum.index + usage.index,
-            disk: sum.disk + usage.disk,
-        })
     }
 }
 

@@ -26,7 +26,8 @@ pub struct Update {
     pub amount: u64,
 }
 
-fn scramble(mut word: u64) -> u64 {
+/// A random-looking word for each word.
+pub fn scramble(mut word: u64) -> u64 {
     word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ word >> 31

@@ -32,8 +32,8 @@ impl System for Engine {
     }
 
     fn tidy(&mut self) -> Result<()> {
-        self.0.start_folding()?;
-        self.0.finish_folding().map(drop)
+        self.0.start_upkeep()?;
+        self.0.finish_upkeep()
     }
 
     fn prove(&mut self, keys: &[Key]) -> Result<()> {

@@ -133,11 +133,22 @@ impl Lanes {
     /// Hashes tree nodes: `digests[i]` becomes SHA-256 of `prefix` and then `pairs[i]`.
     pub fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]) {
         assert_eq!(pairs.len(), digests.len());
+        count(2 * pairs.len());
         with_kernels!(self, |kernels| kernels.nodes(prefix, pairs, digests));
     }
 
     fn compress(self, states: &mut [Digest], messages: &[&[Block]]) {
         assert_eq!(states.len(), messages.len());
+        count(messages.first().map_or(0, |first| first.len() * messages.len()));
         with_kernels!(self, |kernels| kernels.compress(states, messages));
     }
+}
+
+/// Every block that this process has hashed here, for benchmarks. Counting slows the threads down.
+#[cfg(feature = "counting")]
+pub static BLOCKS_HASHED: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+
+fn count(_blocks: usize) {
+    #[cfg(feature = "counting")]
+    BLOCKS_HASHED.fetch_add(_blocks as u64, std::sync::atomic::Ordering::Relaxed);
 }
