@@ -18,7 +18,7 @@ use crate::gate::Gate;
 use crate::handovers::Handovers;
 use crate::meters::Meters;
 use crate::party::Parties;
-use crate::proving::{Proved, prove, prove_from_disk};
+use crate::proving::{Proved, prove, prove_slowly};
 use crate::routing::{Holders, PinnedProofs};
 
 /// A batch further ahead than this is refused without a wait.
@@ -206,9 +206,9 @@ impl Prover {
         let count = tags.len();
         let from_memory = move || (prove(&reader, &pinned, &tags), reader, pinned, tags);
         let (mut proved, reader, pinned, tags) = self.work(count, from_memory).await;
-        if let Err(ProveError::OnDisk) = proved {
-            reached!("prover: a recent root is proved from the disk");
-            proved = self.pinned.in_turn(move || prove_from_disk(&reader, &pinned, &tags)).await?;
+        if let Err(ProveError::Slow) = proved {
+            reached!("prover: a recent root is proved from its records");
+            proved = self.pinned.in_turn(move || prove_slowly(&reader, &pinned, &tags)).await?;
         }
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),

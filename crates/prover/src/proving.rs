@@ -1,7 +1,5 @@
 //! From tags to an answer that has been checked as its user will check it.
 
-use std::collections::BTreeMap;
-
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetList, Hash, Header, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Proof, ProofAnswer, Tag};
@@ -22,15 +20,9 @@ pub fn prove(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<Proved, P
     prove_by(reader, pinned, tags, |path| pinned.prove(path))
 }
 
-/// The same for a batch that is [not in memory](ProveError::OnDisk). It blocks for long.
-pub fn prove_from_disk(
-    reader: &Reader,
-    pinned: &Pinned,
-    tags: &[Tag],
-) -> Result<Proved, ProveError> {
-    let paths = Vec::from_iter(tags.iter().map(Tag::path));
-    let walks = BTreeMap::from_iter(paths.iter().zip(pinned.prove_from_disk(&paths)?));
-    prove_by(reader, pinned, tags, |path| Ok(walks[path].clone()))
+/// The same for a batch whose proofs are [slow](ProveError::Slow). It blocks for long.
+pub fn prove_slowly(reader: &Reader, pinned: &Pinned, tags: &[Tag]) -> Result<Proved, ProveError> {
+    prove_by(reader, pinned, tags, |path| pinned.prove_slowly(path))
 }
 
 fn prove_by(

@@ -160,8 +160,7 @@ impl<R: Kept> Reader<R> {
 
 /// A published batch: its header for as long as this is held, and its tree while it is retained.
 ///
-/// The tree's version is pinned for each proof and no longer, so a slow reader holds back no
-/// memory. Once the batch has left the window, proofs are refused.
+/// A slow reader holds back none of the tree's memory. Once the batch has left the window, proofs are refused.
 #[derive(Clone)]
 pub struct Pinned<R = OpenRecord> {
     reader: Reader<R>,
@@ -175,9 +174,9 @@ pub enum ProveError {
     NotHeld { slice: usize },
     #[error("the batch is no longer retained")]
     Pruned,
-    /// Use [`Pinned::prove_from_disk`].
-    #[error("the batch is no longer in memory")]
-    OnDisk,
+    /// Use [`Pinned::prove_slowly`].
+    #[error("memory has kept few of the batch's hashes")]
+    Slow,
     /// It has been reported, and will be repaired.
     #[error("slice {slice} is damaged")]
     Damaged { slice: usize },
@@ -210,12 +209,13 @@ impl<R: Kept> Pinned<R> {
 
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
     pub fn prove(&self, path: &Path) -> Result<Walk<R>, ProveError> {
-        self.finish(path, &self.begin(path)?)
+        self.finish(path, &self.begin_if_quick(path)?)
     }
 
     /// [`Self::prove`] for each, with their waits for memory overlapped.
     pub fn prove_all(wanted: &[(&Self, Path)]) -> Vec<Result<Walk<R>, ProveError>> {
-        let begun: Vec<_> = wanted.iter().map(|(pinned, path)| pinned.begin(path)).collect();
+        let begun: Vec<_> =
+            wanted.iter().map(|(pinned, path)| pinned.begin_if_quick(path)).collect();
         if begun.len() > 1 {
             rootbook_store::Pinned::scout(begun.iter().flatten().map(|it| (&it.tree, &it.walked)));
         }
@@ -226,24 +226,13 @@ impl<R: Kept> Pinned<R> {
             .collect()
     }
 
-    /// [`Self::prove`] for each, even if it says [`ProveError::OnDisk`]. It reads and hashes every
-    /// slice that it needs whole, so it blocks for long.
-    pub fn prove_from_disk(&self, paths: &[Path]) -> Result<Vec<Walk<R>>, ProveError> {
-        let edition = self.edition();
-        let slices: BTreeSet<_> = paths.iter().map(|path| self.slice_to_prove(path)).collect();
-        let mut walks = vec![None; paths.len()];
-        for slice in slices {
-            let inside = paths.iter().enumerate().filter(|it| self.slice_to_prove(it.1) == slice);
-            let (places, walked): (Vec<_>, Vec<_>) =
-                inside.map(|(place, path)| (place, edition.crown.path_to_prove(path))).unzip();
-            let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
-            let proved = tree.prove_from_disk(edition.batch(), &walked, &edition.assets);
-            let proved = proved.map_err(|error| self.explain(slice, error))?;
-            for ((place, walked), walk) in places.into_iter().zip(&walked).zip(proved) {
-                walks[place] = Some(self.extend(&paths[place], walked, walk));
-            }
-        }
-        Ok(walks.into_iter().map(|walk| walk.expect("each path is in a slice")).collect())
+    /// [`Self::prove`], even if that says [`ProveError::Slow`]. It may hash a whole slice.
+    pub fn prove_slowly(&self, path: &Path) -> Result<Walk<R>, ProveError> {
+        self.finish(path, &self.begin(path)?)
+    }
+
+    fn begin_if_quick(&self, path: &Path) -> Result<Begun<R>, ProveError> {
+        Some(self.begin(path)?).filter(|begun| !begun.tree.is_slow()).ok_or(ProveError::Slow)
     }
 
     fn begin(&self, path: &Path) -> Result<Begun<R>, ProveError> {
@@ -251,10 +240,7 @@ impl<R: Kept> Pinned<R> {
         let walked = edition.crown.path_to_prove(path);
         let slice = edition.header().slicing.slice_of(&walked);
         let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
-        let tree = tree.pin(edition.batch()).map_err(|error| {
-            let is_on_disk = tree.provable().contains(&edition.batch());
-            if is_on_disk { ProveError::OnDisk } else { self.explain(slice, error) }
-        })?;
+        let tree = tree.pin(edition.batch()).map_err(|error| self.explain(slice, error))?;
         Ok(Begun { tree, slice, walked })
     }
 

@@ -137,7 +137,7 @@ impl<R: Kept> Replica<R> {
     /// Lets readers see the batches that every slice retains.
     pub(crate) fn show(&mut self) -> Pinned<R> {
         let slices: Vec<_> = self.slices.values().map(Slice::reader).collect();
-        let oldest = slices.iter().map(|slice| *slice.provable().start()).max().unwrap_or(0);
+        let oldest = slices.iter().map(|slice| *slice.retained().start()).max().unwrap_or(0);
         let window = (oldest..=self.edition().batch()).rev();
         let mut editions: Vec<_> =
             window.map_while(|batch| self.editions.get(&batch).cloned()).collect();

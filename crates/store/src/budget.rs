@@ -1,24 +1,19 @@
 //! How a store shares out its memory.
 //!
-//! The window comes first, with room for its versions of the usual batch in full, and of the largest
-//! in outline. What gives way is first the fineness of the tree, then the page cache, and last the
-//! thrift of folding.
+//! The changes of the window come first. What gives way is first the depth of the tree, then the
+//! page cache, then the old hashes, and last the thrift of folding.
 
-use crate::settings::{MAX_BUCKET_CAPACITY, MIN_BUCKET_CAPACITY};
-use crate::slab::Slot;
-use crate::tree::{FAN_OUT, NODE_BYTES};
-use crate::{Settings, outline};
+use crate::tree::{CELL_BYTES, FEWEST_LEVELS, MOST_LEVELS};
+use crate::undo::Undo;
+use crate::{Settings, shelf};
 
-/// Enough for a proof at the newest root to outlast the next few batches. However short the memory,
-/// this many versions stay, with all their nodes.
-pub const FEWEST_VERSIONS: usize = 4;
 const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
-/// Larger buckets cost much time and save little from a version, so only the size of the tree
-/// itself is a reason for them.
-const LARGE_CAPACITY: usize = 64;
+/// Larger buckets cost much time, so only the size of the tree itself is a reason for them.
+const LARGE_BUCKET: u64 = 32;
+const LARGEST_BUCKET: u64 = 512;
 const INDEX_CELL_BYTES: u64 = 8;
-/// Every slot that is to be freed is on a list.
-const LISTED_BYTES: u64 = size_of::<Slot>() as u64;
+/// No cell with this few entries is a crowd.
+const SMALLEST_CROWD: u64 = 256;
 
 /// What a store holds, over all its slices.
 #[derive(Clone, Copy)]
@@ -34,100 +29,40 @@ pub struct Load {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
-    pub capacity: usize,
+    /// The size of slice that this is for.
+    pub entries: u64,
+    /// Of a slice's tree.
+    pub levels: u32,
+    /// A cell with more entries than this is a crowd.
+    pub crowd: usize,
+    /// The old hashes that one version of one slice may keep.
+    pub undo_bytes: u64,
     /// How many changes one cycle of folding may let pile up.
     pub changes_in_a_cycle: u64,
+    /// Past this, the store's changes spill to the disk. Only a window that needs more gets there.
+    pub overlay_bytes: u64,
     /// Whether segments will mostly be out of the page cache.
     pub is_cold: bool,
     /// The memory that this takes, if that is more than there is.
     pub needed_mib: Option<u64>,
-    /// Past this in the nodes that they replaced, old versions keep only their outline.
-    pub most_node_bytes: u64,
-    /// Past this, old versions are proved from the disk. Only a window that needs more gets there.
-    pub most_window_bytes: u64,
 }
 
-/// A tree that could be built, and the most that it takes.
-#[derive(Clone, Copy)]
-struct Shape {
-    capacity: usize,
-    tree_bytes: u64,
-    /// The least that the window needs for its nodes, and what it would take with no outline.
-    node_bytes: u64,
-    full_node_bytes: u64,
-    record_bytes: u64,
-}
-
-impl Shape {
-    fn new(settings: &Settings, load: Load, capacity: usize, buckets: u64) -> Self {
-        let edge = load.slices * (FAN_OUT as u64).pow(outline::levels(load.entries / load.slices));
-        let [usual, largest] = [load.usual_batch, load.largest_batch].map(|batch| {
-            let changes = batch.min(load.entries);
-            let all = nodes_replaced(buckets, changes);
-            let outline = nodes_replaced(edge, changes).min(all);
-            VersionBytes::new([outline, all - outline], changes * 9 / 8, load.change_bytes)
-        });
-        // One more is being staged.
-        let window = |bytes: u64| bytes.saturating_mul(settings.retained_versions as u64 + 1);
-        let in_full = settings.retained_versions.min(FEWEST_VERSIONS) as u64 + 1;
-        let outlined = window(largest.outline).saturating_add(in_full * largest.detail);
-        Self {
-            capacity,
-            tree_bytes: buckets * (NODE_BYTES * 4 / 3 + INDEX_CELL_BYTES),
-            node_bytes: window(usual.nodes()).max(outlined),
-            full_node_bytes: window(largest.nodes()),
-            record_bytes: window(largest.records),
-        }
+impl Load {
+    /// The fewest levels at which buckets hold up to `halves` / 2 entries on average.
+    fn levels_for(self, halves: u64) -> u32 {
+        let cells = (2 * self.entries / self.slices).div_ceil(halves);
+        cells.next_power_of_two().ilog2().clamp(FEWEST_LEVELS, MOST_LEVELS)
     }
 
-    /// The tree of the settings, then ever coarser ones. Each of those has all its buckets at one
-    /// depth, with room for them to grow, so it takes what its size says.
-    fn candidates(settings: &Settings, load: Load) -> impl Iterator<Item = Self> {
-        let finest = settings.bucket_capacity.clamp(MIN_BUCKET_CAPACITY, MAX_BUCKET_CAPACITY);
-        // Buckets are a third full just after a wave of splits.
-        let most = 3 * load.entries / finest as u64 + 1;
-        let widths = (0..=most.ilog(FAN_OUT as u64)).rev().map(|k| (FAN_OUT as u64).pow(k));
-        let even = widths.map(move |width| ((2 * load.entries / width) as usize + 4, width));
-        let even =
-            even.filter(move |(capacity, _)| (finest..=MAX_BUCKET_CAPACITY).contains(capacity));
-        let all = std::iter::once((finest, most)).chain(even);
-        all.map(move |(capacity, buckets)| Self::new(settings, load, capacity, buckets))
+    fn tree_bytes(self, levels: u32) -> u64 {
+        (self.slices << levels) * (CELL_BYTES + INDEX_CELL_BYTES)
     }
 
-    fn bytes(self) -> u64 {
-        self.tree_bytes.saturating_add(self.node_bytes).saturating_add(self.record_bytes)
+    /// The most that the old hashes of a `batch` take, down to `levels`.
+    fn undo_bytes(self, batch: u64, levels: u32) -> u64 {
+        let changed = |level: u32| batch.div_ceil(self.slices).min(1 << level);
+        self.slices * Undo::size(changed(levels), (1..=levels).map(changed).sum())
     }
-}
-
-/// The most that `changes` replace in a level of `width` nodes and the levels above it.
-fn nodes_replaced(width: u64, changes: u64) -> u64 {
-    let widths = std::iter::successors(Some(width), |width| Some(width / FAN_OUT as u64));
-    widths.take_while(|&width| width > 0).map(|width| width.min(changes)).sum()
-}
-
-/// What a version holds on to: the nodes that it replaced, in the outline and below it, and the
-/// records that it wrote.
-#[derive(Clone, Copy, Default)]
-pub struct VersionBytes {
-    pub outline: u64,
-    pub detail: u64,
-    pub records: u64,
-}
-
-impl VersionBytes {
-    pub fn new(nodes: [u64; 2], records: u64, change_bytes: u64) -> Self {
-        let [outline, detail] = nodes.map(|nodes| nodes * (NODE_BYTES + LISTED_BYTES));
-        Self { outline, detail, records: records * (change_bytes + LISTED_BYTES) }
-    }
-
-    pub fn nodes(self) -> u64 {
-        self.outline + self.detail
-    }
-}
-
-/// Of an unfolded change, with an eighth more for the records that splits copy.
-fn waiting_bytes(load: Load) -> u64 {
-    (load.change_bytes + LISTED_BYTES) * 9 / 8
 }
 
 impl Budget {
@@ -139,53 +74,78 @@ impl Budget {
         // The rest is for the batch and the fold under way, the role, and some page cache.
         let (heap, with_cache) = (memory / 4 * 3, memory / 8 * 7);
         let segment_bytes = load.entries * load.record_bytes;
+        let versions = settings.retained_versions.clamp(1, 1 << 20) as u64;
+        // With an eighth more for the buckets that are copied, and a version that is being staged.
+        let change_bytes = load.change_bytes * 9 / 8;
+        let window_bytes = (versions + 1) * load.largest_batch.min(load.entries) * change_bytes;
 
         // This keeps the bytes written below the bytes changed.
         let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
         // Half a cycle's changes are waiting, and those of the turns that one fold spans.
-        let bytes_a_change = waiting_bytes(load) * (load.slices + 4) / (2 * load.slices);
+        let bytes_a_change = change_bytes * (load.slices + 4) / (2 * load.slices);
         let [wanted_bytes, most_bytes] = [load.usual_batch, load.largest_batch].map(|batch| {
             let waiting = settings.fold_cycle_batches.saturating_mul(batch);
             waiting.min(thrifty).saturating_mul(bytes_a_change)
         });
         let least_bytes = wanted_bytes.min(memory / 8);
 
-        let total = |shape: &Shape| shape.bytes().saturating_add(least_bytes);
-        let is_small = |shape: &Shape| shape.tree_bytes <= memory / 10 * 3;
-        let fits = |shape: &Shape| is_small(shape) && total(shape) <= heap;
-        let is_warm = |shape: &Shape| total(shape).saturating_add(segment_bytes) <= with_cache;
-        let shapes = || Shape::candidates(settings, load);
-        let quick = || shapes().take_while(|shape| shape.capacity <= LARGE_CAPACITY);
+        let has_undos = settings.serves_proofs && versions > 1;
+        let undos = if has_undos { versions + shelf::BLOCK as u64 } else { 0 };
+        let finest =
+            load.levels_for((settings.bucket_capacity as u64).clamp(2, 2 * LARGEST_BUCKET));
+        let [coarse, coarsest] =
+            [LARGE_BUCKET, LARGEST_BUCKET].map(|bucket| load.levels_for(2 * bucket).min(finest));
+        // With old hashes down to there, a proof of an old root costs little more than a new one.
+        let quick_undo_bytes = undos * load.undo_bytes(load.usual_batch, coarse);
+        let fixed = |levels| load.tree_bytes(levels) + window_bytes;
+        let total = |levels| fixed(levels).saturating_add(least_bytes) + quick_undo_bytes;
+
+        let is_small = |&levels: &u32| load.tree_bytes(levels) <= memory / 3;
+        let fits = |levels: &u32| is_small(levels) && total(*levels) <= heap;
+        let is_warm = |levels: u32| total(levels).saturating_add(segment_bytes) <= with_cache;
         // Versions that may never come are no reason to read a small ledger the slow way.
         let is_large = segment_bytes > memory / 8;
         // Once the disk sets the pace, a finer tree only takes page cache, and so costs reads.
-        let shape = (quick().find(|shape| fits(shape) && is_warm(shape)))
-            .or_else(|| quick().find(|shape| fits(shape) && !is_large))
-            .or_else(|| quick().last().filter(is_small))
-            .or_else(|| shapes().find(is_small))
-            .or_else(|| shapes().last())
-            .expect("the settings' own tree is a candidate");
+        let levels = ((coarse..=finest).rfind(|levels| fits(levels) && is_warm(*levels)))
+            .or_else(|| {
+                (coarse..=finest).rfind(|&it| !is_large && load.tree_bytes(it) <= memory / 16)
+            })
+            .or_else(|| (coarsest..=coarse).rfind(is_small))
+            .unwrap_or(coarsest);
 
-        let is_cold = !is_warm(&shape);
+        let is_cold = !is_warm(levels);
         let room = if is_cold { heap } else { heap.min(with_cache - segment_bytes) };
-        // What is left spares large batches first a hurried fold, and then their outlines.
-        let left = room.saturating_sub(shape.bytes());
-        let missing = shape.full_node_bytes - shape.node_bytes;
-        let granted = missing.min(left.saturating_sub(most_bytes.min(memory / 8)));
-        let affordable = (left - granted).max(least_bytes) / bytes_a_change;
+        // What is left spares large batches first a hurried fold, and then slow proofs.
+        let left = room.saturating_sub(fixed(levels));
+        // Small steps replace the same upper nodes again and again.
+        let all_undo_bytes =
+            (2 * undos).saturating_mul(load.undo_bytes(load.largest_batch, levels));
+        let undo_bytes = (left.saturating_sub(most_bytes.min(memory / 8)))
+            .max(quick_undo_bytes.min(left.saturating_sub(least_bytes)))
+            .max(memory / 32)
+            .min(all_undo_bytes);
+        let affordable = left.saturating_sub(undo_bytes).max(least_bytes) / bytes_a_change;
+        let needed = fixed(levels) + quick_undo_bytes;
+        let needed = (needed / 5 * 8).min(needed.saturating_add(wanted_bytes) / 3 * 4);
+        let entries = load.entries / load.slices;
         Self {
-            capacity: shape.capacity,
+            entries,
+            levels,
+            crowd: (SMALLEST_CROWD + 4 * (entries >> levels)) as usize,
+            undo_bytes: undo_bytes / undos.max(1) / load.slices,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
+            overlay_bytes: with_cache
+                .saturating_sub(load.tree_bytes(levels) + undo_bytes)
+                .max(memory / 8),
             is_cold: is_cold && is_large,
-            most_node_bytes: if granted < missing { shape.node_bytes + granted } else { u64::MAX },
-            most_window_bytes: with_cache.saturating_sub(shape.tree_bytes + least_bytes),
-            needed_mib: (total(&shape) > heap).then(|| {
-                let needed =
-                    (shape.bytes() / 5 * 8).min(shape.bytes().saturating_add(wanted_bytes) / 3 * 4);
-                needed.div_ceil(1 << 20)
-            }),
+            needed_mib: (total(levels) > heap).then(|| needed.div_ceil(1 << 20)),
         }
+    }
+
+    /// Whether it is still good for a slice of so many `entries`.
+    pub fn suits(self, entries: u64) -> bool {
+        self.entries.abs_diff(entries) <= self.entries / 16
     }
 }
 
@@ -202,6 +162,8 @@ mod tests {
         largest_batch: 100_000,
     };
     const BLIND: Load = Load { record_bytes: 64, change_bytes: 72, ..OPEN };
+    /// What Linux reports of 32 GiB.
+    const MIB_OF_32_GIB: u64 = 32_000;
 
     fn budget(memory_mib: u64, retained_versions: usize, load: Load) -> Budget {
         Budget::new(&Settings { memory_mib, retained_versions, ..Settings::default() }, load)
@@ -210,33 +172,40 @@ mod tests {
     #[test]
     fn the_full_ledger_fits_small_machines_without_folding_faster() {
         for budget in [budget(8192, 100, OPEN), budget(4096, 1, BLIND)] {
-            assert_eq!((budget.capacity, budget.is_cold, budget.needed_mib), (39, true, None));
-            assert!(budget.changes_in_a_cycle >= 700 * 50_000, "{budget:?}");
+            assert_eq!((budget.levels, budget.is_cold), (18, true));
+            assert!(budget.changes_in_a_cycle >= 550 * 50_000, "{budget:?}");
         }
+        assert_eq!(budget(4096, 1, BLIND).needed_mib, None);
     }
 
     #[test]
     fn the_tree_gives_way_to_the_segments() {
         let shape = |gib: u64| {
             let budget = budget(gib << 10, 100, OPEN);
-            (budget.capacity, budget.is_cold)
+            (budget.levels, budget.is_cold)
         };
-        let expected = [(4, false), (4, false), (12, false), (39, false), (39, true)];
-        assert_eq!([0, 64, 32, 24, 16].map(shape), expected);
-        assert_eq!(budget(16 << 10, 1, BLIND).capacity, 39);
+        let expected = [(22, false), (22, false), (20, false), (18, false), (18, true)];
+        assert_eq!([0, 64, 32, 25, 16].map(shape), expected);
+        assert_eq!(budget(16 << 10, 1, BLIND).levels, 18);
+    }
+
+    #[test]
+    fn a_node_that_serves_no_proofs_has_a_finer_tree_instead_of_old_hashes() {
+        let settings =
+            Settings { memory_mib: MIB_OF_32_GIB, serves_proofs: false, ..Settings::default() };
+        let budget = Budget::new(&settings, OPEN);
+        assert_eq!((budget.levels, budget.undo_bytes, budget.is_cold), (21, 0, false));
     }
 
     /// Room for 100 whole versions of them once left buckets of 39, read as if from the disk.
     #[test]
-    fn allowing_large_batches_costs_neither_the_tree_nor_the_page_cache() {
-        // What Linux reports of 32 GiB.
+    fn allowing_large_batches_costs_little_of_the_tree_and_none_of_the_page_cache() {
         let [usual, large] = [100_000, 500_000]
-            .map(|largest_batch| budget(32_000, 100, Load { largest_batch, ..OPEN }));
-        assert_eq!((large.capacity, large.is_cold, large.needed_mib), (12, false, None));
-        assert_eq!((usual.capacity, usual.most_node_bytes), (12, u64::MAX));
-        assert!(large.changes_in_a_cycle >= 600 * 100_000, "{large:?}");
-        let plenty = budget(128 << 10, 100, Load { largest_batch: 500_000, ..OPEN });
-        assert_eq!((plenty.capacity, plenty.most_node_bytes), (4, u64::MAX));
+            .map(|largest_batch| budget(MIB_OF_32_GIB, 100, Load { largest_batch, ..OPEN }));
+        assert_eq!((usual.levels, large.is_cold, large.needed_mib), (20, false, None));
+        assert!(large.levels >= 19 && large.changes_in_a_cycle >= 600 * 100_000, "{large:?}");
+        assert!(64 * usual.undo_bytes >= OPEN.undo_bytes(100_000, 20), "{usual:?}");
+        assert_eq!(budget(128 << 10, 100, Load { largest_batch: 500_000, ..OPEN }).levels, 22);
     }
 
     #[test]

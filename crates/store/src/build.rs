@@ -1,37 +1,27 @@
-//! Building a tree from a sorted stream of leaves, in bounded memory.
+//! Hashing a sorted stream of leaves, in bounded memory.
 
 use rootbook_lanes::{Digest, Lanes};
-use rootbook_protocol::{Hash, Path, Subtree};
+use rootbook_protocol::{Path, Subtree};
 
-use crate::overlay::Link;
+use crate::plan::Plan;
 use crate::prefix::Prefix;
-use crate::settings::MAX_BUCKET_CAPACITY;
-use crate::tree::{DIGIT_BITS, FAN_OUT, Growth, NodeRef, Nodes, Plan};
 
-/// The most leaves that are hashed as one subtree. Anything larger is certainly no bucket.
-const MAX_RUN: usize = 4 * MAX_BUCKET_CAPACITY;
+/// The most leaves that are hashed as one subtree.
+const MAX_RUN: usize = 4096;
 
-/// What to make of the subtrees that a [`Builder`] cuts a stream into.
-pub trait Assemble {
-    type Subtree: Copy;
-
-    fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> Self::Subtree;
-    fn join(&mut self, children: [Self::Subtree; FAN_OUT], depth: u32) -> Self::Subtree;
-}
-
-pub struct Builder<A: Assemble> {
-    assembler: A,
+pub struct Builder {
+    lanes: Lanes,
     paths: Vec<Path>,
     leaves: Vec<Digest>,
     /// The subtree that the waiting leaves begin in.
     next: Prefix,
-    /// Its ancestors, each with the children finished so far.
-    ancestors: Vec<(Prefix, Vec<A::Subtree>)>,
+    /// Its ancestors, each with its left child once that is finished.
+    ancestors: Vec<(Prefix, Option<Subtree>)>,
 }
 
-impl<A: Assemble> Builder<A> {
-    pub fn new(assembler: A, top: Prefix) -> Self {
-        Self { assembler, paths: Vec::new(), leaves: Vec::new(), next: top, ancestors: Vec::new() }
+impl Builder {
+    pub fn new(lanes: Lanes, top: Prefix) -> Self {
+        Self { lanes, paths: Vec::new(), leaves: Vec::new(), next: top, ancestors: Vec::new() }
     }
 
     /// Takes the next leaves, whose paths rise strictly and lie under the top.
@@ -44,7 +34,7 @@ impl<A: Assemble> Builder<A> {
         }
     }
 
-    pub fn finish(mut self) -> A::Subtree {
+    pub fn finish(mut self) -> Subtree {
         loop {
             if let Some(top) = self.step() {
                 return top;
@@ -53,73 +43,24 @@ impl<A: Assemble> Builder<A> {
     }
 
     /// Finishes one run, and every ancestor that it completes. Returns the top once that is done.
-    fn step(&mut self) -> Option<A::Subtree> {
+    fn step(&mut self) -> Option<Subtree> {
         while self.paths.get(MAX_RUN).is_some_and(|path| self.next.contains(path)) {
-            self.ancestors.push((self.next, Vec::with_capacity(FAN_OUT)));
-            self.next = self.next.child(0, DIGIT_BITS);
+            self.ancestors.push((self.next, None));
+            self.next = self.next.child(0);
         }
         let run = self.paths.partition_point(|path| self.next.contains(path));
-        let mut done = self.assembler.run(&self.paths[..run], &self.leaves[..run], self.next.depth);
+        let (paths, leaves) = (&self.paths[..run], &self.leaves[..run]);
+        let mut done = Plan::hash_all(self.lanes, paths, leaves, self.next.depth);
         self.paths.drain(..run);
         self.leaves.drain(..run);
-        while let Some((parent, children)) = self.ancestors.last_mut() {
-            children.push(done);
-            let Ok(children) = children[..].try_into() else {
-                self.next = parent.child(children.len(), DIGIT_BITS);
+        while let Some((parent, left)) = self.ancestors.pop() {
+            let Some(left) = left else {
+                self.ancestors.push((parent, Some(done)));
+                self.next = parent.child(1);
                 return None;
             };
-            done = self.assembler.join(children, parent.depth);
-            self.ancestors.pop();
+            done = Subtree::join(left, done);
         }
         Some(done)
-    }
-}
-
-/// Keeps nothing but hashes.
-pub struct HashOnly(pub Lanes);
-
-impl Assemble for HashOnly {
-    type Subtree = Subtree;
-
-    fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> Subtree {
-        let mut plan = Plan::with_capacity(3 * leaves.len());
-        let leaves = plan.leaves(paths, leaves);
-        let top = plan.subtree(leaves, depth);
-        plan.run(self.0);
-        Subtree { hash: Hash(plan.hash(top)), count: paths.len() as u64 }
-    }
-
-    fn join(&mut self, mut children: [Subtree; FAN_OUT], _depth: u32) -> Subtree {
-        for i in (0..DIGIT_BITS).rev().flat_map(|level| 0..1 << level) {
-            children[i] = Subtree::join(children[2 * i], children[2 * i + 1]);
-        }
-        children[0]
-    }
-}
-
-/// Makes the nodes of a tree whose records are all in the segment.
-pub struct IntoNodes<'a> {
-    pub lanes: Lanes,
-    pub nodes: &'a Nodes,
-    pub capacity: usize,
-}
-
-impl Assemble for IntoNodes<'_> {
-    type Subtree = NodeRef;
-
-    fn run(&mut self, paths: &[Path], leaves: &[Digest], depth: u32) -> NodeRef {
-        let mut growth = Growth::new(self.nodes, self.lanes, 2 * paths.len());
-        let leaves = growth.leaves(paths, leaves, 0);
-        let top =
-            growth.subtree(leaves, 0..paths.len(), depth, self.capacity, &mut |_| Link::SEGMENT);
-        growth.finish();
-        top
-    }
-
-    fn join(&mut self, children: [NodeRef; FAN_OUT], depth: u32) -> NodeRef {
-        let mut growth = Growth::new(self.nodes, self.lanes, 1);
-        let top = growth.inner(children, depth);
-        growth.finish();
-        top
     }
 }

@@ -5,34 +5,17 @@
 
 use std::ops::Range;
 
-use rootbook_lanes::Hashable;
+use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
 use crate::Damage;
-use crate::overlay::{Link, Target};
-use crate::prefix::{Prefix, compare};
-use crate::segment::Segment;
-use crate::settings::MAX_BUCKET_CAPACITY;
-use crate::shared::Shared;
-use crate::tree::{Bucket, NodeRef, dangling};
+use crate::crowd::Crowds;
+use crate::prefix::compare;
+use crate::segment::Span;
+use crate::state::State;
+use crate::tree::Head;
 
-/// A chain is cut long before this. Only damage could go on, round a cycle.
-const MAX_CHAIN: usize = 4 * MAX_BUCKET_CAPACITY;
 const NONE: u32 = u32::MAX;
-
-/// A node and where it is.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub node: NodeRef,
-    pub prefix: Prefix,
-}
-
-impl Place {
-    /// Its prefix, unless there is nothing under it to read.
-    pub fn held(&self) -> Option<Prefix> {
-        (!self.node.is_empty()).then_some(self.prefix)
-    }
-}
 
 /// Records with their paths.
 pub struct Entries<R> {
@@ -66,8 +49,10 @@ impl<R: Copy> Entries<R> {
     }
 }
 
+/// One cell's bucket.
 pub struct Found {
-    pub bucket: Bucket,
+    /// If so, its entries are among the version's crowds, and none is fetched.
+    pub is_crowded: bool,
     pub chain_length: usize,
     /// Its share of all the buckets' entries, taken in order.
     pub entries: Range<usize>,
@@ -96,119 +81,82 @@ impl<R: Copy> Fetched<R> {
     pub fn copy_to(&self, entries: Range<usize>, out: &mut Entries<R>) {
         entries.map(|index| self.entry(index)).for_each(|(path, record)| out.push(path, record));
     }
-
-    pub fn entries(&self) -> Entries<R> {
-        let mut entries = Entries::with_capacity(self.len());
-        self.copy_to(0..self.len(), &mut entries);
-        entries
-    }
 }
 
 /// One bucket, while it is being read.
-struct Sources {
-    link: Link,
+struct Chain {
+    /// The change to read next.
+    next: u64,
     /// Its oldest change among the records read.
     oldest: u32,
-    from_segment: Range<u32>,
 }
 
-/// Reads the buckets at `places`, none of them an inner node.
+/// Reads the buckets of `cells` in the version that has these `changes` and `crowds`. The `state`
+/// must have been loaded after the `heads`.
 pub fn fetch<R: Hashable>(
-    shared: &Shared<R>,
-    segment: &Segment<R>,
-    places: &[Place],
+    lanes: Lanes,
+    state: &State<R>,
+    (changes, crowds): (u64, &Crowds<R>),
+    cells: &[u32],
+    heads: &[Head],
 ) -> Result<Fetched<R>, Damage> {
-    let mut buckets = Vec::with_capacity(places.len());
-    let mut sources = Vec::with_capacity(places.len());
-    let mut total = 0;
-    for place in places {
-        shared.nodes.prefetch_body(place.node);
-        segment.index.prefetch(place.prefix);
-    }
-    for place in places {
-        let bucket = shared.nodes.bucket(place.node).ok_or_else(|| dangling(place.prefix))?;
-        let count = (bucket.count as usize).min(MAX_BUCKET_CAPACITY);
-        buckets.push(Found { bucket, chain_length: 0, entries: total..total + count });
-        sources.push(Sources { link: bucket.chain, oldest: NONE, from_segment: 0..0 });
-        total += count;
+    let (grid, segment) = (state.tree.grid, &*state.segment);
+    let mut buckets = Vec::with_capacity(cells.len());
+    let mut chains = Vec::with_capacity(cells.len());
+    let mut spans = Vec::with_capacity(cells.len());
+    for (&cell, head) in cells.iter().zip(heads) {
+        let is_crowded = !crowds.is_empty() && crowds.under(grid.cell_prefix(cell)).is_some();
+        let span = if is_crowded { Span::default() } else { segment.index.span(cell) };
+        segment.prefetch(&span);
+        spans.push(span);
+        chains
+            .push(Chain { next: if is_crowded { 0 } else { head.newest_change() }, oldest: NONE });
+        buckets.push(Found { is_crowded, chain_length: 0, entries: 0..0 });
     }
 
-    let mut records = Vec::with_capacity(total + total / 4);
-    let newer = read_chains(shared, segment, places, &mut buckets, &mut sources, &mut records)?;
-    read_segment(shared, segment, places, &mut sources, &mut records)?;
-    let read = Entries { paths: R::paths(shared.store.lanes, &records), records };
-
-    let mut live = Vec::with_capacity(total + 1);
-    for ((place, found), sources) in places.iter().zip(&buckets).zip(sources) {
-        if segment.index.is_coarser_than(place.prefix) {
-            let is_inside = |&index: &u32| place.prefix.contains(&read.paths[index as usize]);
-            live.extend(sources.from_segment.filter(is_inside));
-        } else {
-            live.extend(sources.from_segment);
+    // All the chains are followed together, one link of each a round.
+    let goes_on = |number: u64| number > segment.changes;
+    let mut unfinished = Vec::from_iter((0..cells.len()).filter(|&at| goes_on(chains[at].next)));
+    let (mut records, mut newer) = (Vec::new(), Vec::new());
+    while !unfinished.is_empty() {
+        unfinished.iter().for_each(|&at| state.overlay.prefetch(chains[at].next));
+        for &at in &unfinished {
+            let chain = &mut chains[at];
+            let damage = || Damage::in_memory(grid.cell_prefix(cells[at]), "a change is damaged");
+            let (record, link) = state.overlay.read(chain.next).ok_or_else(damage)?;
+            if std::mem::replace(&mut chain.next, link.previous) <= changes {
+                newer.push(std::mem::replace(&mut chain.oldest, records.len() as u32));
+                records.push(record);
+                buckets[at].chain_length += 1;
+                if link.is_base {
+                    (chain.next, spans[at]) = (0, Span::default());
+                }
+            }
         }
-        let mut change = sources.oldest;
+        unfinished.retain(|&at| goes_on(chains[at].next));
+    }
+
+    let mut from_segment = records.len() as u32;
+    records.reserve(spans.iter().map(|span| span.records.len().min(1024)).sum());
+    segment.read(&spans, &mut records)?;
+    let read = Entries { paths: R::paths(lanes, &records), records };
+
+    let mut live = Vec::with_capacity(read.len());
+    for (at, found) in buckets.iter_mut().enumerate() {
+        let (first, count) = (live.len(), spans[at].records.len() as u32);
+        live.extend(from_segment..from_segment + count);
+        from_segment += count;
+        let mut change = chains[at].oldest;
         while change != NONE {
-            overlay_change(&read, &mut live, found.entries.start, change);
+            if grid.cell_of(&read.paths[change as usize]) != cells[at] {
+                return Err(Damage::in_memory(grid.cell_prefix(cells[at]), "a chain goes astray"));
+            }
+            overlay_change(&read, &mut live, first, change);
             change = newer[change as usize];
         }
-        if live.len() != found.entries.end {
-            return Err(Damage::in_memory(place.prefix, "a bucket's count is wrong"));
-        }
+        found.entries = first..live.len();
     }
     Ok(Fetched { buckets, read, live })
-}
-
-/// Follows all the chains, one link of each a round. Returns each change's next newer one.
-fn read_chains<R: Hashable>(
-    shared: &Shared<R>,
-    segment: &Segment<R>,
-    places: &[Place],
-    buckets: &mut [Found],
-    sources: &mut [Sources],
-    records: &mut Vec<R>,
-) -> Result<Vec<u32>, Damage> {
-    let goes_on = |link: Link| match link.target(segment.piece.batch()) {
-        Target::Change(slot) => {
-            shared.overlay.slab.prefetch(slot);
-            true
-        }
-        Target::Segment | Target::Nothing => false,
-    };
-    let mut unfinished: Vec<_> = (0..places.len()).filter(|&i| goes_on(sources[i].link)).collect();
-    let mut newer = Vec::new();
-    while !unfinished.is_empty() {
-        let mut kept = 0;
-        for position in 0..unfinished.len() {
-            let i = unfinished[position];
-            buckets[i].chain_length += 1;
-            let change = shared.overlay.read(sources[i].link);
-            let change = change.filter(|_| buckets[i].chain_length <= MAX_CHAIN);
-            let (record, onward) = change.ok_or_else(|| dangling(places[i].prefix))?;
-            newer.push(std::mem::replace(&mut sources[i].oldest, records.len() as u32));
-            records.push(record);
-            sources[i].link = onward;
-            unfinished[kept] = i;
-            kept += usize::from(goes_on(onward));
-        }
-        unfinished.truncate(kept);
-    }
-    Ok(newer)
-}
-
-fn read_segment<R: Hashable>(
-    shared: &Shared<R>,
-    segment: &Segment<R>,
-    places: &[Place],
-    sources: &mut [Sources],
-    records: &mut Vec<R>,
-) -> Result<(), Damage> {
-    let needs_it =
-        |&i: &usize| matches!(sources[i].link.target(segment.piece.batch()), Target::Segment);
-    let wanted: Vec<_> = (0..places.len()).filter(needs_it).collect();
-    let prefixes: Vec<_> = wanted.iter().map(|&i| places[i].prefix).collect();
-    segment.read(shared.store.lanes, &prefixes, records, |at, read| {
-        sources[wanted[at]].from_segment = read.start as u32..read.end as u32;
-    })
 }
 
 /// Puts a change into the sorted bucket that is `live[first..]`.

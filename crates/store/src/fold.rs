@@ -2,26 +2,19 @@
 //!
 //! Slices take turns, oldest segment first, at an even pace. The pace is a share of one cycle over
 //! all of them for each batch and for each change, whichever is more.
-//!
-//! The segment on disk never passes the window. A fold that must, to free memory, leaves a
-//! [trail](crate::trail), and its segment waits until the window has reached it. Only one of a slice
-//! waits at a time. The others serve the live tree, and never get a name.
+//! A segment never passes the window, so that a restart can prove all of it.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::sync::Arc;
 
-use rootbook_host::reached;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::Path;
 
 use crate::fetch::Entries;
-use crate::overlay::Link;
 use crate::prefix::{Rising, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Finished, Index, Label, Segment, Spare};
-use crate::shared::{Shared, Window};
-use crate::trail::Stretch;
-use crate::tree::dangling;
-use crate::{Damage, Error, Reader};
+use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare};
+use crate::state::{Shared, State, Version};
+use crate::{Damage, Error, Reader, resize, spill};
 
 /// A replay covers hundreds of batches in moments. Catching up on their age as fast would swamp the
 /// disk just as the node rejoins, so only their changes, which take memory, count in full.
@@ -53,36 +46,27 @@ pub struct Folder<R> {
     replaced: Vec<Arc<Segment<R>>>,
     /// The file that the last fold retired, with its slice, for the next to write over.
     spare: Option<(usize, Spare)>,
-    waiting: Vec<Waiting<R>>,
-}
-
-/// A segment that is later than the oldest provable batch.
-struct Waiting<R> {
-    shared: Arc<Shared<R>>,
-    batch: u64,
-    file: Finished,
 }
 
 impl<R> Default for Folder<R> {
     fn default() -> Self {
-        let (replaced, waiting) = Default::default();
-        Self { seen: None, due: 0.0, under_way: None, replaced, spare: None, waiting }
+        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new(), spare: None }
     }
 }
 
 impl<R: Hashable> Folder<R> {
-    /// Does the folding that has come due since the last call. Call it about once a batch.
+    /// Does the folding that has come due since the last call. It also resizes trees, and spills
+    /// changes that memory has no room for. Call it about once a batch.
     ///
-    /// No segment goes past batch `limit`, or past its slice's oldest version in memory. An error
+    /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
     pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
-        for Reader { shared } in slices {
-            shared.nodes.slab.look_ahead();
-            shared.overlay.slab.look_ahead();
-        }
         self.accrue(slices);
         // Nor may a spell of errors end in a burst.
-        self.work(slices, limit, Pace::Even).inspect_err(|_| self.due = self.due.min(1.0))
+        let folded =
+            self.work(slices, limit, Pace::Even).inspect_err(|_| self.due = self.due.min(1.0));
+        let (resized, spilled) = (resize::step(slices), spill::step(slices));
+        resized.and(spilled).and(folded)
     }
 
     /// Folds every slice as far as it may go, at full speed, and keeps no spare file.
@@ -95,10 +79,10 @@ impl<R: Hashable> Folder<R> {
     fn accrue(&mut self, slices: &[Reader<R>]) {
         let Some(first) = slices.first() else { return };
         let (mut batch, mut changes, mut entries) = (0, 0, 0);
-        for window in slices.iter().map(|slice| slice.shared.window.load()) {
-            batch = batch.max(window.newest().batch);
-            changes += window.changes;
-            entries += window.newest().subtree.count;
+        for newest in slices.iter().map(|slice| slice.shared.state().newest().version) {
+            batch = batch.max(newest.batch);
+            changes += newest.changes;
+            entries += newest.subtree.count;
         }
         let (last_batch, last_changes) =
             self.seen.replace((batch, changes)).unwrap_or((batch, changes));
@@ -121,9 +105,7 @@ impl<R: Hashable> Folder<R> {
         // A slice that was opened afresh is another slice, though it has the same file.
         let is_held = |shared: &_| slices.iter().any(|slice| Arc::ptr_eq(&slice.shared, shared));
         self.under_way.take_if(|fold| !is_held(&fold.shared));
-        self.waiting.retain(|waiting| is_held(&waiting.shared));
         let mut folded = Folded::default();
-        self.install_waiting()?;
         self.close_unread();
         while self.due > 0.0 {
             let Some(fold) = self.next_fold(slices, limit)? else {
@@ -147,24 +129,6 @@ impl<R: Hashable> Folder<R> {
         Ok(folded)
     }
 
-    fn install_waiting(&mut self) -> Result<(), (usize, Error)> {
-        let is_reached = |it: &mut Waiting<R>| it.batch <= it.shared.window.load().oldest_provable;
-        for Waiting { shared, batch, file } in self.waiting.extract_if(.., is_reached) {
-            reached!("store: the window reaches a waiting segment");
-            file.install().map_err(|error| (shared.slice, error.into()))?;
-            shared.move_window(&mut shared.history.lock(), |window, _| {
-                let mut window = window.clone();
-                window.trail.retain(|stretch| stretch.base.batch() >= batch);
-                window
-            });
-        }
-        Ok(())
-    }
-
-    fn waiting_batch(&self, slice: usize) -> Option<u64> {
-        self.waiting.iter().find(|it| it.shared.slice == slice).map(|it| it.batch)
-    }
-
     fn close_unread(&mut self) {
         self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
     }
@@ -183,20 +147,16 @@ impl<R: Hashable> Folder<R> {
         if self.under_way.is_some() {
             return Ok(self.under_way.take());
         }
-        // A batch that was leapt over has no run, and no state to write.
-        let target = |slice: &Reader<R>| {
-            let latest = limit.min(*slice.retained().start());
-            let runs = &slice.shared.history.lock().runs;
-            let place = runs.partition_point(|run| run.batch <= latest).checked_sub(1);
-            place.map_or(0, |place| runs[place].batch)
+        // A batch that was leapt over has no version to write.
+        let next = |slice: &Reader<R>| {
+            let state = slice.shared.state();
+            let can_move = state.unfolded.get(0)?.batch <= limit.min(*state.retained().start());
+            Some((state.segment.piece.batch(), slice.shared.clone())).filter(|_| can_move)
         };
-        let folded_to = |slice: &Reader<R>| slice.shared.window.load().segment.piece.batch();
-        let behind = slices.iter().filter(|slice| folded_to(slice) < target(slice));
-        let Some(slice) = behind.min_by_key(|slice| folded_to(slice)) else { return Ok(None) };
+        let oldest = slices.iter().filter_map(next).min_by_key(|&(batch, _)| batch);
+        let Some((_, shared)) = oldest else { return Ok(None) };
         let spare = self.spare.take().map(|(_, spare)| spare);
-        let waiting = self.waiting_batch(slice.slice());
-        let fold = Fold::start(&slice.shared, target(slice), waiting, spare);
-        fold.map(Some).map_err(|error| (slice.slice(), error))
+        Fold::start(&shared, limit, spare).map(Some).map_err(|error| (shared.slice, error))
     }
 
     /// Does as much of a fold as is due. If that finishes it, returns the segment that it replaced.
@@ -218,40 +178,36 @@ impl<R: Hashable> Folder<R> {
             return Ok(None);
         }
         let old = fold.base.clone();
-        self.finish(fold)?;
-        folded.segments += 1;
-        Ok(Some(old))
+        let is_installed = self.finish(fold)?;
+        folded.segments += usize::from(is_installed);
+        Ok(is_installed.then_some(old))
     }
 
-    /// Makes the new segment durable if the window has reached it, then shows it to readers.
-    fn finish(&mut self, fold: Fold<R>) -> Result<(), Error> {
-        if fold.rising.count() != fold.expected_count {
+    /// Makes the new segment durable, then shows it to readers, unless the slice has been resized.
+    fn finish(&mut self, fold: Fold<R>) -> Result<bool, Error> {
+        if fold.rising.count() != fold.target.subtree.count {
             return Err(fold.damaged_overlay().into());
         }
-        let Fold { shared, base, draft, index, stretch, .. } = fold;
-        let (piece, file) = draft.finish()?;
-        let (slice, batch) = (shared.slice, piece.batch());
-        if stretch.is_none() {
-            self.waiting.retain(|waiting| waiting.shared.slice != slice);
-            // Random reads leave a cold file cached in small pages, which writing over it would keep,
-            // at the cost of more reads. And its freed pages are taken again at once.
-            let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
-            self.spare = spare.map(|spare| (slice, spare));
-        } else if self.waiting_batch(slice).is_none() {
-            reached!("store: a fold passes the window");
-            self.waiting.push(Waiting { shared: shared.clone(), batch, file: file.set_aside()? });
+        let Fold { shared, base, target, draft, index, .. } = fold;
+        let _no_resize = shared.resizing.lock();
+        if !Arc::ptr_eq(&shared.state().segment, &base) {
+            self.due += 1.0;
+            return Ok(false);
         }
-        let segment = Arc::new(Segment::new(&shared.store, piece, index));
-        shared.move_window(&mut shared.history.lock(), |window, _| {
-            assert!(Arc::ptr_eq(&window.segment, &base), "a store has one folder");
-            let mut window = Window { segment, ..window.clone() };
-            window.runs.retain(|run| run.batch > batch);
-            let from = stretch.as_ref().map_or(0, |stretch| stretch.base.batch());
-            window.trail.retain(|earlier| earlier.base.batch() < from);
-            window.trail.extend(stretch.map(Arc::new));
-            window
+        let (piece, file) = draft.finish()?;
+        // Random reads leave a cold file cached in small pages, which writing over it would keep,
+        // at the cost of more reads. And its freed pages are taken again at once.
+        let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
+        self.spare = spare.map(|spare| (shared.slice, spare));
+        let is_cold = shared.store.budget::<R>(piece.count()).is_cold;
+        let segment = Arc::new(Segment::new(piece, index, target.changes, is_cold));
+        shared.update(|state| {
+            let later = state.unfolded.iter_from(0).rev().take_while(|it| it.batch > target.batch);
+            state.unfolded.keep_last(later.count());
+            state.overlay.forget_up_to(target.changes);
+            state.segment = segment;
         });
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -262,79 +218,39 @@ struct Fold<R> {
     next_block: u64,
     /// The last change to each path, in path order.
     changes: std::iter::Peekable<std::vec::IntoIter<(Path, R)>>,
-    expected_count: u64,
+    target: Version,
     draft: Draft,
     index: Index,
     rising: Rising,
-    /// If the fold passes the window: the end of the trail, with these changes on it.
-    stretch: Option<Stretch<R>>,
 }
 
 impl<R: Hashable> Fold<R> {
-    /// `waiting` is the batch of the slice's waiting segment.
-    fn start(
-        shared: &Arc<Shared<R>>,
-        batch: u64,
-        waiting: Option<u64>,
-        spare: Option<Spare>,
-    ) -> Result<Self, Error> {
-        let base = shared.window.load().segment.clone();
-        let unfolded = base.piece.batch() + 1..=batch;
-        let history = shared.history.lock();
-        let runs: Vec<_> =
-            history.runs.iter().filter(|run| unfolded.contains(&run.batch)).cloned().collect();
-        drop(history);
+    /// Folds up to `limit` or the start of the window. Some version must lie that early.
+    fn start(shared: &Arc<Shared<R>>, limit: u64, spare: Option<Spare>) -> Result<Self, Error> {
+        let (store, state) = (&shared.store, State::clone(&shared.state()));
+        let latest = limit.min(*state.retained().start());
+        let target = state.unfolded.iter_from(0).rfind(|version| version.batch <= latest);
+        let target = *target.expect("only the folder takes versions off the list");
 
-        let expected_count = runs.last().expect("every published batch has a run").count;
         // A fold that filled the disk would fail anyway, and could take the log down with it.
-        let room = shared.store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
-        if room < 2 * expected_count * R::BYTES as u64 {
+        let room = store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
+        if room < 2 * target.subtree.count * R::BYTES as u64 {
             return Err(Error::Io(ErrorKind::StorageFull.into()));
         }
 
-        let mut stretch = Self::stretch(shared, batch, waiting)?;
-        let mut records = Vec::with_capacity(runs.iter().map(|run| run.changes.len()).sum());
-        for run in &runs {
-            for &slot in &run.changes {
-                let change = shared.overlay.read(Link { batch: run.batch, slot });
-                records.push(change.ok_or_else(|| dangling(shared.prefix))?.0);
-            }
-            if let Some(stretch) = &mut stretch {
-                stretch.push(run.batch, &records[records.len() - run.changes.len()..])?;
-            }
-        }
-
-        let store = &shared.store;
-        let label = Label { form: R::FORM, slicing: store.slicing, slice: shared.slice, batch };
-        let capacity = store.budget::<R>(expected_count).capacity;
+        let records = state.changes(state.segment.changes, target)?;
+        let changes = last_changes(&R::paths(store.lanes, &records), &records);
+        let (slicing, slice, batch) = (store.slicing, shared.slice, target.batch);
         Ok(Self {
             shared: shared.clone(),
-            base,
+            base: state.segment,
             next_block: 0,
-            changes: last_changes(&R::paths(store.lanes, &records), &records)
-                .into_iter()
-                .peekable(),
-            expected_count,
-            draft: Draft::over(&store.disk, label, spare)?,
-            index: Index::new(shared.prefix.depth, expected_count, capacity),
+            changes: changes.into_iter().peekable(),
+            target,
+            draft: Draft::over(&store.disk, Label { form: R::FORM, slicing, slice, batch }, spare)?,
+            index: Index::new(state.tree.grid),
             rising: Rising::within(shared.prefix),
-            stretch,
         })
-    }
-
-    /// A segment that is on disk, or will be, begins a stretch. Any other is passed over.
-    fn stretch(
-        shared: &Shared<R>,
-        batch: u64,
-        waiting: Option<u64>,
-    ) -> io::Result<Option<Stretch<R>>> {
-        let window = shared.window.load_full();
-        let live = &window.segment.piece;
-        match window.trail.last() {
-            _ if batch <= window.oldest_provable => Ok(None),
-            Some(last) if waiting != Some(live.batch()) => Ok(Some(Stretch::clone(last))),
-            _ => Stretch::new(&*shared.store.disk, live.clone()).map(Some),
-        }
     }
 
     /// Writes one block of the old segment, with the changes up to its end. Returns their size.

@@ -5,7 +5,8 @@
 //!
 //! - a **segment** on disk: its records at some past batch, sorted and never changed;
 //! - an **overlay** in memory: the changes since then;
-//! - an **upper tree** in memory, copy-on-write, which ends in buckets of a few records.
+//! - a **tree** of hashes in memory, which ends in buckets of a few records. It is updated in place,
+//!   and each batch keeps a record of the hashes that it replaced.
 //!
 //! Applying a batch writes nothing to disk. The caller keeps the deltas, and after a restart opens
 //! the segment and applies them again. A [`Folder`] rewrites segments in the background so that
@@ -13,32 +14,33 @@
 //!
 //! Every call blocks and uses the calling thread alone. Callers run slices in parallel.
 
-mod apply;
 mod budget;
 mod build;
+mod crowd;
 mod error;
 mod fetch;
 mod fold;
 mod load;
-mod outline;
 mod overlay;
+mod plan;
 mod prefix;
 mod prove;
 mod reader;
-mod rebuild;
-mod scout;
+mod resize;
 mod scrub;
 mod segment;
 mod settings;
-mod shared;
-mod slab;
+mod shelf;
 mod slice;
+mod spill;
+mod state;
+mod step;
 mod store;
-mod trail;
 mod tree;
-mod walk;
+mod undo;
+mod view;
+mod words;
 
-pub use apply::{Applied, Change};
 pub use error::{ApplyError, Damage, Error, Flaw};
 pub use fold::{Folded, Folder};
 pub use load::{Loaded, Loader, SubtreeHasher};
@@ -48,4 +50,5 @@ pub use scrub::Scrubber;
 pub use segment::{Piece, check};
 pub use settings::Settings;
 pub use slice::{Slice, Usage};
+pub use step::{Applied, Change};
 pub use store::Store;

@@ -3,38 +3,21 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_lanes::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
 
-use crate::build::{Assemble, Builder, HashOnly, IntoNodes};
+use crate::budget::Budget;
+use crate::build::Builder;
+use crate::crowd::Crowds;
+use crate::fetch::Entries;
 use crate::overlay::Overlay;
-use crate::prefix::{Prefix, Rising};
+use crate::plan::Plan;
+use crate::prefix::{Grid, Prefix, Rising};
 use crate::segment::{BLOCK_RECORDS, Draft, Finished, Index, Piece, Segment};
-use crate::shared::{Shared, Version, Window};
-use crate::tree::Nodes;
+use crate::shelf::Shelf;
+use crate::state::{Retained, Shared, State, Version};
+use crate::tree::{EMPTY, Head, Tree};
 use crate::{Error, Flaw, Slice, Store};
-
-/// Checks a slice's records and hashes them into a tree.
-struct Intake<A: Assemble> {
-    lanes: Lanes,
-    rising: Rising,
-    builder: Builder<A>,
-}
-
-impl<A: Assemble> Intake<A> {
-    fn new(lanes: Lanes, slice: Prefix, assembler: A) -> Self {
-        Self { lanes, rising: Rising::within(slice), builder: Builder::new(assembler, slice) }
-    }
-
-    /// Returns the records' paths.
-    fn push<R: Hashable>(&mut self, records: &[R], assets: &AssetList) -> Result<Vec<Path>, Error> {
-        let paths = admit(self.lanes, &mut self.rising, records)?;
-        let value_hashes = R::value_hashes(self.lanes, records, assets)?;
-        self.builder.push(&paths, &self.lanes.leaves(&paths, &value_hashes));
-        Ok(paths)
-    }
-}
 
 /// The paths of records that may come next in a snapshot.
 fn admit<R: Hashable>(
@@ -51,21 +34,30 @@ fn admit<R: Hashable>(
 }
 
 /// Works out a slice's subtree from its sorted records, with no disk and little memory.
-pub struct SubtreeHasher(Intake<HashOnly>);
+pub struct SubtreeHasher {
+    lanes: Lanes,
+    rising: Rising,
+    builder: Builder,
+}
 
 impl SubtreeHasher {
     pub fn new(slicing: Slicing, slice: usize) -> Self {
-        let lanes = Lanes::fastest();
-        Self(Intake::new(lanes, Prefix::of_slice(slicing, slice), HashOnly(lanes)))
+        let (lanes, prefix) = (Lanes::fastest(), Prefix::of_slice(slicing, slice));
+        Self { lanes, rising: Rising::within(prefix), builder: Builder::new(lanes, prefix) }
     }
 
     /// Takes the next records, in strictly rising path order. After an error it is of no use.
     pub fn push<R: Hashable>(&mut self, records: &[R], assets: &AssetList) -> Result<(), Error> {
-        records.chunks(BLOCK_RECORDS).try_for_each(|block| self.0.push(block, assets).map(drop))
+        for block in records.chunks(BLOCK_RECORDS) {
+            let paths = admit(self.lanes, &mut self.rising, block)?;
+            let value_hashes = R::value_hashes(self.lanes, block, assets)?;
+            self.builder.push(&paths, &self.lanes.leaves(&paths, &value_hashes));
+        }
+        Ok(())
     }
 
     pub fn finish(self) -> Subtree {
-        self.0.builder.finish()
+        self.builder.finish()
     }
 }
 
@@ -95,7 +87,8 @@ impl<R: Hashable> Loader<R> {
     /// Builds the tree. The caller checks its subtree, and only then keeps it.
     pub fn finish(self, assets: &AssetList) -> Result<Loaded<R>, Error> {
         let (piece, file) = self.draft.finish()?;
-        Ok(Loaded { slice: open(&self.store, piece, assets, |_| {})?, file })
+        let budget = self.store.budget::<R>(piece.count());
+        Ok(Loaded { slice: open(&self.store, budget, piece, assets, |_| {})?, file })
     }
 
     /// Durably keeps the segment and returns its subtree, without holding a tree: for genesis.
@@ -131,21 +124,24 @@ impl<R: Hashable> Loaded<R> {
 /// Builds a slice's tree and index in one pass over its segment.
 pub fn open<R: Hashable>(
     store: &Store,
+    budget: Budget,
     piece: Piece<R>,
     assets: &AssetList,
     mut inspect: impl FnMut(&[R]),
 ) -> Result<Slice<R>, Error> {
     let (slice, batch, count) = (piece.slice(), piece.batch(), piece.count());
-    let (lanes, prefix) = (store.lanes, store.prefix(slice));
-    let capacity = store.budget::<R>(count).capacity;
-    let nodes = Nodes::new(count / 4);
-    let mut index = Index::new(prefix.depth, count, capacity);
-
-    let assembler = IntoNodes { lanes, nodes: &nodes, capacity };
-    let mut intake = Intake::new(lanes, prefix, assembler);
+    let (lanes, grid) = (store.lanes, Grid { slice: store.prefix(slice), levels: budget.levels });
+    let (mut index, mut rising) = (Index::new(grid), Rising::within(grid.slice));
+    let mut filling = Filling {
+        tree: Tree::empty(grid),
+        crowds: Crowds::NONE,
+        hash: EMPTY,
+        waiting: Entries::with_capacity(2 * BLOCK_RECORDS.min(count as usize)),
+        leaves: Vec::new(),
+    };
     for first in (0..count).step_by(BLOCK_RECORDS) {
         let records = piece.records(first, BLOCK_RECORDS)?;
-        let paths = intake.push(&records, assets).map_err(|error| match error {
+        let paths = admit(lanes, &mut rising, &records).map_err(|error| match error {
             Error::BadRecord { index, .. } => {
                 piece.damage(index as usize..index as usize + 1, "a record is out of place").into()
             }
@@ -153,27 +149,67 @@ pub fn open<R: Hashable>(
         })?;
         index.extend(&records, &paths);
         inspect(&records);
+        // The last cell so far may go on in the next block.
+        let next_cell = grid.cell_of(&paths[0]);
+        let whole = filling.waiting.paths.partition_point(|path| grid.cell_of(path) < next_cell);
+        filling.fill(lanes, whole, budget.crowd);
+        filling.leaves.extend(lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?));
+        filling.waiting.paths.extend(paths);
+        filling.waiting.records.extend(records);
     }
-    let root = intake.builder.finish();
-    let hash = Hash(nodes.hash(root));
+    filling.fill(lanes, filling.leaves.len(), budget.crowd);
 
-    let window = Window {
-        segment: Arc::new(Segment::new(store, piece, index)),
-        versions: vec![Version { batch, root, subtree: Subtree { hash, count } }],
-        trail: Vec::new(),
-        oldest_provable: batch,
-        oldest_in_full: batch,
-        runs: Vec::new(),
-        changes: 0,
+    let Filling { tree, crowds, hash, .. } = filling;
+    let version = Version { batch, subtree: Subtree { hash: Hash(hash), count }, changes: 0 };
+    let state = State {
+        epoch: 0,
+        tree: Arc::new(tree),
+        segment: Arc::new(Segment::new(piece, index, 0, budget.is_cold)),
+        overlay: Overlay::empty(),
+        unfolded: Shelf::from_iter([]),
+        window: Shelf::from_iter([Retained { version, crowds, undos: Vec::new(), undo_levels: 0 }]),
+        staged: Shelf::from_iter([]),
+        slow_before: 0,
     };
-    let shared = Shared {
-        store: store.clone(),
-        slice,
-        prefix,
-        nodes,
-        overlay: Overlay::new(&store.overlays, count * store.slices_held),
-        window: ArcSwap::from_pointee(window),
-        history: Default::default(),
-    };
-    Ok(Slice::new(shared))
+    Ok(Slice::new(Shared::new(store, slice, state), budget))
+}
+
+/// A tree that has a slice's first cells.
+struct Filling<R> {
+    tree: Tree,
+    crowds: Crowds<R>,
+    hash: Digest,
+    /// The next entries, with their leaves.
+    waiting: Entries<R>,
+    leaves: Vec<Digest>,
+}
+
+impl<R: Hashable> Filling<R> {
+    /// Puts in the first `count` waiting entries, which are whole cells.
+    fn fill(&mut self, lanes: Lanes, count: usize, crowd: usize) {
+        if count == 0 {
+            return;
+        }
+        let (grid, Entries { paths, records }) = (self.tree.grid, &mut self.waiting);
+        let mut plan = Plan::with_capacity(3 * count);
+        let leaves = plan.leaves(&paths[..count], &self.leaves[..count]);
+        let (mut cells, mut parts, mut first) = (Vec::new(), Vec::new(), 0);
+        for bucket in paths[..count].chunk_by(|a, b| grid.cell_of(a) == grid.cell_of(b)) {
+            let (cell, entries) = (grid.cell_of(&bucket[0]), first..first + bucket.len());
+            first = entries.end;
+            if bucket.len() > crowd {
+                let edit = |at: usize| (paths[at], Some((records[at], Hash(self.leaves[at]))));
+                self.crowds.edit(&Vec::from_iter(entries.clone().map(edit)));
+            }
+            self.tree.set_head(cell, Head::new(0, bucket.len() == 1));
+            cells.push(cell);
+            parts.push(plan.subtree(leaves.part(entries), grid.cell_depth()));
+        }
+        plan.run(lanes);
+        let hashes = Vec::from_iter(parts.into_iter().map(|part| plan.hash(part)));
+        self.hash = self.tree.rehash(lanes, &cells, &hashes);
+        paths.drain(..count);
+        records.drain(..count);
+        self.leaves.drain(..count);
+    }
 }

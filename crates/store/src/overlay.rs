@@ -1,123 +1,197 @@
-//! The changes that a slice's segment does not hold yet.
+//! The changes that a slice's segment does not hold yet, numbered from 1 in the order they were made.
 //!
-//! Each bucket has a chain of them, newest first, which versions share. A link carries the batch
-//! that wrote its target, so once a segment covers that batch the link simply reads as "see the
-//! segment". Folding therefore frees changes without visiting the tree.
+//! A version is every change up to some number, and so is a segment. Each change links to the one
+//! before it in its cell. A reader follows that chain past those that are too new for it, and stops
+//! at the first that the segment has. So folding frees changes without visiting the tree.
 
 use std::marker::PhantomData;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
+use rootbook_host::File;
 use rootbook_protocol::{Form, Record};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::outline::Directory;
-use crate::slab::{Slab, Slot};
+use crate::words::prefetch;
 
-const MAX_RECORD_BYTES: usize = Form::Blind.record_bytes();
+const CHUNK_CHANGES: u64 = 2048;
+const MOST_CHANGE_BYTES: usize = Form::Blind.record_bytes() + 8;
 
-#[derive(Clone, Copy, Debug)]
+/// What a change leads on to.
+#[derive(Clone, Copy)]
 pub struct Link {
-    pub batch: u64,
-    pub slot: Slot,
+    /// The change before it in its cell, or 0.
+    pub previous: u64,
+    /// Whether it and the newer ones are all that the cell holds.
+    pub is_base: bool,
 }
 
-pub enum Target {
-    Change(Slot),
-    /// The rest of the bucket is in the segment.
-    Segment,
-    /// The chain held the whole bucket.
-    Nothing,
+#[derive(Clone)]
+enum Chunk {
+    Memory(Arc<[AtomicU64]>),
+    /// At an offset in a file with no name, because memory is short.
+    Spilled(Arc<dyn File>, u64),
 }
 
-impl Link {
-    pub const SEGMENT: Self = Self { batch: 0, slot: 0 };
-
-    /// The end of a chain that, as of `batch`, needs nothing from the segment.
-    pub fn end(batch: u64) -> Self {
-        Self { batch, slot: 0 }
-    }
-
-    #[inline]
-    pub fn target(self, segment_batch: u64) -> Target {
-        match self.slot {
-            _ if self.batch <= segment_batch => Target::Segment,
-            0 => Target::Nothing,
-            slot => Target::Change(slot),
-        }
-    }
-}
-
-/// A slot is a record, then the link to the change before it. An open one fills one cache line.
+/// A change is a record, its link and a checksum. An open one is as long as a cache line.
+#[derive(Clone)]
 pub struct Overlay<R> {
-    pub slab: Arc<Slab>,
+    first_chunk: u64,
+    chunks: Arc<[Chunk]>,
+    /// How many of the first chunks are spilled.
+    spilled: usize,
     record: PhantomData<R>,
 }
 
-/// A slab for each form, which all of a store's slices share. Slices fold in turn, so what one
-/// gives back the others take, and together they need half the sum of their peaks.
-#[derive(Default)]
-pub struct Slabs([OnceLock<Arc<Slab>>; 2]);
-
-impl Slabs {
-    pub fn peak_bytes(&self) -> u64 {
-        self.0.iter().filter_map(OnceLock::get).map(|slab| slab.peak_bytes()).sum()
+impl<R> Overlay<R> {
+    pub fn memory_bytes(&self) -> u64 {
+        let Some(Chunk::Memory(words)) = self.chunks.last() else { return 0 };
+        ((self.chunks.len() - self.spilled) * size_of_val(&**words)) as u64
     }
 }
 
 impl<R: Record> Overlay<R> {
-    const RECORD_WORDS: usize = R::BYTES.div_ceil(8);
-    pub const CHANGE_BYTES: u64 = 8 * (Self::RECORD_WORDS as u64 + 1);
+    const WORDS: usize = R::BYTES.div_ceil(8) + 1;
+    pub const CHANGE_BYTES: usize = 8 * Self::WORDS;
+    pub const CHUNK_BYTES: u64 = CHUNK_CHANGES * Self::CHANGE_BYTES as u64;
 
-    pub fn new(slabs: &Slabs, expected_changes: u64) -> Self {
-        let new = || Arc::new(Slab::new(Self::RECORD_WORDS + 1, expected_changes));
-        Self { slab: slabs.0[R::FORM as usize].get_or_init(new).clone(), record: PhantomData }
+    pub fn empty() -> Self {
+        Self { first_chunk: 0, chunks: Arc::new([]), spilled: 0, record: PhantomData }
     }
 
-    /// The change that `at` points to, and the link onward.
-    #[inline]
-    pub fn read(&self, at: Link) -> Option<(R, Link)> {
-        let words = &self.slab.get(at.slot)?[..=Self::RECORD_WORDS];
-        let mut bytes = [0; MAX_RECORD_BYTES];
-        for (bytes, word) in bytes.as_chunks_mut().0.iter_mut().zip(&words[..Self::RECORD_WORDS]) {
-            *bytes = word.load(Relaxed).to_ne_bytes();
-        }
-        let link = words[Self::RECORD_WORDS].load(Relaxed);
-        let onward = Link { batch: at.batch.saturating_sub(link >> 32), slot: link as Slot };
-        Some((R::read(&bytes[..R::BYTES]), onward))
+    /// The highest number that there is room for.
+    pub fn capacity(&self) -> u64 {
+        (self.first_chunk + self.chunks.len() as u64) * CHUNK_CHANGES
     }
 
-    /// `bytes` is scratch space.
+    pub fn grow_to(&mut self, number: u64) {
+        let new =
+            |_| (0..CHUNK_CHANGES as usize * Self::WORDS).map(|_| AtomicU64::new(0)).collect();
+        let more = (self.capacity()..number).step_by(CHUNK_CHANGES as usize).map(new);
+        self.chunks = self.chunks.iter().cloned().chain(more.map(Chunk::Memory)).collect();
+    }
+
+    pub fn forget_up_to(&mut self, number: u64) {
+        let passed = (number / CHUNK_CHANGES - self.first_chunk) as usize;
+        self.chunks = self.chunks[passed..].into();
+        self.first_chunk += passed as u64;
+        self.spilled = self.spilled.saturating_sub(passed);
+    }
+
+    /// A change's chunk, and its first word there.
     #[inline]
-    pub fn write(&self, at: Link, record: &R, onward: Link, bytes: &mut Vec<u8>) {
-        let words = &self.slab.get(at.slot).expect("the slot was allocated")[..=Self::RECORD_WORDS];
-        bytes.clear();
-        record.write(bytes);
-        bytes.resize(8 * Self::RECORD_WORDS, 0);
-        for (bytes, word) in bytes.as_chunks().0.iter().zip(&words[..Self::RECORD_WORDS]) {
-            word.store(u64::from_ne_bytes(*bytes), Relaxed);
+    fn locate(&self, number: u64) -> Option<(&Chunk, usize)> {
+        let place = number.checked_sub(self.first_chunk * CHUNK_CHANGES + 1)?;
+        let chunk = self.chunks.get((place / CHUNK_CHANGES) as usize)?;
+        Some((chunk, (place % CHUNK_CHANGES) as usize * Self::WORDS))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, number: u64) {
+        match self.locate(number) {
+            Some((Chunk::Memory(words), at)) => {
+                prefetch(&words[at]);
+                prefetch(&words[at + Self::WORDS - 1]);
+            }
+            Some((Chunk::Spilled(file, offset), at)) => {
+                file.start_reading(offset + 8 * at as u64, Self::CHANGE_BYTES as u64);
+            }
+            None => {}
         }
-        // Whatever is 2^32 batches old has long been folded, so its exact age does not matter.
-        let age = at.batch.saturating_sub(onward.batch).min(u32::MAX.into());
-        words[Self::RECORD_WORDS].store(age << 32 | u64::from(onward.slot), Relaxed);
+    }
+
+    /// Fills `bytes` with changes of one chunk, from `first` on.
+    #[inline]
+    fn copy(&self, first: u64, bytes: &mut [u8]) -> Option<()> {
+        match self.locate(first)? {
+            (Chunk::Memory(words), at) => {
+                let words = &words[at..at + bytes.len() / 8];
+                for (bytes, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
+                    *bytes = word.load(Relaxed).to_le_bytes();
+                }
+                Some(())
+            }
+            (Chunk::Spilled(file, offset), at) => file.read_at(offset + 8 * at as u64, bytes).ok(),
+        }
+    }
+
+    /// `None` if it is missing or damaged.
+    #[inline]
+    pub fn read(&self, number: u64) -> Option<(R, Link)> {
+        let bytes = &mut [0; MOST_CHANGE_BYTES][..Self::CHANGE_BYTES];
+        self.copy(number, bytes)?;
+        Self::decode(number, bytes)
+    }
+
+    /// The records of the changes after `numbers.start`, up to and including `numbers.end`.
+    pub fn records(&self, numbers: Range<u64>) -> Option<Vec<R>> {
+        let mut records = Vec::with_capacity((numbers.end - numbers.start) as usize);
+        let (mut done, mut bytes) = (numbers.start, Vec::new());
+        while done < numbers.end {
+            let end = numbers.end.min((done + 1).next_multiple_of(CHUNK_CHANGES));
+            bytes.resize((end - done) as usize * Self::CHANGE_BYTES, 0);
+            self.copy(done + 1, &mut bytes)?;
+            for (number, bytes) in (done + 1..).zip(bytes.chunks_exact(Self::CHANGE_BYTES)) {
+                records.push(Self::decode(number, bytes)?.0);
+            }
+            done = end;
+        }
+        Some(records)
+    }
+
+    #[inline]
+    fn decode(number: u64, bytes: &[u8]) -> Option<(R, Link)> {
+        let last = u64::from_le_bytes(*bytes.last_chunk()?);
+        let (record, link) = (&bytes[..R::BYTES], last as u32);
+        let previous = if link >> 1 == 0 { 0 } else { number.checked_sub((link >> 1).into())? };
+        (last == seal(number, record, link))
+            .then(|| (R::read(record), Link { previous, is_base: link & 1 == 1 }))
+    }
+
+    /// Writes records from number `first` on, where there is room and no version reads yet.
+    pub fn write(&self, first: u64, changes: &[(&R, Link)]) {
+        // They are encoded first, since reading back a record just written would stall.
+        let mut encoded = Vec::with_capacity(changes.len() * R::BYTES + 8);
+        changes.iter().for_each(|(record, _)| record.write(&mut encoded));
+        encoded.extend([0; 8]);
+        for (at, (number, (_, link))) in (first..).zip(changes).enumerate() {
+            let Some((Chunk::Memory(words), word)) = self.locate(number) else {
+                unreachable!("room was made, and only published changes are spilled")
+            };
+            let (words, bytes) = (&words[word..][..Self::WORDS], &encoded[at * R::BYTES..]);
+            for (word, bytes) in words[..Self::WORDS - 1].iter().zip(bytes.as_chunks().0) {
+                word.store(u64::from_le_bytes(*bytes), Relaxed);
+            }
+            // Whatever is 2^31 changes old has long been folded.
+            let distance = Some(number - link.previous).filter(|distance| distance >> 31 == 0);
+            let link = (distance.unwrap_or(0) as u32) << 1 | u32::from(link.is_base);
+            words[Self::WORDS - 1].store(seal(number, &bytes[..R::BYTES], link), Relaxed);
+        }
+    }
+
+    /// The bytes of each chunk in memory that has no change after `number`, oldest first.
+    pub fn spillable(&self, number: u64) -> impl Iterator<Item = Vec<u8>> {
+        (self.first_chunk + self.spilled as u64..number / CHUNK_CHANGES).map_while(|chunk| {
+            let mut bytes = vec![0; Self::CHUNK_BYTES as usize];
+            self.copy(chunk * CHUNK_CHANGES + 1, &mut bytes).map(|()| bytes)
+        })
+    }
+
+    /// Lets go of the first of those, which are now at `bytes` in `file`.
+    pub fn spill(&mut self, file: &Arc<dyn File>, bytes: Range<u64>) {
+        let mut chunks = self.chunks.to_vec();
+        for offset in bytes.step_by(Self::CHUNK_BYTES as usize) {
+            chunks[self.spilled] = Chunk::Spilled(file.clone(), offset);
+            self.spilled += 1;
+        }
+        self.chunks = chunks.into();
     }
 }
 
-/// The overlay slots that one batch wrote. Dropping it frees them.
-pub struct Run {
-    pub slab: Arc<Slab>,
-    pub batch: u64,
-    /// The slice's entries after the batch.
-    pub count: u64,
-    /// The batch's effective changes, in path order. Folding reads these.
-    pub changes: Vec<Slot>,
-    pub directory: Directory,
-    /// Records written again because their bucket split, merged or had too long a chain.
-    pub copies: Vec<Slot>,
-}
-
-impl Drop for Run {
-    fn drop(&mut self) {
-        self.slab.free(std::mem::take(&mut self.changes));
-        self.slab.free(std::mem::take(&mut self.copies));
-    }
+/// A change's last word: its link, and a checksum of that, its record and its number.
+#[inline]
+fn seal(number: u64, record: &[u8], link: u32) -> u64 {
+    xxh3_64_with_seed(record, number << 32 | u64::from(link)) << 32 | u64::from(link)
 }

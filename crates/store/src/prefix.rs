@@ -39,24 +39,15 @@ impl Prefix {
         Self { start: Path(std::array::from_fn(|i| path.0[i] & mask[i])), depth }
     }
 
-    /// This prefix followed by `value`, written in `width` bits.
-    pub fn child(mut self, value: usize, width: u32) -> Self {
-        for place in (0..width).rev() {
-            let set = (value >> place & 1) as u8;
-            self.start.0[self.depth as usize / 8] |= set << (7 - self.depth % 8);
-            self.depth += 1;
-        }
-        self
+    /// The left or right half.
+    pub fn child(mut self, side: usize) -> Self {
+        self.start.0[self.depth as usize / 8] |= (side as u8) << (7 - self.depth % 8);
+        Self { depth: self.depth + 1, ..self }
     }
 
     #[inline]
     pub fn contains(&self, path: &Path) -> bool {
         Self::of(path, self.depth).start == self.start
-    }
-
-    /// Whether every path in here is below `path`.
-    pub fn is_before(&self, path: &Path) -> bool {
-        self.start < *path && !self.contains(path)
     }
 }
 
@@ -69,29 +60,39 @@ impl fmt::Display for Prefix {
 }
 
 /// A slice cut into equal cells, numbered in path order.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Grid {
-    pub slice_depth: u32,
+    pub slice: Prefix,
     /// How many bits below the slice's own name a cell.
-    pub bits: u32,
+    pub levels: u32,
 }
 
 impl Grid {
     #[inline]
     pub fn cell_depth(self) -> u32 {
-        self.slice_depth + self.bits
+        self.slice.depth + self.levels
     }
 
     #[inline]
-    pub fn cell_of(self, path: &Path) -> usize {
-        (leading_word(path) << self.slice_depth).checked_shr(64 - self.bits).unwrap_or(0) as usize
+    pub fn cell_of(self, path: &Path) -> u32 {
+        (leading_word(path) << self.slice.depth >> (64 - self.levels)) as u32
     }
 
-    /// The cells that make up `prefix`, or the one that it is part of.
+    /// The cells under a node.
     #[inline]
-    pub fn cells_of(self, prefix: Prefix) -> Range<usize> {
-        let first = self.cell_of(&prefix.start);
-        first..first + (1 << self.cell_depth().saturating_sub(prefix.depth))
+    pub fn cells(self, level: u32, node: u32) -> Range<u32> {
+        node << (self.levels - level)..(node + 1) << (self.levels - level)
+    }
+
+    pub fn prefix(self, level: u32, node: u32) -> Prefix {
+        let (mut start, depth) = (self.slice.start, self.slice.depth + level);
+        let word = leading_word(&start) | u64::from(node).checked_shl(64 - depth).unwrap_or(0);
+        start.0[..8].copy_from_slice(&word.to_be_bytes());
+        Prefix { start, depth }
+    }
+
+    pub fn cell_prefix(self, cell: u32) -> Prefix {
+        self.prefix(self.levels, cell)
     }
 }
 

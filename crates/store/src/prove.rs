@@ -1,97 +1,136 @@
-//! One path's walk down the binary tree, recovered from wide nodes and a bucket.
+//! One path's walk down a version: the hashes that are kept, then the rest from the records.
 
 use rootbook_lanes::Hashable;
-use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof};
+use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
-use crate::fetch::Place;
-use crate::prefix::{PATH_BITS, Prefix, digit};
-use crate::tree::{DIGIT_BITS, FAN_OUT, Kind, NodeRef, Plan, dangling};
-use crate::{Damage, Error, Pinned};
+use crate::Error;
+use crate::fetch::Entries;
+use crate::plan::Plan;
+use crate::prefix::digit;
+use crate::view::View;
 
-/// The index and then the records are fetched while the walk waits for its own nodes. By this many
-/// levels down, the index has answered.
-const LEVELS_FOR_INDEX: usize = 6 * DIGIT_BITS as usize;
+/// A walk that goes on below the place where the proof may end, at least to a node that was read whole.
+struct Walk<R> {
+    siblings: Vec<Hash>,
+    end: Option<(Leaf, R)>,
+    /// Whether that node has two entries or more, so that nothing is lifted out of it.
+    is_final: bool,
+}
 
-/// Part of an inner node that the walk passes by: a power of two of its children.
-struct Passed {
-    children: [NodeRef; FAN_OUT / 2],
-    count: usize,
+impl<R> Walk<R> {
+    fn drop_empty_siblings(&mut self) {
+        while self.siblings.pop_if(|sibling| *sibling == Hash::EMPTY).is_some() {}
+    }
 }
 
 pub fn prove<R: Hashable>(
-    pinned: &Pinned<R>,
+    view: &View<R>,
     path: &Path,
     assets: &AssetList,
 ) -> Result<(PathProof, Option<R>), Error> {
-    let lanes = pinned.shared.store.lanes;
-    let mut passed = Vec::with_capacity(32);
-    pinned.window.segment.index.prefetch(Prefix { start: *path, depth: PATH_BITS });
-    let bucket = descend(pinned, path, &mut passed)?;
-    let entries = pinned.entries(&[bucket])?;
-    let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
-
-    // The missing hashes along the way do not depend on one another, so all share the lanes.
-    let mut plan = Plan::with_capacity(3 * (passed.len() + entries.len()));
-    let leaves = plan.leaves(&entries.paths, &lanes.leaves(&entries.paths, &value_hashes));
-    let mut siblings = Vec::with_capacity(passed.len() + 8);
-    for Passed { children, count } in passed {
-        let mut parts = children.map(|child| pinned.shared.nodes.part(child, &mut plan));
-        siblings.push(plan.join_all(&mut parts[..count]));
+    let mut walk = walk(view, path, assets)?;
+    if !walk.is_final {
+        walk.drop_empty_siblings();
+        // Beside an empty subtree, a lone leaf is lifted into their parent.
+        if walk.end.is_none()
+            && let Some(last) = walk.siblings.len().checked_sub(1)
+            && let Some(lone) = lone_leaf(view, *path, last, assets)?
+        {
+            walk.end = Some(lone);
+            walk.siblings.pop();
+            walk.drop_empty_siblings();
+        }
     }
-    let (mut left, mut depth) = (0..entries.len(), bucket.prefix.depth);
-    while left.len() > 1 {
-        let zeros = entries.paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
-        let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
-        let taken = digit(path, depth, 1);
-        let other = halves[1 - taken].clone();
-        depth += 1;
-        siblings.push(plan.subtree(leaves.part(other), depth));
-        left = halves[taken].clone();
-    }
-    plan.run(lanes);
-
-    let siblings = siblings.into_iter().map(|part| Hash(plan.hash(part))).collect();
-    let end = left.next();
-    let record = end.filter(|&at| entries.paths[at] == *path).map(|at| entries.records[at]);
-    let end = end.map(|at| Leaf { path: entries.paths[at], value_hash: value_hashes[at] });
-    Ok((PathProof { siblings, end }, record))
+    let record = walk.end.filter(|(leaf, _)| leaf.path == *path).map(|(_, record)| record);
+    Ok((PathProof { siblings: walk.siblings, end: walk.end.map(|(leaf, _)| leaf) }, record))
 }
 
-/// Walks to the bucket where the proof ends. That is the path's own, unless the walk meets a lone
-/// leaf that was lifted out of a neighbouring one.
-fn descend<R: Hashable>(
-    pinned: &Pinned<R>,
-    path: &Path,
-    passed: &mut Vec<Passed>,
-) -> Result<Place, Damage> {
-    let nodes = &pinned.shared.nodes;
-    let (mut node, mut depth) = (pinned.version.root, pinned.shared.prefix.depth);
-    while pinned.goes_below(node, depth) {
-        let children =
-            nodes.children(node, depth).ok_or_else(|| dangling(Prefix::of(path, depth)))?;
-        children.iter().for_each(|child| nodes.slab.prefetch(child.slot()));
-        if passed.len() == LEVELS_FOR_INDEX {
-            let segment = &pinned.window.segment;
-            segment.prefetch(&segment.index.span(Prefix { start: *path, depth: PATH_BITS }));
+/// The entry under `path`'s sibling at this `place` in its walk, if there is just one.
+fn lone_leaf<R: Hashable>(
+    view: &View<R>,
+    mut path: Path,
+    mut place: usize,
+    assets: &AssetList,
+) -> Result<Option<(Leaf, R)>, Error> {
+    loop {
+        path = path.turned(view.grid.slice.depth as usize + place);
+        let Walk { siblings, end, is_final } = walk(view, &path, assets)?;
+        let mut held = (place + 1..siblings.len()).filter(|&at| siblings[at] != Hash::EMPTY);
+        match (held.next(), held.next(), end) {
+            (None, _, end) => return Ok(end),
+            (Some(only), None, None) if !is_final => place = only,
+            _ => return Ok(None),
         }
-        let own = digit(path, depth, DIGIT_BITS);
-        for level in 1..=DIGIT_BITS {
-            let count = FAN_OUT >> level;
-            let first = own / count * count;
-            let mut other = [NodeRef::EMPTY; FAN_OUT / 2];
-            other[..count].copy_from_slice(&children[first ^ count..][..count]);
-            passed.push(Passed { children: other, count });
-
-            let mut held = (first..first + count).filter(|&i| !children[i].is_empty());
-            let end = match (held.next(), held.next()) {
-                (None, _) => own,
-                (Some(only), None) if children[only].kind() == Kind::Lone => only,
-                _ => continue,
-            };
-            let prefix = Prefix::of(path, depth).child(end, DIGIT_BITS);
-            return Ok(Place { node: children[end], prefix });
-        }
-        (node, depth) = (children[own], depth + DIGIT_BITS);
     }
-    Ok(Place { node, prefix: Prefix::of(path, depth) })
+}
+
+fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<Walk<R>, Error> {
+    let (grid, lanes) = (view.grid, view.lanes);
+    let cell = grid.cell_of(path);
+    let mut siblings = view.siblings(cell)?;
+    let above = |level: u32| cell >> (grid.levels - level);
+    let mut level = siblings.len() as u32;
+    while !is_read_whole(view, level, above(level)) {
+        level += 1;
+        siblings.push(subtree(view, level, above(level) ^ 1, assets)?.hash);
+    }
+
+    if let Some(crowd) = view.crowds.under(grid.prefix(level, above(level))) {
+        let end = crowd.walk(path, grid.cell_depth(), &mut siblings);
+        let end = end.map(|record| lanes.blind(&[record], assets).map(|it| (it[0], record)));
+        return Ok(Walk {
+            is_final: siblings.len() > level as usize,
+            siblings,
+            end: end.transpose()?,
+        });
+    }
+    let Entries { paths, records } = view.entries(grid.cells(level, above(level)))?.0;
+    let value_hashes = R::value_hashes(lanes, &records, assets)?;
+    let mut left = 0..paths.len();
+    if paths.len() > 1 {
+        // The siblings do not depend on one another, so all share the lanes.
+        let mut plan = Plan::with_capacity(3 * paths.len());
+        let leaves = plan.leaves(&paths, &lanes.leaves(&paths, &value_hashes));
+        let (mut parts, mut depth) = (Vec::new(), grid.slice.depth + level);
+        while left.len() > 1 {
+            let zeros = paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
+            let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
+            let taken = digit(path, depth, 1);
+            depth += 1;
+            parts.push(plan.subtree(leaves.part(halves[1 - taken].clone()), depth));
+            left = halves[taken].clone();
+        }
+        plan.run(lanes);
+        siblings.extend(parts.into_iter().map(|part| Hash(plan.hash(part))));
+    }
+    let end =
+        left.next().map(|at| (Leaf { path: paths[at], value_hash: value_hashes[at] }, records[at]));
+    Ok(Walk { siblings, end, is_final: paths.len() > 1 })
+}
+
+/// Whether a node is a cell, or else small and with no crowd under it.
+fn is_read_whole<R: Hashable>(view: &View<R>, level: u32, node: u32) -> bool {
+    level == view.grid.levels
+        || level >= view.stretch_level()
+            && view.crowds.under(view.grid.prefix(level, node)).is_none()
+}
+
+/// Works out a node from its records, a few thousand at a time.
+fn subtree<R: Hashable>(
+    view: &View<R>,
+    level: u32,
+    node: u32,
+    assets: &AssetList,
+) -> Result<Subtree, Error> {
+    let (prefix, lanes) = (view.grid.prefix(level, node), view.lanes);
+    if !is_read_whole(view, level, node) {
+        let left = subtree(view, level + 1, 2 * node, assets)?;
+        return Ok(Subtree::join(left, subtree(view, level + 1, 2 * node + 1, assets)?));
+    }
+    if let Some(crowd) = view.crowds.under(prefix) {
+        return Ok(crowd.subtree(prefix.depth));
+    }
+    let Entries { paths, records } = view.entries(view.grid.cells(level, node))?.0;
+    let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?);
+    Ok(Plan::hash_all(lanes, &paths, &leaves, prefix.depth))
 }

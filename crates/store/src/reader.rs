@@ -6,20 +6,11 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, PathProof, Subtree};
 
-use crate::fetch::{Entries, Fetched, Place, fetch};
-use crate::outline::{edge_depth, recall};
-use crate::prefix::{Prefix, digit};
-use crate::shared::{Shared, Version, Window};
-use crate::tree::{DIGIT_BITS, Kind, NodeRef, dangling};
-use crate::walk::Walk;
-use crate::{Damage, Error, Piece, prove};
+use crate::state::{Shared, State, Version};
+use crate::view::View;
+use crate::{Error, Piece, prove};
 
-/// Buckets read at a time when iterating.
-const SCAN_BUCKETS: usize = 512;
-/// The same for the edge of an outline.
-const SCAN_EDGES: usize = 4;
-
-/// A handle on a slice. It pins nothing, and cloning it is cheap.
+/// A handle on a slice. Cloning it is cheap.
 #[derive(Clone)]
 pub struct Reader<R> {
     pub(crate) shared: Arc<Shared<R>>,
@@ -32,142 +23,127 @@ impl<R: Hashable> Reader<R> {
 
     /// The batches that can be pinned now.
     pub fn retained(&self) -> RangeInclusive<u64> {
-        let window = self.shared.window.load();
-        window.oldest().batch..=window.newest().batch
-    }
-
-    /// Those, and any before them that memory had no room for. See [`Self::prove_from_disk`].
-    pub fn provable(&self) -> RangeInclusive<u64> {
-        let window = self.shared.window.load();
-        window.oldest_provable..=window.newest().batch
+        self.shared.state().retained()
     }
 
     pub fn pin(&self, batch: u64) -> Result<Pinned<R>, Error> {
-        let window = self.shared.window.load_full();
-        let version = window.version(batch)?;
-        let is_outline = batch < window.oldest_in_full;
-        let edge_depth = is_outline.then(|| edge_depth(self.shared.prefix, version.subtree.count));
-        Ok(Pinned { shared: self.shared.clone(), version, edge_depth, window })
+        let state = self.shared.state();
+        Ok(self.pinned(&state, state.find(batch)?.1.version))
     }
 
     pub fn pin_newest(&self) -> Pinned<R> {
-        let window = self.shared.window.load_full();
-        Pinned { shared: self.shared.clone(), version: window.newest(), edge_depth: None, window }
+        let state = self.shared.state();
+        self.pinned(&state, state.newest().version)
+    }
+
+    fn pinned(&self, state: &State<R>, Version { batch, subtree, .. }: Version) -> Pinned<R> {
+        Pinned { shared: self.shared.clone(), batch, subtree, is_slow: batch < state.slow_before }
     }
 
     /// The batch of the slice's durable segment. A restart needs only the deltas after it.
     pub fn segment_batch(&self) -> u64 {
-        self.shared.window.load().durable().batch()
+        self.shared.state().segment.piece.batch()
     }
 
     /// The slice's durable segment, to send as a snapshot piece.
     pub fn piece(&self) -> Piece<R> {
-        self.shared.window.load().durable().clone()
+        self.shared.state().segment.piece.clone()
     }
 
     /// The memory that a store of slices like this one needs for a whole window of the largest
     /// batches, if that is more than it was given.
     pub fn needed_mib(&self) -> Option<u64> {
-        self.shared.store.budget::<R>(self.shared.window.load().newest().subtree.count).needed_mib
+        self.shared.store.budget::<R>(self.pin_newest().subtree.count).needed_mib
     }
 
-    /// For fault tests: flips a bit, as failing memory would, in the newest version's node that is
-    /// `levels` nodes down on the way to `path`, or in its bucket if that comes sooner.
-    /// Bits 0 to 255 are the node's hash.
+    /// For fault tests: flips a bit, as failing memory would, in the node that is `levels`
+    /// down the way to `path`, or in its cell if that comes sooner. Bits 0 to 255 are the
+    /// node's hash, and later ones are in the head of the cell.
     pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
-        let pinned = self.pin_newest();
-        if let Ok(place) = pinned.descend(path, levels) {
-            self.shared.nodes.flip_bit(place.node, bit);
-        }
+        let tree = &self.shared.state().tree;
+        let level = levels.clamp(1, tree.grid.levels as usize);
+        tree.flip_bit(tree.grid.cell_of(path), level as u32, bit);
     }
 }
 
-/// One version, which stays readable until this is dropped. Memory that later batches replace
-/// cannot be reused meanwhile, so hold it for a request or a scan, not for hours.
+/// One version. It holds back no memory: once the version has left the window, every read of it is
+/// refused with [`Error::NotRetained`].
 #[derive(Clone)]
 pub struct Pinned<R> {
-    pub(crate) shared: Arc<Shared<R>>,
-    pub(crate) window: Arc<Window<R>>,
-    pub(crate) version: Version,
-    /// For an outline, the depth below which its nodes may be gone.
-    edge_depth: Option<u32>,
+    shared: Arc<Shared<R>>,
+    batch: u64,
+    subtree: Subtree,
+    is_slow: bool,
 }
 
 impl<R: Hashable> Pinned<R> {
     pub fn batch(&self) -> u64 {
-        self.version.batch
+        self.batch
     }
 
     pub fn subtree(&self) -> Subtree {
-        self.version.subtree
+        self.subtree
     }
 
-    /// Whether it has kept only the top of its tree, which makes every read of it slower.
-    pub fn is_outline(&self) -> bool {
-        self.edge_depth.is_some()
+    /// Whether so few of its hashes are kept that a proof must hash thousands of records, or more.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub(crate) fn read<T>(&self, read: impl Fn(&View<R>) -> Result<T, Error>) -> Result<T, Error> {
+        View::read(&self.shared, self.batch, read)
     }
 
     pub fn get(&self, path: &Path) -> Result<Option<R>, Error> {
         self.shared.require_inside(path)?;
-        let Entries { paths, records } = self.entries(&[self.descend(path, usize::MAX)?])?;
-        Ok(paths.iter().position(|held| held == path).map(|at| records[at]))
+        self.read(|view| {
+            let cell = view.grid.cell_of(path);
+            let (fetched, _) = view.fetch(cell..cell + 1)?;
+            let held = (0..fetched.len()).map(|at| fetched.entry(at)).find(|it| it.0 == path);
+            Ok(held.map(|(_, record)| *record).or_else(|| view.crowds.get(path)))
+        })
     }
 
     /// The walk from the slice's top node to `path`, and the record there if there is one.
     ///
-    /// Records from the disk are checked. The tree in memory is not, so whoever relies on the
-    /// proof verifies it.
+    /// Records are checked. The hashes in memory are not, so whoever relies on the proof verifies it.
     pub fn prove(&self, path: &Path, assets: &AssetList) -> Result<(PathProof, Option<R>), Error> {
         self.shared.require_inside(path)?;
-        prove::prove(self, path, assets)
+        self.read(|view| prove::prove(view, path, assets))
+    }
+
+    /// Makes [`Self::prove`] quicker for each of `walks`, and has no other effect. One proof waits
+    /// for its cell and then for its records. Several can wait together.
+    pub fn scout<'a>(walks: impl IntoIterator<Item = (&'a Self, &'a Path)>) {
+        let walks = Vec::from_iter(walks);
+        for (pinned, path) in &walks {
+            let state = pinned.shared.state();
+            state.prefetch(state.tree.grid.cell_of(path));
+        }
+        for (pinned, path) in &walks {
+            let state = pinned.shared.state();
+            let cell = state.tree.grid.cell_of(path);
+            state.segment.prefetch(&state.segment.index.span(cell));
+            state.overlay.prefetch(state.tree.head(cell).newest_change());
+        }
     }
 
     /// Every record in path order, a few thousand at a time. It ends after an error.
-    pub fn records(&self) -> impl Iterator<Item = Result<Vec<R>, Damage>> + use<R> {
+    pub fn records(&self) -> impl Iterator<Item = Result<Vec<R>, Error>> + use<R> {
         let (pinned, mut cursor) = (self.clone(), Some(self.shared.prefix.start));
         std::iter::from_fn(move || {
-            let places = if pinned.is_outline() { SCAN_EDGES } else { SCAN_BUCKETS };
-            let walk = Walk::from(&pinned, cursor.take()?, places);
-            Some(walk.and_then(|walk| {
-                let entries = pinned.entries(&walk.buckets)?;
-                cursor = walk.next;
-                Ok(entries.records)
+            let from = cursor.take()?;
+            let stretch = pinned.read(|view| {
+                let (level, node, next) = view.stretch_at(&from);
+                let entries = view.entries(view.grid.cells(level, node))?.0;
+                // A stretch begins before the cursor if the tree has just been made shallower.
+                let done = entries.paths.partition_point(|path| *path < from);
+                Ok((entries.records[done..].to_vec(), next))
+            });
+            Some(stretch.map(|(records, next)| {
+                cursor = next;
+                records
             }))
         })
-    }
-
-    pub(crate) fn root(&self) -> Place {
-        Place { node: self.version.root, prefix: self.shared.prefix }
-    }
-
-    pub(crate) fn fetch(&self, places: &[Place]) -> Result<Fetched<R>, Damage> {
-        fetch(&self.shared, &self.window.segment, places)
-    }
-
-    /// Whether `node` has children that this version can read.
-    #[inline]
-    pub(crate) fn goes_below(&self, node: NodeRef, depth: u32) -> bool {
-        node.kind() == Kind::Inner && self.edge_depth.is_none_or(|edge| depth < edge)
-    }
-
-    /// All that is under `places`, none of which this version goes below.
-    pub(crate) fn entries(&self, places: &[Place]) -> Result<Entries<R>, Damage> {
-        if !self.is_outline() {
-            return Ok(self.fetch(places)?.entries());
-        }
-        let mut entries = Entries::with_capacity(0);
-        places.iter().try_for_each(|place| recall(self, place.prefix, &mut entries))?;
-        Ok(entries)
-    }
-
-    fn descend(&self, path: &Path, mut levels: usize) -> Result<Place, Damage> {
-        let (mut node, mut depth) = (self.version.root, self.shared.prefix.depth);
-        while self.goes_below(node, depth) && levels > 0 {
-            let children = self.shared.nodes.children(node, depth);
-            let children = children.ok_or_else(|| dangling(Prefix::of(path, depth)))?;
-            node = children[digit(path, depth, DIGIT_BITS)];
-            (depth, levels) = (depth + DIGIT_BITS, levels - 1);
-        }
-        Ok(Place { node, prefix: Prefix::of(path, depth) })
     }
 }

@@ -1,15 +1,13 @@
 //! Looking for damage where no batch or proof happens to read.
 
-use rootbook_lanes::Hashable;
+use rootbook_lanes::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Path};
 
+use crate::plan::Plan;
 use crate::segment::BLOCK_RECORDS;
-use crate::tree::Plan;
-use crate::walk::Walk;
-use crate::{Damage, Error, Pinned, Reader};
-
-/// Buckets rehashed under one pin.
-const STRETCH: usize = 512;
+use crate::tree::EMPTY;
+use crate::view::View;
+use crate::{Damage, Error, Reader};
 
 /// Goes round a store's slices for ever: first a slice's segment, then its newest tree.
 #[derive(Default)]
@@ -56,8 +54,7 @@ impl Scrubber {
         slice: &Reader<R>,
         assets: &AssetList,
     ) -> Result<(usize, bool), Error> {
-        let pinned = slice.pin_newest();
-        let piece = &pinned.window.segment.piece;
+        let piece = slice.piece();
         if self.next_record < piece.count() {
             piece.encoded(self.next_record, BLOCK_RECORDS)?;
             self.next_record += BLOCK_RECORDS as u64;
@@ -66,46 +63,78 @@ impl Scrubber {
         if self.next_path == Path::ZERO {
             piece.check_framing()?;
         }
-        let walk = Walk::from(&pinned, self.next_path, STRETCH)?;
-        self.next_path = walk.next.unwrap_or_default();
-        Ok((check_nodes(&pinned, &walk, assets)?, walk.next.is_some()))
+        let check = |view: &View<R>| {
+            let (level, node, next) = view.stretch_at(&self.next_path);
+            Ok((check_nodes(view, level, node, assets)?, next))
+        };
+        match slice.pin_newest().read(check) {
+            // A batch came in between. The next call looks at that.
+            Err(Error::NotRetained { .. }) => Ok((1, true)),
+            Err(error) => Err(error),
+            Ok((checked, next)) => {
+                self.next_path = next.unwrap_or_default();
+                Ok((checked, next.is_some()))
+            }
+        }
     }
 }
 
-/// Rehashes each bucket from its records and each inner node from its children.
+/// Rehashes the cells under a node from their records, and every node above them from its children.
 fn check_nodes<R: Hashable>(
-    pinned: &Pinned<R>,
-    walk: &Walk,
+    view: &View<R>,
+    level: u32,
+    node: u32,
     assets: &AssetList,
 ) -> Result<usize, Error> {
-    let lanes = pinned.shared.store.lanes;
-    let fetched = pinned.fetch(&walk.buckets)?;
-    let entries = fetched.entries();
+    let (grid, lanes) = (view.grid, view.lanes);
+    let wrong = |level, node| {
+        Damage::in_memory(grid.prefix(level, node), "a hash does not match what is below it")
+    };
+    // Each level's parents, from the top. Their children are read.
+    let parents = |above: u32| match above.checked_sub(level) {
+        Some(below) => node << below..(node + 1) << below,
+        None => node >> (level - above)..(node >> (level - above)) + 1,
+    };
+    let children = |above: u32| 2 * parents(above).start..2 * parents(above).end;
+    let rows = view.rows((0..grid.levels).map(children))?;
+
+    let cells = grid.cells(level, node);
+    let (entries, heads) = view.entries(cells.clone())?;
+    let end = |cell| entries.paths.partition_point(|path| grid.cell_of(path) < cell);
+    let ends = Vec::from_iter((cells.start..=cells.end).map(end));
     let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
-    let (nodes, mut plan) = (&pinned.shared.nodes, Plan::with_capacity(3 * entries.len()));
+    let mut plan = Plan::with_capacity(3 * leaves.len());
     let leaves = plan.leaves(&entries.paths, &leaves);
-
-    let mut rehashed = Vec::new();
-    for (place, found) in walk.buckets.iter().zip(&fetched.buckets) {
-        rehashed
-            .push((place, plan.subtree(leaves.part(found.entries.clone()), place.prefix.depth)));
-    }
-    // Children before parents, since a damaged hash also fails its parent.
-    for (place, children) in walk.inner.iter().rev() {
-        let mut parts = children.map(|child| nodes.part(child, &mut plan));
-        rehashed.push((place, plan.join_all(&mut parts)));
-    }
+    let bucket = |ends: &[usize]| plan.subtree(leaves.part(ends[0]..ends[1]), grid.cell_depth());
+    let parts = Vec::from_iter(ends.windows(2).map(bucket));
     plan.run(lanes);
-
-    for (place, part) in rehashed {
-        if (plan.hash(part), part.weight) != (nodes.hash(place.node), place.node.weight()) {
-            return Err(
-                Damage::in_memory(place.prefix, "a hash does not match what is below it").into()
-            );
+    for (at, cell) in cells.enumerate() {
+        let is_of_later_batch = heads[at].newest_change() > view.changes;
+        let is_head_right =
+            is_of_later_batch || heads[at].is_lone() == (ends[at + 1] - ends[at] == 1);
+        let hash = plan.hash(parts[at]);
+        let is_crowd_right = (view.crowds.under(grid.cell_prefix(cell)))
+            .is_none_or(|it| it.is_sound() && it.subtree(grid.cell_depth()).hash.0 == hash);
+        if hash != rows[grid.levels as usize - 1][at] || !is_head_right || !is_crowd_right {
+            return Err(wrong(grid.levels, cell).into());
         }
     }
-    if nodes.hash(pinned.version.root) != pinned.subtree().hash.0 {
-        return Err(Damage::in_memory(pinned.shared.prefix, "the top hash has changed").into());
+
+    // Children before parents, since a damaged hash also fails its parent.
+    for above in (0..grid.levels).rev() {
+        let pairs: &[[Digest; 2]] = rows[above as usize].as_chunks().0;
+        let mut hashes = vec![EMPTY; pairs.len()];
+        lanes.inner_nodes(pairs, &mut hashes);
+        for ((parent, pair), hash) in parents(above).zip(pairs).zip(hashes) {
+            let stored = match above.checked_sub(1) {
+                None => view.subtree.hash.0,
+                Some(row) => rows[row as usize][(parent - children(row).start) as usize],
+            };
+            // Damage does not make a hash equal another, so a lifted one needs no count to back it.
+            if stored != hash && *pair != [stored, EMPTY] && *pair != [EMPTY, stored] {
+                return Err(wrong(above, parent).into());
+            }
+        }
     }
-    Ok(entries.len())
+    Ok(entries.len().max(parts.len()))
 }

@@ -11,10 +11,13 @@ pub struct Settings {
     pub memory_mib: u64,
     /// The most changes in a batch, over all slices. Memory is set aside for a window of them.
     pub largest_batch: u64,
-    /// A window of batches up to this size keeps all its nodes. Of larger ones, the older versions
-    /// may keep only an outline, and are then slower to prove.
+    /// Whether to keep the hashes that batches replace. Without them, an old version is still
+    /// provable, but each proof hashes a whole slice.
+    pub serves_proofs: bool,
+    /// Memory is set aside for the old hashes of a window of batches up to this size. Larger ones
+    /// may keep fewer, and older versions are then slower to prove.
     pub usual_batch: u64,
-    /// A bucket splits when it holds more records than this, if memory allows so fine a tree.
+    /// Buckets hold up to half this many records on average, if memory allows so fine a tree.
     pub bucket_capacity: usize,
     /// Folding rewrites every slice at least once in this many batches.
     pub fold_cycle_batches: u64,
@@ -28,6 +31,7 @@ impl Default for Settings {
             retained_versions: 100,
             memory_mib: 0,
             largest_batch: 100_000,
+            serves_proofs: true,
             usual_batch: 100_000,
             bucket_capacity: 4,
             fold_cycle_batches: 600,
@@ -35,7 +39,3 @@ impl Default for Settings {
         }
     }
 }
-
-/// Enough for what can lie too near the end of a path for one more inner node.
-pub const MIN_BUCKET_CAPACITY: usize = 2;
-pub const MAX_BUCKET_CAPACITY: usize = 1024;

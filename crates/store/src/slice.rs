@@ -1,55 +1,75 @@
 //! The one writer of a slice.
 
-mod retention;
-
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
-use self::retention::{Limits, Retention};
-use crate::apply::{Staged, apply};
-use crate::budget::VersionBytes;
+use crate::budget::Budget;
 use crate::fold::last_changes;
-use crate::outline::edge_depth;
-use crate::overlay::Overlay;
-use crate::shared::{Shared, Version, Window};
-use crate::slab::Slot;
+use crate::prefix::Rising;
+use crate::shelf::Shelf;
+use crate::state::{Retained, Shared, Version};
+use crate::step::{Replaced, step};
+use crate::undo::Undo;
 use crate::{Applied, ApplyError, Error, Reader};
+
+/// A proof that must hash more entries than this is slow.
+const SLOW_ENTRIES: u64 = 2048;
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {
-    shared: Arc<Shared<R>>,
-    published: Version,
-    staged: VecDeque<Staged>,
-    /// For each published batch, the nodes that only older versions use: in their outlines, and below.
-    replaced_outlines: VecDeque<(u64, Vec<Slot>)>,
-    replaced_details: VecDeque<(u64, Vec<Slot>)>,
-    retention: Retention,
+    pub(crate) shared: Arc<Shared<R>>,
+    /// Without its undo records.
+    pub(crate) published: Retained<R>,
+    pub(crate) staged: VecDeque<Staged<R>>,
+    pub(crate) budget: Budget,
 }
 
-/// What a slice takes, in bytes. Memory that was freed is kept for reuse, and is counted.
+/// A version that is in the tree, but that no reader can ask for yet.
+pub struct Staged<R> {
+    /// As it will be published.
+    pub retained: Retained<R>,
+    steps: Vec<Replaced>,
+    /// How many more bytes of old hashes it may keep once it is published.
+    room: u64,
+}
+
+impl<R> Staged<R> {
+    fn add(&mut self, step: Replaced) {
+        let (Retained { undos, undo_levels, .. }, undo) = (&mut self.retained, &step.undo);
+        let kept = match self.room {
+            0 => None,
+            room if undo.bytes() <= room => Some(undo.clone()),
+            room => undo.upper_part(room).map(Arc::new),
+        };
+        *undo_levels = kept.as_ref().map_or(0, |kept| kept.levels.min(*undo_levels));
+        match kept {
+            None => (*undos, self.room) = (Vec::new(), 0),
+            Some(kept) => {
+                self.room -= kept.bytes();
+                undos.push(kept);
+            }
+        }
+        self.steps.push(step);
+    }
+}
+
+/// What a slice takes, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
+    /// With the old hashes of the window.
     pub tree: u64,
     pub index: u64,
     pub disk: u64,
 }
 
 impl<R: Hashable> Slice<R> {
-    pub(crate) fn new(shared: Shared<R>) -> Self {
-        let published = shared.window.load().newest();
-        let (staged, replaced_outlines, replaced_details) = Default::default();
-        let retention = Retention::of_one_version();
-        Self {
-            shared: Arc::new(shared),
-            published,
-            staged,
-            replaced_outlines,
-            replaced_details,
-            retention,
-        }
+    pub(crate) fn new(shared: Shared<R>, budget: Budget) -> Self {
+        let published = shared.state().newest().clone();
+        Self { shared: Arc::new(shared), published, staged: VecDeque::new(), budget }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -58,27 +78,20 @@ impl<R: Hashable> Slice<R> {
 
     /// The newest batch, staged or published.
     pub fn batch(&self) -> u64 {
-        self.tip().batch
+        self.tip().version.batch
     }
 
     /// The subtree at [`Self::batch`].
     pub fn subtree(&self) -> Subtree {
-        self.tip().subtree
+        self.tip().version.subtree
     }
 
     pub fn published_batch(&self) -> u64 {
-        self.published.batch
+        self.published.version.batch
     }
 
-    fn tip(&self) -> Version {
-        self.staged.back().map_or(self.published, |staged| staged.version)
-    }
-
-    /// The deepest edge of any version, since each may share the nodes that a batch replaces.
-    fn edge_depth(&self) -> u32 {
-        let window = self.shared.window.load();
-        let versions = window.versions.iter().chain(self.staged.iter().map(|it| &it.version));
-        edge_depth(self.shared.prefix, versions.map(|it| it.subtree.count).max().unwrap_or(0))
+    pub(crate) fn tip(&self) -> &Retained<R> {
+        self.staged.back().map_or(&self.published, |staged| &staged.retained)
     }
 
     /// Stages `batch` on top of the newest version. Every batch must be applied, even an empty one.
@@ -92,14 +105,11 @@ impl<R: Hashable> Slice<R> {
         paths: &[Path],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
-        let parent = self.tip();
-        if batch.checked_sub(1) != Some(parent.batch) {
-            return Err(Error::OutOfTurn { expected: parent.batch + 1, received: batch }.into());
+        if batch.checked_sub(1) != Some(self.batch()) {
+            return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch }.into());
         }
-        let (staged, applied) =
-            apply(&self.shared, parent, self.edge_depth(), assets, paths, resolver)?;
-        self.staged.push_back(staged);
-        Ok(applied)
+        self.prepare(assets, paths)?;
+        self.stage(batch, assets, paths, resolver)
     }
 
     /// Changes the newest staged version further, by the rules of [`Self::apply`]. It returns this
@@ -110,15 +120,15 @@ impl<R: Hashable> Slice<R> {
         paths: &[Path],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
-        let run = &self.staged.back().expect("only a staged version is amended").run;
-        let batch = run.batch;
-        let read = |&slot| self.shared.overlay.read(crate::overlay::Link { batch, slot });
-        let mut records = Vec::from_iter(run.changes.iter().filter_map(read).map(|it| it.0));
-        let step = self.apply(batch + 1, assets, paths, resolver)?;
-        records.extend(step.changes.iter().map(|change| change.new));
-        self.discard_after(batch - 1);
-        self.leap(batch, assets, &records)?;
-        Ok(step)
+        self.prepare(assets, paths)?;
+        self.step(assets, paths, resolver)
+    }
+
+    /// Asks the disk for what updates of these paths will read, without waiting. They may come in any
+    /// order. It does nothing where the segment fits in memory.
+    pub fn start_reading(&self, paths: &[Path]) {
+        let state = self.shared.state();
+        state.segment.start_reading(paths.iter().map(|path| state.tree.grid.cell_of(path)));
     }
 
     /// Stages a batch of new values, in path order. Those that change nothing are dropped.
@@ -129,9 +139,8 @@ impl<R: Hashable> Slice<R> {
         records: &[R],
     ) -> Result<Applied<R>, Error> {
         let paths = R::paths(self.shared.store.lanes, records);
-        let set =
-            |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
-        self.apply(batch, assets, &paths, set).map_err(|ApplyError::Store(error)| error)
+        self.apply(batch, assets, &paths, setting(records))
+            .map_err(|ApplyError::Store(error)| error)
     }
 
     /// Stages a later `batch` in one step, from the records of every delta up to it, oldest first.
@@ -145,104 +154,120 @@ impl<R: Hashable> Slice<R> {
         if batch <= self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
         }
-        let paths = R::paths(self.shared.store.lanes, records);
-        let (paths, records): (Vec<_>, Vec<_>) = last_changes(&paths, records).into_iter().unzip();
-        let set =
-            |index: usize, _: Option<&R>| Ok::<_, std::convert::Infallible>(Some(records[index]));
-        let parent = Version { batch: batch - 1, ..self.tip() };
-        let applied = apply(&self.shared, parent, self.edge_depth(), assets, &paths, set);
-        let (staged, applied) = applied.map_err(|ApplyError::Store(error)| error)?;
-        self.staged.push_back(staged);
-        Ok(applied)
+        let (paths, records) = self.net(records);
+        self.prepare(assets, &paths)?;
+        self.stage_records(batch, assets, &paths, &records)
     }
 
-    /// Forgets every staged version after `batch`. Published ones stay.
+    /// The last of `records` for each path, in path order.
+    pub(crate) fn net(&self, records: &[R]) -> (Vec<Path>, Vec<R>) {
+        last_changes(&R::paths(self.shared.store.lanes, records), records).into_iter().unzip()
+    }
+
+    fn prepare(&mut self, assets: &AssetList, paths: &[Path]) -> Result<(), Error> {
+        Rising::within(self.shared.prefix).check(paths)?;
+        self.resize(assets, paths.len() as u64)
+    }
+
+    pub(crate) fn stage_records(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        paths: &[Path],
+        records: &[R],
+    ) -> Result<Applied<R>, Error> {
+        self.stage(batch, assets, paths, setting(records)).map_err(|ApplyError::Store(error)| error)
+    }
+
+    fn stage<E>(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        paths: &[Path],
+        resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<Applied<R>, ApplyError<E>> {
+        let (version, crowds) =
+            (Version { batch, ..self.tip().version }, self.tip().crowds.clone());
+        let retained = Retained { version, crowds, undos: Vec::new(), undo_levels: u32::MAX };
+        // No version before a leap stays, so nothing will want its old hashes.
+        let room = if batch == self.batch() + 1 { self.budget.undo_bytes } else { 0 };
+        self.staged.push_back(Staged { retained, steps: Vec::new(), room });
+        self.step(assets, paths, resolver).inspect_err(|_| drop(self.staged.pop_back()))
+    }
+
+    fn step<E>(
+        &mut self,
+        assets: &AssetList,
+        paths: &[Path],
+        resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<Applied<R>, ApplyError<E>> {
+        let staged = self.staged.back_mut().expect("only a staged version is amended");
+        let (changes, replaced) =
+            step(&self.shared, &mut staged.retained, self.budget.crowd, assets, paths, resolver)?;
+        replaced.into_iter().for_each(|replaced| staged.add(replaced));
+        Ok(Applied { subtree: self.subtree(), changes })
+    }
+
+    /// Undoes every staged version after `batch`. Published ones stay.
     pub fn discard_after(&mut self, batch: u64) {
-        while let Some(staged) = self.staged.pop_back_if(|staged| staged.version.batch > batch) {
-            self.shared.nodes.slab.free(staged.new_nodes);
+        let (state, mut is_changed) = (self.shared.state(), false);
+        while let Some(staged) = self.staged.pop_back_if(|it| it.retained.version.batch > batch) {
+            staged.steps.iter().rev().for_each(|step| step.restore(&state.tree));
+            is_changed |= !staged.steps.is_empty();
+        }
+        if is_changed {
+            let undos = self.staged_undos();
+            self.shared.update(|state| (state.staged, state.epoch) = (undos, state.epoch + 1));
         }
     }
 
+    fn staged_undos(&self) -> Shelf<Arc<Undo>> {
+        self.staged.iter().flat_map(|it| &it.steps).map(|step| step.undo.clone()).collect()
+    }
+
     /// Shows readers every staged version up to `batch`, and lets the oldest leave the window.
-    ///
-    /// Pruning is only the handing back of a few lists, so this takes microseconds.
+    /// It touches no node, so it takes microseconds.
     pub fn publish(&mut self, batch: u64) -> Result<(), Error> {
         if batch > self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
         }
-        while let Some(staged) = self.staged.pop_front_if(|staged| staged.version.batch <= batch) {
-            self.publish_one(staged);
-        }
+        let due = self.staged.partition_point(|staged| staged.retained.version.batch <= batch);
+        let due = Vec::from_iter(self.staged.drain(..due).map(|staged| staged.retained));
+        let Some(Retained { version, crowds, .. }) = due.last() else { return Ok(()) };
+        (self.published.version, self.published.crowds) = (*version, crowds.clone());
+        let (undos, most) = (self.staged_undos(), self.shared.store.settings.retained_versions);
+        self.shared.update(|state| {
+            for retained in due {
+                let (version, before) = (retained.version, state.newest().version);
+                let entries_to_hash = before.subtree.count.checked_shr(retained.undo_levels);
+                if entries_to_hash.is_some_and(|entries| entries > SLOW_ENTRIES) {
+                    state.slow_before = version.batch;
+                }
+                state.unfolded.push(version);
+                state.window.push(retained);
+                state.window.keep_last(if version.batch == before.batch + 1 {
+                    most.max(1)
+                } else {
+                    1
+                });
+            }
+            state.staged = undos;
+        });
         Ok(())
     }
 
-    fn publish_one(&mut self, Staged { version, run, replaced, .. }: Staged) {
-        let records = (run.changes.len() + run.copies.len()) as u64;
-        let is_leap = version.batch > self.published.batch + 1;
-        if is_leap {
-            self.retention = Retention::of_one_version();
-        } else {
-            let nodes = [&replaced.outline, &replaced.detail].map(|nodes| nodes.len() as u64);
-            let bytes = VersionBytes::new(nodes, records, Overlay::<R>::CHANGE_BYTES);
-            self.retention.add(bytes, self.limits(version));
-        }
-        self.published = version;
-        self.replaced_outlines.push_back((version.batch, replaced.outline));
-        self.replaced_details.push_back((version.batch, replaced.detail));
-
-        let (older, older_in_full) = (self.retention.older(), self.retention.older_in_full());
-        let oldest_in_full = version.batch - older_in_full as u64;
-        let provable =
-            if is_leap { 1 } else { self.shared.store.settings.retained_versions.max(1) };
-        let mut history = self.shared.history.lock();
-        let reach = self.shared.move_window(&mut history, |window, runs| {
-            let kept = &window.versions[window.versions.len().saturating_sub(older)..];
-            let recalled = window.segment.piece.batch() + 1..oldest_in_full;
-            let runs = runs.iter().take_while(|_| older_in_full < older);
-            Window {
-                segment: window.segment.clone(),
-                trail: window.trail.clone(),
-                oldest_provable: window
-                    .oldest_provable
-                    .max(version.batch.saturating_sub(provable as u64 - 1)),
-                versions: [kept, &[version]].concat(),
-                oldest_in_full,
-                runs: runs.filter(|run| recalled.contains(&run.batch)).cloned().collect(),
-                changes: window.changes + records,
-            }
-        });
-        history.runs.push_back(Arc::new(run));
-        while history.runs.pop_front_if(|run| run.batch <= reach.segment).is_some() {}
-        drop(history);
-
-        let lists = [
-            (&mut self.replaced_details, reach.oldest_in_full),
-            (&mut self.replaced_outlines, reach.oldest_version),
-        ];
-        for (replaced, oldest_read) in lists {
-            let is_unreachable = |(batch, _): &mut (u64, _)| *batch <= oldest_read;
-            while let Some((_, nodes)) = replaced.pop_front_if(is_unreachable) {
-                self.shared.nodes.slab.free(nodes);
-            }
-        }
-    }
-
-    fn limits(&self, version: Version) -> Limits {
-        let store = &self.shared.store;
-        let budget = store.budget::<R>(version.subtree.count);
-        Limits {
-            versions: store.settings.retained_versions,
-            node_bytes: budget.most_node_bytes / store.slices_held,
-            bytes: budget.most_window_bytes / store.slices_held,
-        }
-    }
-
     pub fn usage(&self) -> Usage {
-        let window = self.shared.window.load();
+        let state = self.shared.state();
+        let undos = state.window.iter_from(0).flat_map(|retained| &retained.undos);
         Usage {
-            tree: self.shared.nodes.slab.peak_bytes(),
-            index: window.segment.index.bytes(),
-            disk: window.segment.piece.file_bytes(),
+            tree: state.tree.bytes() + undos.map(|undo| undo.bytes()).sum::<u64>(),
+            index: state.segment.index.bytes(),
+            disk: state.segment.piece.file_bytes(),
         }
     }
+}
+
+/// A resolver that sets each path to its record.
+fn setting<R: Copy>(records: &[R]) -> impl Fn(usize, Option<&R>) -> Result<Option<R>, Infallible> {
+    |index, _| Ok(Some(records[index]))
 }

@@ -2,18 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rootbook_host::Disk;
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{AssetList, SliceRange, Slicing};
 
 use crate::budget::{Budget, Load};
-use crate::overlay::{Overlay, Slabs};
+use crate::overlay::Overlay;
 use crate::prefix::Prefix;
 use crate::segment::{Draft, Label, Piece, Purpose, file_name};
 use crate::{Error, Loader, Settings, Slice, load};
 
-/// Cheap to make and to clone. Slices opened from it and its clones share memory for changes.
+/// Cheap to make and to clone.
 #[derive(Clone)]
 pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
@@ -22,7 +23,7 @@ pub struct Store {
     pub(crate) slices_held: u64,
     pub(crate) settings: Settings,
     pub(crate) lanes: Lanes,
-    pub(crate) overlays: Arc<Slabs>,
+    pub(crate) overlay_bytes: Arc<AtomicU64>,
 }
 
 impl Store {
@@ -40,7 +41,7 @@ impl Store {
             slices_held,
             settings,
             lanes: Lanes::fastest(),
-            overlays: Arc::default(),
+            overlay_bytes: Arc::default(),
         }
     }
 
@@ -98,7 +99,8 @@ impl Store {
         inspect: impl FnMut(&[R]),
     ) -> Result<Slice<R>, Error> {
         Draft::sweep(&*self.disk, slice);
-        load::open(self, self.piece(slice)?, assets, inspect)
+        let piece = self.piece(slice)?;
+        load::open(self, self.budget::<R>(piece.count()), piece, assets, inspect)
     }
 
     /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
@@ -107,9 +109,9 @@ impl Store {
         Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, Purpose::Loading)?))
     }
 
-    /// The memory for changes that are not yet folded, at its peak. It is kept for reuse.
+    /// The memory for changes that are not yet folded, in all the slices opened from it and its clones.
     pub fn overlay_bytes(&self) -> u64 {
-        self.overlays.peak_bytes()
+        self.overlay_bytes.load(Ordering::Relaxed)
     }
 
     pub(crate) fn prefix(&self, slice: usize) -> Prefix {
@@ -124,7 +126,7 @@ impl Store {
             slices: self.slices_held,
             entries: count * self.slices_held,
             record_bytes: R::BYTES as u64,
-            change_bytes: Overlay::<R>::CHANGE_BYTES,
+            change_bytes: Overlay::<R>::CHANGE_BYTES as u64,
             usual_batch: share(largest_batch.min(self.settings.usual_batch)),
             largest_batch: share(largest_batch),
         };

@@ -21,10 +21,8 @@ const WRITE_BYTES: usize = 2 << 20;
 pub enum Purpose {
     Loading,
     Folding,
-    /// A whole segment that the window has yet to reach.
-    Waiting,
-    /// The changes of a [`Stretch`](crate::trail::Stretch), for the moment that they have a name.
-    Trailing,
+    /// Changes that memory has no room for, for the moment that they have a name.
+    Spilling,
 }
 
 impl Purpose {
@@ -32,8 +30,7 @@ impl Purpose {
         match self {
             Self::Loading => format!("{}.loading", file_name(slice)),
             Self::Folding => format!("{}.folding", file_name(slice)),
-            Self::Waiting => format!("{}.waiting", file_name(slice)),
-            Self::Trailing => format!("{}.trailing", file_name(slice)),
+            Self::Spilling => format!("{}.trailing", file_name(slice)),
         }
     }
 }
@@ -53,9 +50,12 @@ pub struct Draft {
 impl Draft {
     /// Removes the drafts of a slice that a crash left behind.
     pub fn sweep(disk: &dyn Disk, slice: usize) {
-        for purpose in [Purpose::Loading, Purpose::Folding, Purpose::Waiting, Purpose::Trailing] {
+        let names =
+            [Purpose::Loading, Purpose::Folding, Purpose::Spilling].map(|it| it.draft_name(slice));
+        // Release 0.3.0 could also leave a whole segment, waiting for the window to reach it.
+        for name in names.into_iter().chain([format!("{}.waiting", file_name(slice))]) {
             // Usually there is none, and one that stays only takes space.
-            let _ = disk.remove(&purpose.draft_name(slice));
+            let _ = disk.remove(&name);
         }
     }
 
@@ -149,14 +149,6 @@ pub struct Finished {
 }
 
 impl Finished {
-    /// Leaves its name free for the slice's next fold.
-    pub fn set_aside(self) -> io::Result<Self> {
-        let name = DraftName::new(&self.name.disk, Purpose::Waiting, self.slice);
-        self.name.rename(name.as_str())?;
-        // A file is synced under the name that it was opened by.
-        Ok(Self { file: name.disk.open(name.as_str())?, name, slice: self.slice })
-    }
-
     /// Durably makes this the slice's segment.
     pub fn install(self) -> io::Result<()> {
         self.file.sync()?;

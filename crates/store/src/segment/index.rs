@@ -1,18 +1,16 @@
-//! From a path prefix to its records in a segment, with a checksum for just those.
+//! From a cell to its records in a segment, with a checksum for just those.
 //!
-//! A cell covers one prefix of a fixed depth. It holds the number of records before it and the sum
-//! of their checksums, so any run of cells gives its records and their checksum by subtraction, and
-//! a bucket is checked without reading a byte more. The index is never stored: whatever writes or
-//! opens a segment sees every record anyway.
+//! For each cell it holds the number of records before it and the sum of their checksums. So
+//! subtraction gives a bucket and its checksum, which is checked without reading a byte more. The
+//! index is never stored: whatever writes or opens a segment sees every record anyway.
 
 use std::ops::Range;
 
 use rootbook_protocol::{Path, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::prefix::{Grid, Prefix};
-use crate::slab::prefetch;
-use crate::tree::DIGIT_BITS;
+use crate::prefix::Grid;
+use crate::words::prefetch;
 
 #[derive(Clone, Copy, Default)]
 struct Cell {
@@ -28,6 +26,7 @@ pub struct Index {
 }
 
 /// Records in a segment, and what their checksums add up to.
+#[derive(Default)]
 pub struct Span {
     pub records: Range<usize>,
     checksum: u32,
@@ -46,14 +45,8 @@ fn checksum(record: &[u8]) -> u32 {
 }
 
 impl Index {
-    /// An empty index for `count` records, as fine as nearly all buckets of `capacity` will be.
-    pub fn new(slice_depth: u32, count: u64, capacity: usize) -> Self {
-        let mut bits = 0;
-        while 10 * count > (7 * capacity as u64) << bits {
-            bits += DIGIT_BITS;
-        }
-        let cells = Vec::with_capacity((1 << bits) + 1);
-        Self { grid: Grid { slice_depth, bits }, cells, next: Cell::default() }
+    pub fn new(grid: Grid) -> Self {
+        Self { grid, cells: Vec::with_capacity((1 << grid.levels) + 1), next: Cell::default() }
     }
 
     /// Adds the segment's next records.
@@ -61,14 +54,14 @@ impl Index {
         let mut bytes = Vec::with_capacity(records.len() * R::BYTES);
         records.iter().for_each(|record| record.write(&mut bytes));
         for (record, path) in bytes.chunks_exact(R::BYTES).zip(paths) {
-            self.cells.resize(self.grid.cell_of(path) + 1, self.next);
+            self.cells.resize(self.grid.cell_of(path) as usize + 1, self.next);
             self.next.records_before += 1;
             self.next.checksum_before = self.next.checksum_before.wrapping_add(checksum(record));
         }
     }
 
     pub fn finish(mut self) -> Self {
-        self.cells.resize((1 << self.grid.bits) + 1, self.next);
+        self.cells.resize((1 << self.grid.levels) + 1, self.next);
         self
     }
 
@@ -76,23 +69,14 @@ impl Index {
         size_of_val(&self.cells[..]) as u64
     }
 
-    /// Whether the span of `prefix` may include other records too.
     #[inline]
-    pub fn is_coarser_than(&self, prefix: Prefix) -> bool {
-        self.grid.cell_depth() < prefix.depth
+    pub fn prefetch(&self, cell: u32) {
+        self.cells[cell as usize..][..2].iter().for_each(prefetch);
     }
 
     #[inline]
-    pub fn prefetch(&self, prefix: Prefix) {
-        let cells = self.grid.cells_of(prefix);
-        prefetch(&self.cells[cells.start]);
-        prefetch(&self.cells[cells.end]);
-    }
-
-    #[inline]
-    pub fn span(&self, prefix: Prefix) -> Span {
-        let cells = self.grid.cells_of(prefix);
-        let (start, end) = (self.cells[cells.start], self.cells[cells.end]);
+    pub fn span(&self, cell: u32) -> Span {
+        let (start, end) = (self.cells[cell as usize], self.cells[cell as usize + 1]);
         Span {
             records: start.records_before as usize..end.records_before as usize,
             checksum: end.checksum_before.wrapping_sub(start.checksum_before),

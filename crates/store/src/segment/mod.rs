@@ -6,48 +6,47 @@ mod format;
 mod index;
 mod piece;
 
-use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::compiler_fence;
 
-use rootbook_lanes::{Hashable, Lanes};
-use rootbook_protocol::Path;
+use rootbook_protocol::Record;
 
 pub use draft::{Draft, Finished, Purpose, Spare};
 pub use format::{BLOCK_RECORDS, Label, file_name};
 pub use index::{Index, Span};
 pub use piece::{Piece, check};
 
-use crate::prefix::Prefix;
-use crate::slab::prefetch;
-use crate::{Damage, Store};
+use crate::Damage;
+use crate::words::prefetch;
 
-/// A cell of the index with more records than this is bisected. Crafted paths make such cells.
-const CROWD: usize = 256;
 /// Further on, the processor sees the pattern by itself.
 const MAX_PREFETCH_BYTES: usize = 2048;
+/// A longer span is that of a crowded cell, which is not read from here.
+const MAX_READ_AHEAD_RECORDS: usize = 4096;
 
 pub struct Segment<R> {
     pub piece: Piece<R>,
     pub index: Index,
+    /// The number of the last change in the overlay that it holds.
+    pub changes: u64,
     /// Whether reads are expected to reach the disk.
     pub is_cold: bool,
 }
 
-impl<R: Hashable> Segment<R> {
-    pub fn new(store: &Store, piece: Piece<R>, index: Index) -> Self {
-        let is_cold = store.budget::<R>(piece.count()).is_cold;
+impl<R: Record> Segment<R> {
+    pub fn new(piece: Piece<R>, index: Index, changes: u64, is_cold: bool) -> Self {
         if !is_cold {
             piece.touch_pages();
         }
-        Self { piece, index: index.finish(), is_cold }
+        Self { piece, index: index.finish(), changes, is_cold }
     }
 
     /// Starts to bring a span in from memory.
     #[inline]
     pub fn prefetch(&self, span: &Span) {
         const LINE_BYTES: usize = 64;
-        let bytes = self.piece.unchecked(span.records.clone()).unwrap_or_default();
+        let bytes = self.piece.unchecked(span.records.clone()).filter(|_| !self.is_cold);
+        let bytes = bytes.unwrap_or_default();
         let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
         for line in bytes.chunks(LINE_BYTES) {
             prefetch(&line[0]);
@@ -56,85 +55,35 @@ impl<R: Hashable> Segment<R> {
     }
 
     /// If the file is cold, asks the disk for all these buckets, without waiting for any.
-    pub fn start_reading(&self, prefixes: impl Iterator<Item = Prefix>) {
+    pub fn start_reading(&self, cells: impl Iterator<Item = u32>) {
         if self.is_cold {
-            let spans = prefixes.map(|prefix| (prefix, self.index.span(prefix)));
-            let spans = spans.filter(|(prefix, span)| !self.is_crowd(*prefix, span));
-            self.piece.start_reading(spans.map(|(_, span)| span.records));
+            let spans = cells.map(|cell| self.index.span(cell).records);
+            self.piece.start_reading(spans.filter(|span| span.len() <= MAX_READ_AHEAD_RECORDS));
         }
     }
 
-    #[inline]
-    fn is_crowd(&self, prefix: Prefix, span: &Span) -> bool {
-        span.records.len() > CROWD && self.index.is_coarser_than(prefix)
-    }
-
-    /// For each prefix, appends records that include all those under it, and tells `done` where.
-    pub fn read(
-        &self,
-        lanes: Lanes,
-        prefixes: &[Prefix],
-        out: &mut Vec<R>,
-        mut done: impl FnMut(usize, Range<usize>),
-    ) -> Result<(), Damage> {
-        let spans: Vec<_> = prefixes.iter().map(|&prefix| self.index.span(prefix)).collect();
-        let is_crowd = |at: usize| self.is_crowd(prefixes[at], &spans[at]);
+    /// Appends the records of each span in turn, checked.
+    pub fn read(&self, spans: &[Span], out: &mut Vec<R>) -> Result<(), Damage> {
         // A page fault waits for one read at a time, so a cold file is not read through its map.
         let mut copied = Vec::new();
         if self.is_cold {
-            let wanted = (0..spans.len()).filter(|&at| !is_crowd(at));
-            copied = self.piece.copy_unchecked(wanted.map(|at| spans[at].records.clone()))?;
-        } else {
-            spans.iter().for_each(|span| self.prefetch(span));
+            copied = self.piece.copy_unchecked(spans.iter().map(|span| span.records.clone()))?;
         }
         let mut copied = &copied[..];
-        for (at, span) in spans.iter().enumerate() {
-            let (records, start) = (span.records.clone(), out.len());
-            if is_crowd(at) {
-                self.read_from_crowd(lanes, prefixes[at], records, out)?;
+        for span in spans {
+            let records = span.records.clone();
+            let bytes = if self.is_cold {
+                copied.split_off(..records.len() * R::BYTES)
             } else {
-                let bytes = if self.is_cold {
-                    copied.split_off(..records.len() * R::BYTES)
-                } else {
-                    self.piece.unchecked(records.clone())
-                };
-                out.extend(bytes.unwrap_or_default().chunks_exact(R::BYTES).map(R::read));
-                // A mapped page may turn to zeros at any time, so the check comes last.
-                compiler_fence(SeqCst);
-                if !bytes.is_some_and(|bytes| span.matches(bytes.chunks_exact(R::BYTES))) {
-                    return Err(self.piece.damage(records, "a bucket fails its checksum"));
-                }
+                self.piece.unchecked(records.clone())
+            };
+            out.extend(bytes.unwrap_or_default().chunks_exact(R::BYTES).map(R::read));
+            // A mapped page may turn to zeros at any time, so the check comes last.
+            compiler_fence(SeqCst);
+            if !bytes.is_some_and(|bytes| span.matches(bytes.chunks_exact(R::BYTES))) {
+                return Err(self.piece.damage(records, "a bucket fails its checksum"));
             }
-            done(at, start..out.len());
         }
-        Ok(())
-    }
-
-    /// Bisects by path, through checked blocks only, so damage cannot steer the search.
-    #[cold]
-    fn read_from_crowd(
-        &self,
-        lanes: Lanes,
-        prefix: Prefix,
-        crowd: Range<usize>,
-        out: &mut Vec<R>,
-    ) -> Result<(), Damage> {
-        let first_where = |is_past: &dyn Fn(&Path) -> bool| {
-            let Range { mut start, mut end } = crowd;
-            while start < end {
-                let middle = start.midpoint(end);
-                let record = self.piece.read_range(middle..middle + 1)?;
-                if is_past(&R::paths(lanes, &record)[0]) {
-                    end = middle
-                } else {
-                    start = middle + 1
-                }
-            }
-            Ok::<_, Damage>(start)
-        };
-        let start = first_where(&|path| *path >= prefix.start)?;
-        let end = first_where(&|path| prefix.is_before(path))?;
-        out.extend(self.piece.read_range(start..end)?);
         Ok(())
     }
 }

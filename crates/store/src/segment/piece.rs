@@ -79,7 +79,7 @@ impl<R: Record> Piece<R> {
         first..first.saturating_add(limit).min(self.layout.count)
     }
 
-    pub(crate) fn read_range(&self, records: Range<usize>) -> Result<Vec<R>, Damage> {
+    fn read_range(&self, records: Range<usize>) -> Result<Vec<R>, Damage> {
         Ok(self.checked(records)?.chunks_exact(R::BYTES).map(R::read).collect())
     }
 

@@ -95,11 +95,11 @@ fn a_flipped_bit_in_the_tree_is_scrubbed_out_or_harmless_and_never_panics() {
         (0..2).for_each(|_| rig.commit(updates(rng, &keys, 40, 0.2)));
         let path: Path = *rig.model().keys().nth(rng.random_range(0..20)).unwrap();
         let bit = if trial < 50 { rng.random_range(0..256) } else { rng.random_range(256..384) };
-        rig.readers()[0].flip_bit(&path, rng.random_range(0..5), bit);
+        rig.readers()[0].flip_bit(&path, rng.random_range(0..10), bit);
 
         match rig.scrub() {
             Err((_, Error::Damaged(Damage::Memory { .. }))) => {}
-            // Some bits of a link only change how old it says it is.
+            // Some bits of a head only change how long ago it says that its chain was folded.
             Ok(()) if bit >= 256 => rig.assert_readable(2, &[path.0]),
             other => panic!("trial {trial}, bit {bit}: {other:?}"),
         }

@@ -135,8 +135,7 @@ mod on_real_files {
         let first = files(folder.path());
         assert_eq!(first.len(), 3);
         for _ in 0..8 {
-            // A proof that is under way as the segment is replaced only delays the next fold.
-            let _proofs = Vec::from_iter(trial.rig.readers().iter().map(|r| r.pin_newest()));
+            let _pins = Vec::from_iter(trial.rig.readers().iter().map(|r| r.pin_newest()));
             trial.fold(1).unwrap();
             assert_eq!(files(folder.path()), first);
             trial.assert_readable();
@@ -145,15 +144,11 @@ mod on_real_files {
     }
 
     #[test]
-    fn pins_pieces_copies_and_links_keep_what_they_had() {
+    fn pieces_copies_and_links_keep_what_they_had() {
         let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (path, link) = (folder.path().join("slice-000.segment"), elsewhere.path().join("link"));
         let mut trial = trial_in(folder.path());
         trial.fold(2).unwrap();
-
-        let pinned = trial.rig.readers()[0].pin_newest();
-        trial.fold(6).unwrap();
-        trial.rig.assert_pinned(0, &pinned, &trial.keys);
 
         let piece = trial.rig.readers()[0].piece();
         let records = piece.records(0, usize::MAX).unwrap();

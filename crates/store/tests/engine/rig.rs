@@ -10,7 +10,7 @@ use rootbook_host::{Disk, MemoryDisk};
 use rootbook_lanes::Lanes;
 use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, Leaf, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Root, Slicing, Subtree, Tag, ValueHash};
-use rootbook_store::{Folder, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store};
+use rootbook_store::{Applied, Folder, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store};
 
 pub static ASSETS: LazyLock<AssetList> = LazyLock::new(|| {
     let mut assets = AssetList::default();
@@ -163,11 +163,30 @@ impl<R: Sample> Rig<R> {
 
     /// Stages a batch, and checks its changes and subtrees against the model.
     pub fn stage(&mut self, updates: impl IntoIterator<Item = R>) {
-        let (updates, mut model) = (by_path(updates), self.model().clone());
-        let batch = self.batch() + 1;
+        self.models.push(self.model().clone());
+        self.step(updates, |slice, batch, updates| {
+            slice.apply_records(batch, &ASSETS, updates).unwrap()
+        });
+    }
+
+    /// The same for a further step of the newest staged batch.
+    pub fn amend(&mut self, updates: impl IntoIterator<Item = R>) {
+        self.step(updates, |slice, _, updates| {
+            let paths = Vec::from_iter(updates.iter().map(|update| update.leaf().path));
+            slice.amend(&ASSETS, &paths, |at, _| Ok::<_, ()>(Some(updates[at]))).unwrap()
+        });
+    }
+
+    fn step(
+        &mut self,
+        updates: impl IntoIterator<Item = R>,
+        apply: impl Fn(&mut Slice<R>, u64, &[R]) -> Applied<R>,
+    ) {
+        let (updates, batch) = (by_path(updates), self.batch());
+        let model = self.models.last_mut().unwrap();
         for (index, slice) in self.slices.iter_mut().enumerate() {
             let updates = share(self.slicing, index, &updates);
-            let applied = slice.apply_records(batch, &ASSETS, &updates).unwrap();
+            let applied = apply(slice, batch, &updates);
             let mut changes = applied.changes.iter();
             for new in updates {
                 let Leaf { path, value_hash } = new.leaf();
@@ -180,7 +199,6 @@ impl<R: Sample> Rig<R> {
             }
             assert_eq!((changes.next(), applied.subtree), (None, slice.subtree()));
         }
-        self.models.push(model);
         self.assert_subtrees();
     }
 
@@ -255,21 +273,6 @@ impl<R: Sample> Rig<R> {
             assert_eq!(proof.hash(&path, self.slicing.bits()), pinned.subtree().hash);
             assert_eq!(record.as_ref(), model.get(&path));
             assert_eq!(pinned.get(&path).unwrap(), record);
-        }
-    }
-
-    /// The same for any batch in the window, without the tree in memory.
-    pub fn assert_provable_from_disk(&self, batch: u64, keys: &[[u8; 32]]) {
-        let model = &self.models[batch as usize];
-        for (slice, reader) in self.readers().iter().enumerate() {
-            let paths = keys.iter().map(|&key| R::new(key, 1).leaf().path);
-            let paths = Vec::from_iter(paths.filter(|path| self.slicing.slice_of(path) == slice));
-            let leaves = leaves(self.slicing, slice, model);
-            let expected = paths.iter().map(|path| {
-                (plain_proof(&leaves, path, self.slicing.bits()), model.get(path).copied())
-            });
-            let proved = reader.prove_from_disk(batch, &paths, &ASSETS).unwrap();
-            assert_eq!(proved, Vec::from_iter(expected), "slice {slice} at batch {batch}");
         }
     }
 

@@ -10,13 +10,14 @@ use rootbook_store::{ApplyError, Error, Flaw, SubtreeHasher};
 
 use crate::rig::*;
 
-/// Grows, churns and drains a ledger, with stacked batches, discards, folds and restarts between.
+/// Grows, churns and drains a ledger, with steps, stacked batches, discards, folds and restarts between.
 fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32]>) {
     println!("seed {seed}");
     let rng = &mut rng(seed);
     let capacity = *[2, 3, 4, 5, 12, 40].choose(rng).unwrap();
     let mut setup = Setup::new(rng.random_range(0..4), capacity, rng.random_range(1..6));
     setup.lanes = *Lanes::available().collect::<Vec<_>>().choose(rng).unwrap();
+    setup.settings.serves_proofs = rng.random_bool(0.7);
     let size = *[5, 30, 150].choose(rng).unwrap();
     let keys = make_keys(rng, size);
     let genesis = rng.random_range(0..2 * size);
@@ -25,6 +26,9 @@ fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32
     for round in 0..60 {
         let count = rng.random_range(0..=size) * *[1, 1, 8].choose(rng).unwrap() / 4;
         rig.stage(updates(rng, &keys, count, [0.05, 0.4, 0.97][round / 7 % 3]));
+        while rng.random_bool(0.3) {
+            rig.amend(updates(rng, &keys, count / 2, 0.4));
+        }
         let somewhere = rng.random_range(published..=rig.batch());
         match rng.random_range(0..12) {
             0 => rig.discard_after(somewhere),

@@ -80,3 +80,46 @@ fn crowd_one_prefix(memory_mib: u64) {
     rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
     rig.scrub().unwrap();
 }
+
+/// A bucket becomes a crowd, which is emptied and becomes a bucket again, with every version read.
+#[test]
+fn crowds_come_and_go_under_readers_of_old_versions() {
+    for serves_proofs in [true, false] {
+        let (rng, mut setup) = (&mut rng(4), Setup::new(0, 4, 6));
+        setup.settings.serves_proofs = serves_proofs;
+        let places = (0..400).map(|n| key(if n % 2 == 0 { 30 } else { 247 }, &format!("{n:09b}")));
+        let keys = Vec::from_iter(places);
+        let probes = [keys[0], keys[1], keys[399], key(29, "1"), key(100, "1"), key(0, "1")];
+        let all = |value| keys.iter().map(move |&key| BlindRecord::new(key, value));
+        let mut rig = Rig::new(&setup, all(1).take(200));
+        for round in 0..28 {
+            match round % 7 {
+                0 => rig.stage(all(2)),
+                3 => rig.stage(all(0).skip(1)),
+                4 => rig.stage(all(0)),
+                _ => rig.stage(updates(rng, &keys, 50, 0.4)),
+            }
+            rig.stage(all(round % 2));
+            rig.discard_after(rig.batch() - 1);
+            rig.publish(rig.batch());
+            rig.fold_step();
+            rig.readers()[0].retained().for_each(|batch| rig.assert_readable(batch, &probes));
+            rig.scrub().unwrap();
+        }
+        rig.reopen();
+    }
+}
+
+/// Rehashing the one bucket for each would take hours.
+#[test]
+fn single_changes_to_a_huge_crowd_do_not_rehash_it() {
+    let keys = Vec::from_iter((0..200_000).map(|n| key(40, &format!("{n:018b}"))));
+    let mut rig = Rig::new(&Setup::new(0, 4, 1), keys.iter().map(|&key| BlindRecord::new(key, 1)));
+    let before = rig.root();
+    for (batch, value) in (1..=40_000).zip([2, 1].into_iter().cycle()) {
+        let record = BlindRecord::new(keys[(batch as usize - 1) / 2 * 7], value);
+        rig.slices[0].apply_records(batch, &ASSETS, &[record]).unwrap();
+        rig.slices[0].publish(batch).unwrap();
+        assert_eq!(rig.root() == before, value == 1);
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use rootbook_protocol::{BlindRecord, OpenRecord, Path};
-use rootbook_store::{Error, Folder};
+use rootbook_store::{Error, Folder, Scrubber};
 
 use crate::rig::*;
 
@@ -43,30 +43,32 @@ fn absence_beside_an_untouched_entry_is_provable_at_all_100_roots() {
 
 /// Elsewhere, a held view read space that had been reused.
 #[test]
-fn a_pin_outlives_200_batches_and_its_memory_is_reused_afterwards() {
+fn a_pin_is_right_or_refused_through_200_batches_and_holds_no_memory() {
     let rng = &mut rng(3);
     let keys = keys(rng, 300);
-    let mut rig = Rig::<OpenRecord>::new(&Setup::new(0, 4, 2), updates(rng, &keys, 200, 0.0));
-    let mut churn = |rig: &mut Rig<_>, batches| {
-        for _ in 0..batches {
-            rig.commit(updates(rng, &keys, 60, 0.3));
-            rig.fold_step();
+    let mut rig = Rig::<OpenRecord>::new(&Setup::new(0, 4, 20), updates(rng, &keys, 200, 0.0));
+    let (pinned, path) = (rig.readers()[0].pin(0).unwrap(), Path(keys[0]));
+    let mut most = 0;
+    for batch in 1..=400 {
+        rig.commit(updates(rng, &keys, 60, 0.3));
+        rig.fold_step();
+        if batch < 20 {
+            rig.assert_pinned(0, &pinned, &keys[..30]);
+        } else {
+            let scan = pinned.records().next().unwrap().map(drop);
+            for read in [pinned.prove(&path, &ASSETS).map(drop), pinned.get(&path).map(drop), scan]
+            {
+                assert!(matches!(read, Err(Error::NotRetained { batch: 0, .. })));
+            }
         }
-    };
-    churn(&mut rig, 8);
-    let pinned = rig.readers()[0].pin(7).unwrap();
-    churn(&mut rig, 200);
-    rig.assert_pinned(0, &pinned, &keys);
-
-    drop(pinned);
-    churn(&mut rig, 1);
-    let before = (rig.slices[0].usage().tree, rig.store.overlay_bytes());
-    churn(&mut rig, 200);
-    assert_eq!((rig.slices[0].usage().tree, rig.store.overlay_bytes()), before);
+        let bytes = rig.slices[0].usage().tree + rig.store.overlay_bytes();
+        most = if batch <= 200 { most.max(bytes) } else { most };
+        assert!(bytes <= most + most / 20, "{bytes} at batch {batch}");
+    }
 }
 
 #[test]
-fn churn_with_splits_merges_and_discards_leaks_no_slot() {
+fn churn_with_resizes_and_discards_leaks_no_memory() {
     let keys = keys(&mut rng(4), 200);
     let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
     let mut usage = Vec::new();
@@ -102,39 +104,53 @@ fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
     }
 }
 
-/// Elsewhere, a reader put a deleted balance back in a cache.
+/// Elsewhere, a reader put a deleted balance back in a cache. Here the writer also overwrites,
+/// undoes and resizes the tree that they are reading.
 #[test]
 fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
     let rng = &mut rng(7);
-    let (drained, others) = ([0x77; 32], keys(rng, 200));
+    let (drained, others) = ([0x77; 32], keys(rng, 400));
     let expected = |batch: u64| Some(BlindRecord::new(drained, batch)).filter(|_| batch % 2 == 1);
-    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 2), []);
+    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
     let (readers, is_done, proofs) = (rig.readers(), AtomicBool::new(false), AtomicU64::new(0));
     std::thread::scope(|scope| {
-        let read = || {
+        let read = |is_oldest: bool| {
             while !is_done.load(SeqCst) {
-                let Ok(pinned) = readers[0].pin(*readers[0].retained().start()) else { continue };
-                for path in others.iter().take(20).chain([&drained]).map(|&key| Path(key)) {
-                    let (proof, record) = pinned.prove(&path, &ASSETS).unwrap();
+                let (oldest, newest) = readers[0].retained().into_inner();
+                let Ok(pinned) = readers[0].pin(if is_oldest { oldest } else { newest }) else {
+                    continue;
+                };
+                for path in [&drained].into_iter().chain(&others[..20]).map(|&key| Path(key)) {
+                    let (proof, record) = match pinned.prove(&path, &ASSETS) {
+                        Err(Error::NotRetained { oldest, .. }) if oldest > pinned.batch() => break,
+                        proved => proved.unwrap(),
+                    };
                     assert_eq!(proof.hash(&path, 0), pinned.subtree().hash);
                     assert!(path.0 != drained || record == expected(pinned.batch()));
+                    proofs.fetch_add(1, SeqCst);
                 }
-                proofs.fetch_add(1, SeqCst);
             }
         };
-        let fold = || {
-            let mut folder = Folder::default();
+        let tend = || {
+            let (mut folder, mut scrubber) = (Folder::default(), Scrubber::default());
             while !is_done.load(SeqCst) {
                 folder.fold_all(&readers, u64::MAX).unwrap();
+                folder.step(&readers, u64::MAX).unwrap();
+                scrubber.step(&readers, &ASSETS, 1).unwrap();
                 std::thread::yield_now();
             }
         };
-        let helpers = [scope.spawn(read), scope.spawn(read), scope.spawn(fold)];
+        let helpers =
+            [scope.spawn(move || read(true)), scope.spawn(move || read(false)), scope.spawn(tend)];
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            let is_enough = |batch| batch >= 1000 && proofs.load(SeqCst) >= 1000;
+            let is_enough = |batch| batch >= 1000 && proofs.load(SeqCst) >= 21_000;
             while !is_enough(rig.batch()) && !helpers.iter().any(|helper| helper.is_finished()) {
-                let entry = expected(rig.batch() + 1).unwrap_or(BlindRecord::new(drained, 0));
-                rig.commit(updates(rng, &others, 30, 0.4).into_iter().chain([entry]));
+                rig.stage(updates(rng, &others, 60, 0.4));
+                rig.discard_after(rig.batch() - 1);
+                let deletes = if rig.batch() % 80 < 40 { 0.1 } else { 0.95 };
+                rig.stage(updates(rng, &others, 30, deletes));
+                rig.amend([expected(rig.batch()).unwrap_or(BlindRecord::new(drained, 0))]);
+                rig.publish(rig.batch());
             }
         }));
         is_done.store(true, SeqCst);
@@ -142,25 +158,19 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
     });
 }
 
-/// Each slice once had an overlay of its own, which stayed at its peak: twice what was needed.
 #[test]
-fn slices_share_the_memory_for_changes_and_a_dropped_slice_gives_its_part_back() {
-    let rng = &mut rng(8);
-    let mut setup = Setup::new(3, 1024, 1);
-    setup.settings.fold_cycle_batches = 32;
+fn folding_gives_back_the_memory_for_changes_and_so_does_a_dropped_slice() {
+    let (rng, mut setup) = (&mut rng(8), Setup::new(1, 1024, 1));
+    setup.settings.fold_cycle_batches = 16;
     let mut rig = Rig::<BlindRecord>::new(&setup, []);
-    let mut inserts = || keys(rng, 40).into_iter().map(|key| BlindRecord::new(key, 1));
-    for _ in 0..100 {
-        rig.commit(inserts());
+    let keys = keys(rng, 2000);
+    for value in 1..=50 {
+        rig.commit(keys.iter().map(|&key| BlindRecord::new(key, value)));
         rig.fold_step();
+        assert!(rig.store.overlay_bytes() < 16 * 2000 * 72, "{}", rig.store.overlay_bytes());
     }
-    let peak = rig.store.overlay_bytes();
-    assert!(peak < 32 * 40 * 72 * 4 / 5, "{peak}");
-    rig.fold_all();
-    for _ in 0..40 {
-        rig.stage(inserts());
-        rig.models.pop();
-        rig.reopen();
-    }
-    assert_eq!(rig.store.overlay_bytes(), peak);
+    assert!(rig.store.overlay_bytes() > 0);
+    rig.slices.clear();
+    rig.folder = Folder::default();
+    assert_eq!(rig.store.overlay_bytes(), 0);
 }

@@ -6,9 +6,8 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use rootbook_lanes::{Digest, Lanes};
-use rootbook_protocol::Path;
+use rootbook_protocol::{Hash, Path, Subtree};
 
-use super::Weight;
 use crate::prefix::{digit, shared_bits};
 
 /// Nodes hashed in one call.
@@ -20,11 +19,10 @@ pub struct Part {
     place: u32,
     /// The rounds of hashing that it waits for.
     height: u16,
-    pub weight: Weight,
 }
 
 impl Part {
-    pub const EMPTY: Self = Self { place: 0, height: 0, weight: Weight::EMPTY };
+    pub const EMPTY: Self = Self { place: 0, height: 0 };
 }
 
 /// Leaves that a plan holds, with their rising paths.
@@ -61,13 +59,13 @@ impl Plan {
         plan
     }
 
-    pub fn len(&self) -> usize {
-        self.hashes.len()
-    }
-
-    /// Forgets every part and all leaves.
-    pub fn clear(&mut self) {
-        self.hashes.truncate(1);
+    /// The subtree at `depth` over some leaves.
+    pub fn hash_all(lanes: Lanes, paths: &[Path], leaves: &[Digest], depth: u32) -> Subtree {
+        let mut plan = Self::with_capacity(3 * leaves.len());
+        let leaves = plan.leaves(paths, leaves);
+        let top = plan.subtree(leaves, depth);
+        plan.run(lanes);
+        Subtree { hash: Hash(plan.hash(top)), count: paths.len() as u64 }
     }
 
     pub fn leaves<'a>(&mut self, paths: &'a [Path], hashes: &[Digest]) -> Leaves<'a> {
@@ -76,37 +74,22 @@ impl Plan {
         Leaves { paths, first_place }
     }
 
-    #[inline]
-    pub fn known(&mut self, hash: Digest, weight: Weight) -> Part {
+    pub fn known(&mut self, hash: Digest) -> Part {
         self.hashes.push(hash);
-        Part { place: self.hashes.len() as u32 - 1, height: 0, weight }
+        Part { place: self.hashes.len() as u32 - 1, height: 0 }
     }
 
     #[inline]
     fn join(&mut self, left: Part, right: Part) -> Part {
-        if left.weight.is_lifted_beside(right.weight) {
-            return if left.weight == Weight::EMPTY { right } else { left };
-        }
         let round = left.height.max(right.height);
         if self.rounds.len() <= round.into() {
             self.rounds.push(Vec::with_capacity(GROUP));
         }
-        let parent = Part { height: round + 1, ..self.known([0; 32], Weight::MANY) };
+        let parent = Part { place: self.hashes.len() as u32, height: round + 1 };
+        self.hashes.push([0; 32]);
         let join = Join { children: [left.place, right.place], result: parent.place };
         self.rounds[usize::from(round)].push(join);
         parent
-    }
-
-    /// The subtree whose descendants, a power of two of them, are `parts`.
-    #[inline]
-    pub fn join_all(&mut self, parts: &mut [Part]) -> Part {
-        debug_assert!(parts.len().is_power_of_two());
-        for level in (0..parts.len().ilog2()).rev() {
-            for i in 0..1 << level {
-                parts[i] = self.join(parts[2 * i], parts[2 * i + 1]);
-            }
-        }
-        parts[0]
     }
 
     /// The subtree at `depth` over `leaves`.
@@ -114,7 +97,7 @@ impl Plan {
     pub fn subtree(&mut self, leaves: Leaves, depth: u32) -> Part {
         match leaves.paths {
             [] => Part::EMPTY,
-            [_] => Part { place: leaves.first_place, height: 0, weight: Weight::LONE },
+            [_] => Part { place: leaves.first_place, height: 0 },
             _ => self.fork(leaves, depth),
         }
     }

@@ -1,0 +1,152 @@
+//! Giving a slice a deeper or shallower tree as its entries double or halve.
+//!
+//! The slice is opened again from its segment, and its changes are applied again, as after a restart.
+//! The folder does that in the background, a slice at a time. The writer then applies the last few
+//! batches and takes the result for its own. Where it is little work, the writer does it all.
+
+use std::sync::Arc;
+
+use rootbook_lanes::Hashable;
+use rootbook_protocol::AssetList;
+
+use crate::budget::Budget;
+use crate::state::{Shared, State, Version};
+use crate::{Damage, Error, Reader, Slice, load};
+
+/// Records that the writer rehashes without a second thought: a millisecond or two.
+const LITTLE_WORK: u64 = 4096;
+/// The folder starts no further slice in a step that has rehashed this many.
+const WORK_IN_A_STEP: u64 = 1 << 20;
+
+/// What the writer and the folder leave for each other.
+#[derive(Default)]
+pub enum Resizing<R> {
+    #[default]
+    No,
+    Wanted(Budget, Arc<AssetList>),
+    Built(Box<Slice<R>>),
+}
+
+impl<R: Hashable> Slice<R> {
+    /// Moves towards a tree that fits the slice, before a step of so many `updates`.
+    pub(crate) fn resize(&mut self, assets: &AssetList, updates: u64) -> Result<(), Error> {
+        let count = self.subtree().count.max(updates);
+        let levels = self.shared.state().tree.grid.levels;
+        if self.budget.levels == levels && self.budget.suits(count) {
+            return Ok(());
+        }
+        let shared = self.shared.clone();
+        let Some(mut resizing) = shared.resizing.try_lock() else { return Ok(()) };
+        let state = shared.state();
+        self.budget = shared.store.budget::<R>(count);
+        // The slack keeps a slice that hovers at one size from going back and forth.
+        let near = [count, count / 8 * 7, count / 2 * 3].map(|it| shared.store.budget::<R>(it));
+        if let Some(budget) = near.into_iter().find(|budget| budget.levels == levels) {
+            (self.budget, *resizing) = (Budget { entries: count, ..budget }, Resizing::No);
+            return Ok(());
+        }
+
+        // Without a folder the tree would fall so far behind that every cell became a crowd.
+        let is_urgent = count >> levels > self.budget.crowd as u64 / 2;
+        let is_easy = work(&state, self.tip().version) <= LITTLE_WORK + 2 * updates;
+        let mut resized = match std::mem::take(&mut *resizing) {
+            Resizing::Built(slice) if slice.is_based_like(&state) => *slice,
+            _ if is_easy || is_urgent => reopen(&shared, &state, self.budget, assets)?,
+            Resizing::Wanted(_, known) if known.count() == assets.count() => {
+                *resizing = Resizing::Wanted(self.budget, known);
+                return Ok(());
+            }
+            _ => {
+                *resizing = Resizing::Wanted(self.budget, Arc::new(assets.clone()));
+                return Ok(());
+            }
+        };
+        let mut done = resized.catch_up(&state, assets)?;
+        for staged in &self.staged {
+            resized.repeat(&state, done, staged.retained.version, assets)?;
+            done = staged.retained.version.changes;
+        }
+        let new = State::clone(&resized.shared.state());
+        shared.update(|state| *state = State { epoch: state.epoch + 1, ..new });
+        *self = Slice { shared: shared.clone(), ..resized };
+        Ok(())
+    }
+
+    fn is_based_like(&self, other: &State<R>) -> bool {
+        self.shared.state().segment.piece.batch() == other.segment.piece.batch()
+    }
+
+    /// Publishes every version that `other` has and it lacks. Returns `other`'s last change.
+    fn catch_up(&mut self, other: &State<R>, assets: &AssetList) -> Result<u64, Error> {
+        let mut done = other.segment.changes;
+        for &version in other.unfolded.iter_from(0) {
+            if version.batch > self.batch() {
+                self.repeat(other, done, version, assets)?;
+                self.publish(version.batch)?;
+            }
+            done = version.changes;
+        }
+        Ok(done)
+    }
+
+    /// Stages a version of `other`, whose changes come `after` that number there.
+    fn repeat(
+        &mut self,
+        other: &State<R>,
+        after: u64,
+        version: Version,
+        assets: &AssetList,
+    ) -> Result<(), Error> {
+        let (paths, records) = self.net(&other.changes(after, version)?);
+        if self.stage_records(version.batch, assets, &paths, &records)?.subtree != version.subtree {
+            let cause = "a batch gives another hash the second time";
+            return Err(Damage::in_memory(self.shared.prefix, cause).into());
+        }
+        Ok(())
+    }
+}
+
+/// Roughly how many records it takes to rebuild a slice up to `version`.
+fn work<R: Hashable>(state: &State<R>, version: Version) -> u64 {
+    let changes = version.changes - state.segment.changes;
+    state.segment.piece.count() + changes + state.unfolded.len() as u64
+}
+
+fn reopen<R: Hashable>(
+    shared: &Shared<R>,
+    state: &State<R>,
+    budget: Budget,
+    assets: &AssetList,
+) -> Result<Slice<R>, Error> {
+    load::open(&shared.store, budget, state.segment.piece.clone(), assets, |_| {})
+}
+
+/// Builds some of the trees that writers have asked for.
+pub fn step<R: Hashable>(slices: &[Reader<R>]) -> Result<(), (usize, Error)> {
+    let mut done = 0;
+    for Reader { shared } in slices {
+        // Holding this keeps the writer from resizing, so the state's numbers keep their meaning.
+        let mut resizing = shared.resizing.lock();
+        let Resizing::Wanted(budget, assets) = &*resizing else { continue };
+        let state = State::clone(&shared.state());
+        done += work(&state, state.newest().version);
+        let built = reopen(shared, &state, *budget, assets).and_then(|mut slice| {
+            slice.catch_up(&state, assets)?;
+            match slice.catch_up(&shared.state(), assets) {
+                // A batch that came meanwhile named a new asset. The writer knows it.
+                Ok(_) | Err(Error::UnknownAsset { .. }) => Ok(slice),
+                Err(error) => Err(error),
+            }
+        });
+        *resizing = match built {
+            Ok(slice) => Resizing::Built(Box::new(slice)),
+            // The writer will ask again, with the longer list.
+            Err(Error::UnknownAsset { .. }) => Resizing::No,
+            Err(error) => return Err((shared.slice, error)),
+        };
+        if done >= WORK_IN_A_STEP {
+            break;
+        }
+    }
+    Ok(())
+}

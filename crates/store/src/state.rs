@@ -1,0 +1,158 @@
+//! What a slice's writer, readers and folder have in common, and how they keep out of each other's way.
+//!
+//! All of it is in an immutable [`State`], which is replaced whole, except the tree's hashes and
+//! heads. Those are overwritten in place, under these rules:
+//!
+//! 1. The writer first shows a state with the step's changes and its undo record, saves a group of
+//!    hashes there, and only then overwrites them.
+//! 2. A reader first reads the tree, and only then loads the state. So whatever was overwritten
+//!    before or while it read, that state's records have as it was.
+//! 3. Undoing a step takes its record away, and rebuilding takes the tree away. Both count up the
+//!    epoch, and a reader that sees it change starts again.
+//!
+//! So readers and the writer never wait for each other.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::fence;
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use rootbook_lanes::Hashable;
+use rootbook_protocol::{Path, Subtree};
+
+use crate::crowd::Crowds;
+use crate::overlay::Overlay;
+use crate::prefix::Prefix;
+use crate::resize::Resizing;
+use crate::segment::Segment;
+use crate::shelf::Shelf;
+use crate::tree::Tree;
+use crate::undo::Undo;
+use crate::{Damage, Error, Flaw, Store};
+
+#[derive(Clone, Copy)]
+pub struct Version {
+    pub batch: u64,
+    pub subtree: Subtree,
+    /// The number of its last change in the overlay.
+    pub changes: u64,
+}
+
+/// A version with all that it takes to read it, and those before it.
+#[derive(Clone)]
+pub struct Retained<R> {
+    pub version: Version,
+    pub crowds: Crowds<R>,
+    /// What its steps replaced, oldest first, down to at least `undo_levels`.
+    pub undos: Vec<Arc<Undo>>,
+    pub undo_levels: u32,
+}
+
+#[derive(Clone)]
+pub struct State<R> {
+    pub epoch: u64,
+    pub tree: Arc<Tree>,
+    /// At or before the oldest version in the window.
+    pub segment: Arc<Segment<R>>,
+    pub overlay: Overlay<R>,
+    /// The published versions after the segment's.
+    pub unfolded: Shelf<Version>,
+    /// Consecutive batches, never none.
+    pub window: Shelf<Retained<R>>,
+    /// What the steps of the staged versions replaced, oldest first, at every level.
+    pub staged: Shelf<Arc<Undo>>,
+    /// Versions before this batch have so few of their hashes that a proof takes long.
+    pub slow_before: u64,
+}
+
+impl<R: Hashable> State<R> {
+    pub fn newest(&self) -> &Retained<R> {
+        self.window.get(self.window.len() - 1).expect("the window is never empty")
+    }
+
+    pub fn retained(&self) -> RangeInclusive<u64> {
+        let newest = self.newest().version.batch;
+        newest - (self.window.len() as u64 - 1)..=newest
+    }
+
+    /// A version, and its place in the window.
+    pub fn find(&self, batch: u64) -> Result<(usize, &Retained<R>), Error> {
+        let (oldest, newest) = self.retained().into_inner();
+        let place = batch.wrapping_sub(oldest) as usize;
+        Ok((place, self.window.get(place).ok_or(Error::NotRetained { batch, oldest, newest })?))
+    }
+
+    /// Asks ahead for all that a proof in `cell` needs and that has a fixed address.
+    #[inline]
+    pub fn prefetch(&self, cell: u32) {
+        self.segment.index.prefetch(cell);
+        self.tree.prefetch_head(cell);
+        self.tree.prefetch_path(cell, 1);
+    }
+
+    /// The records of the changes after number `after`, up to the end of `version`.
+    pub fn changes(&self, after: u64, version: Version) -> Result<Vec<R>, Damage> {
+        let records = self.overlay.records(after..version.changes);
+        records.ok_or_else(|| Damage::in_memory(self.tree.grid.slice, "a change is damaged"))
+    }
+}
+
+pub struct Shared<R> {
+    pub store: Store,
+    pub slice: usize,
+    pub prefix: Prefix,
+    state: ArcSwap<State<R>>,
+    /// Held for microseconds by the writer and the folder, and never by a reader.
+    updating: Mutex<()>,
+    /// Held by whoever replaces the segment or the tree. The writer never waits for it.
+    pub resizing: Mutex<Resizing<R>>,
+}
+
+impl<R: Hashable> Shared<R> {
+    pub fn new(store: &Store, slice: usize, state: State<R>) -> Self {
+        Self {
+            store: store.clone(),
+            slice,
+            prefix: store.prefix(slice),
+            state: ArcSwap::from_pointee(state),
+            updating: Mutex::default(),
+            resizing: Mutex::default(),
+        }
+    }
+
+    /// A state that explains everything that this thread has read from the tree or the overlay.
+    #[inline]
+    pub fn state(&self) -> Guard<Arc<State<R>>> {
+        fence(Acquire);
+        self.state.load()
+    }
+
+    /// Replaces the state, before anything that this thread writes next can be seen.
+    pub fn update(&self, change: impl FnOnce(&mut State<R>)) {
+        let alone = self.updating.lock();
+        let mut state = State::clone(&self.state.load());
+        change(&mut state);
+        let bytes = state.overlay.memory_bytes();
+        assert!(state.segment.piece.batch() <= *state.retained().start(), "a restart reaches it");
+        let old = self.state.swap(Arc::new(state));
+        drop(alone);
+        fence(Release);
+        if bytes != old.overlay.memory_bytes() {
+            let growth = bytes.wrapping_sub(old.overlay.memory_bytes());
+            self.store.overlay_bytes.fetch_add(growth, Relaxed);
+        }
+    }
+
+    pub fn require_inside(&self, path: &Path) -> Result<(), Error> {
+        let is_inside = self.prefix.contains(path);
+        is_inside.then_some(()).ok_or(Error::BadRecord { index: 0, flaw: Flaw::OutsideSlice })
+    }
+}
+
+impl<R> Drop for Shared<R> {
+    fn drop(&mut self) {
+        self.store.overlay_bytes.fetch_sub(self.state.load().overlay.memory_bytes(), Relaxed);
+    }
+}

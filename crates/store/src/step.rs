@@ -1,0 +1,300 @@
+//! One step of a batch: fetch and resolve, then overwrite.
+//!
+//! All that can fail comes first, and writes nothing that any version reads. So a step that fails
+//! leaves no trace.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{self, fence};
+
+use rootbook_lanes::{Digest, Hashable};
+use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
+
+use crate::crowd::Crowds;
+use crate::fetch::{Entries, Fetched, Found, fetch};
+use crate::overlay::Link;
+use crate::plan::Plan;
+use crate::prefix::compare;
+use crate::state::{Retained, Shared, State};
+use crate::tree::{Head, Tree};
+use crate::undo::Undo;
+use crate::{ApplyError, Damage, Error};
+
+/// Buckets that are taken from fetch to hash together: enough to overlap the misses and fill the
+/// lanes, few enough to stay in the cache.
+const GROUP: usize = 128;
+
+/// What a step did to a slice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied<R> {
+    pub subtree: Subtree,
+    /// In path order, without the updates that changed nothing.
+    pub changes: Vec<Change<R>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change<R> {
+    pub path: Path,
+    pub old: Option<R>,
+    /// As a delta holds it, so a delete is a record too.
+    pub new: R,
+    /// Of `new`. Zeros for a delete.
+    pub value_hash: ValueHash,
+}
+
+/// All that a step overwrote.
+pub struct Replaced {
+    pub undo: Arc<Undo>,
+    heads: Vec<Head>,
+}
+
+impl Replaced {
+    pub fn restore(&self, tree: &Tree) {
+        self.undo.restore(tree);
+        self.undo
+            .nodes()
+            .iter()
+            .zip(&self.heads)
+            .for_each(|(&cell, &old)| tree.set_head(cell, old));
+    }
+}
+
+/// Applies updates, whose paths rise, to the newest version, `tip`. Cells with more than `crowd`
+/// entries become crowds.
+pub fn step<R: Hashable, E>(
+    shared: &Shared<R>,
+    tip: &mut Retained<R>,
+    crowd: usize,
+    assets: &AssetList,
+    paths: &[Path],
+    mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+) -> Result<(Vec<Change<R>>, Option<Replaced>), ApplyError<E>> {
+    let state = shared.state();
+    let state = &**state;
+    let (lanes, tree) = (shared.store.lanes, &*state.tree);
+    let (mut cells, mut starts) = (Vec::with_capacity(paths.len()), Vec::new());
+    for (at, cell) in paths.iter().map(|path| tree.grid.cell_of(path)).enumerate() {
+        if cells.last() != Some(&cell) {
+            cells.push(cell);
+            starts.push(at);
+        }
+    }
+    starts.push(paths.len());
+    state.segment.start_reading(cells.iter().copied());
+
+    let mut step = Step::new(shared, tip, crowd, paths.len());
+    let ask_ahead = |first: usize| {
+        for &cell in cells.iter().skip(first).take(GROUP) {
+            tree.prefetch_head(cell);
+            state.segment.index.prefetch(cell);
+        }
+    };
+    ask_ahead(0);
+    for (first, cells) in (0..).step_by(GROUP).zip(cells.chunks(GROUP)) {
+        let heads = Vec::from_iter(cells.iter().map(|&cell| tree.head(cell)));
+        if heads.iter().any(|head| head.newest_change() > tip.version.changes) {
+            return Err(Damage::in_memory(shared.prefix, "a chain starts in the future").into());
+        }
+        let fetched = fetch(lanes, state, (tip.version.changes, &tip.crowds), cells, &heads)?;
+        ask_ahead(first + GROUP);
+        step.entries.reserve(fetched.len() + cells.len());
+        for (at, found) in fetched.buckets.iter().enumerate() {
+            let updates = starts[first + at]..starts[first + at + 1];
+            step.resolve((cells[at], heads[at]), paths, updates, &fetched, found, &mut resolver)?;
+        }
+        step.finish_group(state, assets)?;
+    }
+    Ok(step.overwrite(tree, tip))
+}
+
+/// A bucket that the step changes.
+struct NewBucket {
+    /// Its entries, or only the changed ones if it was crowded.
+    entries: Range<usize>,
+    changes: Range<usize>,
+    was_crowded: bool,
+    chain_length: usize,
+}
+
+struct Step<'a, R> {
+    shared: &'a Shared<R>,
+    crowd: usize,
+    crowds: Crowds<R>,
+    /// The number of the last change in the overlay.
+    written: u64,
+    changes: Vec<Change<R>>,
+
+    /// The changed cells, and for each what it had and what it gets.
+    cells: Vec<u32>,
+    old_heads: Vec<Head>,
+    heads: Vec<Head>,
+    hashes: Vec<Digest>,
+
+    /// The group under way.
+    buckets: Vec<NewBucket>,
+    entries: Entries<R>,
+    /// Where the record of each of its changes is among the entries, unless it deletes.
+    entry_of_change: Vec<u32>,
+}
+
+impl<'a, R: Hashable> Step<'a, R> {
+    fn new(shared: &'a Shared<R>, tip: &Retained<R>, crowd: usize, updates: usize) -> Self {
+        Self {
+            shared,
+            crowd,
+            crowds: tip.crowds.clone(),
+            written: tip.version.changes,
+            changes: Vec::with_capacity(updates),
+            cells: Vec::with_capacity(updates),
+            old_heads: Vec::with_capacity(updates),
+            heads: Vec::with_capacity(updates),
+            hashes: Vec::with_capacity(updates),
+            buckets: Vec::with_capacity(updates.min(GROUP)),
+            entries: Entries::with_capacity(0),
+            entry_of_change: Vec::with_capacity(updates.min(GROUP)),
+        }
+    }
+
+    /// Merges the updates that end in one bucket into it.
+    #[inline]
+    fn resolve<E>(
+        &mut self,
+        (cell, head): (u32, Head),
+        paths: &[Path],
+        updates: Range<usize>,
+        fetched: &Fetched<R>,
+        found: &Found,
+        resolver: &mut impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<(), ApplyError<E>> {
+        let (first_entry, first_change) = (self.entries.len(), self.changes.len());
+        let mut unmerged = found.entries.clone();
+        for index in updates {
+            let path = paths[index];
+            let mut old = if found.is_crowded { self.crowds.get(&path) } else { None };
+            while old.is_none() && !unmerged.is_empty() {
+                let (held, record) = fetched.entry(unmerged.start);
+                match compare(held, &path) {
+                    Ordering::Less => self.entries.push(held, record),
+                    Ordering::Equal => old = Some(*record),
+                    Ordering::Greater => break,
+                }
+                unmerged.start += 1;
+            }
+            let new = resolver(index, old.as_ref());
+            let new = new.map_err(|cause| ApplyError::Refused { index, cause })?;
+            let new = new.filter(|record| !record.is_delete());
+            if let Some(record) = new.or(old.map(R::deleted)).filter(|_| new != old) {
+                self.entry_of_change.push(self.entries.len() as u32);
+                self.changes.push(Change { path, old, new: record, value_hash: ValueHash::ZERO });
+            }
+            new.iter().for_each(|record| self.entries.push(&path, record));
+        }
+
+        let changes = first_change..self.changes.len();
+        if changes.is_empty() {
+            self.entries.truncate(first_entry);
+            return Ok(());
+        }
+        fetched.copy_to(unmerged, &mut self.entries);
+        let (entries, was_crowded) = (first_entry..self.entries.len(), found.is_crowded);
+        self.buckets.push(NewBucket {
+            entries,
+            changes,
+            was_crowded,
+            chain_length: found.chain_length,
+        });
+        self.cells.push(cell);
+        self.old_heads.push(head);
+        Ok(())
+    }
+
+    /// Hashes the group's new buckets, and writes their changes past the end of the overlay.
+    fn finish_group(&mut self, state: &State<R>, assets: &AssetList) -> Result<(), Error> {
+        let (lanes, grid, entries) = (self.shared.store.lanes, state.tree.grid, &self.entries);
+        let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
+        for (change, entry) in
+            self.changes.iter_mut().rev().zip(self.entry_of_change.drain(..).rev())
+        {
+            if !change.new.is_delete() {
+                change.value_hash = value_hashes[entry as usize];
+            }
+        }
+        let leaf_hashes = lanes.leaves(&entries.paths, &value_hashes);
+        let mut plan = Plan::with_capacity(3 * entries.len());
+        let leaves = plan.leaves(&entries.paths, &leaf_hashes);
+
+        let mut parts = Vec::with_capacity(self.buckets.len());
+        let mut chained = Vec::with_capacity(2 * self.buckets.len());
+        for bucket in self.buckets.drain(..) {
+            let (at, changes) = (self.heads.len(), &self.changes[bucket.changes]);
+            let deletes = changes.iter().filter(|change| change.new.is_delete());
+            let mut count = bucket.entries.len();
+            let is_crowded = bucket.was_crowded || count > self.crowd;
+            if is_crowded {
+                let edit =
+                    |at| (entries.paths[at], Some((entries.records[at], Hash(leaf_hashes[at]))));
+                self.crowds
+                    .edit(&Vec::from_iter(deletes.clone().map(|change| (change.path, None))));
+                self.crowds.edit(&Vec::from_iter(bucket.entries.clone().map(edit)));
+                let crowd = self.crowds.under(grid.cell_prefix(self.cells[at]));
+                let subtree = crowd.map_or(Subtree::EMPTY, |it| it.subtree(grid.cell_depth()));
+                count = subtree.count as usize;
+                parts.push(plan.known(subtree.hash.0));
+            } else {
+                parts.push(plan.subtree(leaves.part(bucket.entries.clone()), grid.cell_depth()));
+            }
+
+            // A busy entry would lengthen its chain with every batch until the next fold, so a long
+            // chain starts afresh with the whole bucket. A crowd's is read only once it is empty.
+            let is_long = !is_crowded && bucket.chain_length + changes.len() > 2 * count + 4;
+            let mut link = Link { previous: self.old_heads[at].newest_change(), is_base: is_long };
+            let mut chain = |record| {
+                chained.push((record, Link { is_base: link.is_base || is_crowded, ..link }));
+                link = Link { previous: self.written + chained.len() as u64, is_base: false };
+            };
+            if is_long {
+                deletes
+                    .map(|change| &change.new)
+                    .chain(&entries.records[bucket.entries])
+                    .for_each(chain);
+            } else {
+                changes.iter().for_each(|change| chain(&change.new));
+            }
+            self.heads.push(Head::new(link.previous, count == 1));
+        }
+        plan.run(lanes);
+        self.hashes.extend(parts.into_iter().map(|part| plan.hash(part)));
+
+        let last = self.written + chained.len() as u64;
+        if self.shared.state().overlay.capacity() < last {
+            self.shared.update(|state| state.overlay.grow_to(last));
+        }
+        self.shared.state().overlay.write(self.written + 1, &chained);
+        self.written = last;
+        self.entries.truncate(0);
+        Ok(())
+    }
+
+    /// Puts the new cells in the tree, in the order that [`state`](crate::state) demands.
+    fn overwrite(self, tree: &Tree, tip: &mut Retained<R>) -> (Vec<Change<R>>, Option<Replaced>) {
+        if self.cells.is_empty() {
+            return (self.changes, None);
+        }
+        let undo = Arc::new(Undo::new(tree.grid.levels, self.cells));
+        self.shared.update(|state| state.staged.push(undo.clone()));
+        let subtree = &mut tip.version.subtree;
+        for group in undo.groups() {
+            let cells = &undo.nodes()[group.clone()];
+            group.clone().for_each(|at| tree.prefetch_path(undo.nodes()[at], undo.top(at)));
+            undo.save(tree, group.clone());
+            fence(atomic::Ordering::Release);
+            group.clone().for_each(|at| tree.set_head(undo.nodes()[at], self.heads[at]));
+            subtree.hash = Hash(tree.rehash(self.shared.store.lanes, cells, &self.hashes[group]));
+        }
+        subtree.count += self.changes.iter().filter(|change| change.old.is_none()).count() as u64;
+        subtree.count -= self.changes.iter().filter(|change| change.new.is_delete()).count() as u64;
+        (tip.version.changes, tip.crowds) = (self.written, self.crowds);
+        (self.changes, Some(Replaced { undo, heads: self.old_heads }))
+    }
+}

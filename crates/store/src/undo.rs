@@ -1,0 +1,171 @@
+//! The hashes that one step replaced, from which it is undone and older roots are proved.
+//!
+//! For each changed cell in turn, a record holds the old hashes on the way down to it, without those
+//! that the cell before has too. So the first cell under a node has that node's hash.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use rootbook_lanes::Digest;
+
+use crate::tree::Tree;
+use crate::words::prefetch;
+
+/// Cells that are saved and then rehashed together: enough to fill the lanes, few enough that
+/// their lines stay in the cache in between.
+pub const GROUP: usize = 128;
+
+pub struct Undo {
+    /// The deepest level that it has.
+    pub levels: u32,
+    /// The changed nodes at that level, rising.
+    nodes: Vec<u32>,
+    /// Where each one's hashes end within its group.
+    ends: Vec<u16>,
+    /// A group is set before any of its nodes is overwritten.
+    groups: Vec<OnceLock<Vec<Digest>>>,
+}
+
+/// How many levels, from the top, have one node above both of these.
+#[inline]
+fn shared_levels(levels: u32, left: u32, right: u32) -> u32 {
+    (left ^ right).leading_zeros() - (u32::BITS - levels)
+}
+
+impl Undo {
+    /// A record with no hash yet.
+    pub fn new(levels: u32, nodes: Vec<u32>) -> Self {
+        let groups = Vec::from_iter(nodes.chunks(GROUP).map(|_| OnceLock::new()));
+        let mut undo = Self { levels, ends: Vec::with_capacity(nodes.len()), nodes, groups };
+        let mut end = 0;
+        for at in 0..undo.nodes.len() {
+            end = if at % GROUP == 0 { 0 } else { end } + (levels + 1 - undo.top(at)) as u16;
+            undo.ends.push(end);
+        }
+        undo
+    }
+
+    pub fn nodes(&self) -> &[u32] {
+        &self.nodes
+    }
+
+    /// The highest level whose hash is kept with the node at this place.
+    #[inline]
+    pub fn top(&self, at: usize) -> u32 {
+        let shared = |before: usize| shared_levels(self.levels, self.nodes[before], self.nodes[at]);
+        at.checked_sub(1).map_or(0, shared) + 1
+    }
+
+    /// The places of each group's nodes.
+    pub fn groups(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let count = self.nodes.len();
+        (0..count).step_by(GROUP).map(move |first| first..count.min(first + GROUP))
+    }
+
+    /// Copies a group's hashes from the tree.
+    pub fn save(&self, tree: &Tree, group: Range<usize>) {
+        self.fill(group, |at, hashes| {
+            let (cell, levels) = (self.nodes[at], self.top(at)..self.levels + 1);
+            hashes.extend(levels.map(|level| tree.hash(level, cell >> (self.levels - level))));
+        });
+    }
+
+    #[inline]
+    fn fill(&self, group: Range<usize>, mut push: impl FnMut(usize, &mut Vec<Digest>)) {
+        let mut hashes = Vec::with_capacity(self.ends[group.end - 1].into());
+        group.clone().for_each(|at| push(at, &mut hashes));
+        self.groups[group.start / GROUP].set(hashes).expect("a group is saved once");
+    }
+
+    /// From [`Self::top`] down. Empty if they are not saved yet.
+    #[inline]
+    fn hashes(&self, at: usize) -> &[Digest] {
+        let start = if at.is_multiple_of(GROUP) { 0 } else { self.ends[at - 1] };
+        let group = self.groups[at / GROUP].get();
+        group.map_or(&[], |hashes| &hashes[start.into()..self.ends[at].into()])
+    }
+
+    /// Puts every hash back.
+    pub fn restore(&self, tree: &Tree) {
+        for (at, cell) in self.nodes.iter().enumerate() {
+            for (level, hash) in (self.top(at)..).zip(self.hashes(at)) {
+                tree.set_hash(level, cell >> (self.levels - level), hash);
+            }
+        }
+    }
+
+    /// The old hash of a node, if the step may have overwritten it.
+    #[inline]
+    pub fn find(&self, level: u32, node: u32) -> Option<&Digest> {
+        let below = self.levels - level;
+        let at = self.place_of(node << below);
+        self.nodes.get(at).filter(|&first| first >> below == node)?;
+        self.hashes(at).iter().nth_back(below as usize)
+    }
+
+    /// How far down the way to `node`, which is at the deepest level, the step changed anything.
+    #[inline]
+    pub fn reach(&self, node: u32) -> u32 {
+        let at = self.place_of(node);
+        let beside = &self.nodes[at.saturating_sub(1)..self.nodes.len().min(at + 1)];
+        beside.iter().map(|&other| shared_levels(self.levels, node, other)).max().unwrap_or(0)
+    }
+
+    /// Asks ahead for what [`Self::reach`] reads.
+    #[inline]
+    pub fn prefetch(&self, node: u32) {
+        prefetch(&self.nodes[self.guess(node)]);
+    }
+
+    /// Paths are spread evenly, unless they were crafted.
+    #[inline]
+    fn guess(&self, node: u32) -> usize {
+        ((u64::from(node) * self.nodes.len() as u64) >> self.levels) as usize
+    }
+
+    /// How many nodes are below `node`.
+    #[inline]
+    fn place_of(&self, node: u32) -> usize {
+        let (guess, count, mut reach) = (self.guess(node), self.nodes.len(), 16);
+        loop {
+            let (start, end) = (guess.saturating_sub(reach), count.min(guess + reach));
+            let at = start + self.nodes[start..end].partition_point(|&other| other < node);
+            if (at > start || start == 0) && (at < end || end == count) {
+                return at;
+            }
+            reach *= 4;
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let hashes = self.groups().map(|group| u64::from(self.ends[group.end - 1])).sum();
+        Self::size(self.nodes.len() as u64, hashes)
+    }
+
+    pub fn size(nodes: u64, hashes: u64) -> u64 {
+        size_of::<Self>() as u64 + 6 * nodes + size_of::<Digest>() as u64 * hashes
+    }
+
+    /// As many of the upper levels as fit in `bytes`, if any do.
+    pub fn upper_part(&self, bytes: u64) -> Option<Self> {
+        let mut starting_at = [0; u32::BITS as usize];
+        (0..self.nodes.len()).for_each(|at| starting_at[self.top(at) as usize] += 1);
+        let (mut nodes, mut hashes) = (0, 0);
+        let fits = |&level: &u32| {
+            nodes += starting_at[level as usize];
+            hashes += nodes;
+            Self::size(nodes, hashes) <= bytes
+        };
+        let levels = (1..=self.levels).take_while(fits).last()?;
+        let places = Vec::from_iter((0..self.nodes.len()).filter(|&at| self.top(at) <= levels));
+        let below = self.levels - levels;
+        let upper = Self::new(levels, places.iter().map(|&at| self.nodes[at] >> below).collect());
+        for group in upper.groups() {
+            upper.fill(group, |at, hashes| {
+                let all = self.hashes(places[at]);
+                hashes.extend_from_slice(&all[..all.len() - below as usize]);
+            });
+        }
+        Some(upper)
+    }
+}

@@ -1,0 +1,184 @@
+//! Reading one published version out of a tree that later ones are overwriting.
+//!
+//! Each method reads the tree first and the state second, as [`state`](crate::state) demands.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arc_swap::Guard;
+use rootbook_lanes::{Digest, Hashable, Lanes};
+use rootbook_protocol::{Hash, Path, Subtree};
+
+use crate::Error;
+use crate::crowd::Crowds;
+use crate::fetch::{Entries, Fetched, fetch};
+use crate::prefix::Grid;
+use crate::state::{Shared, State};
+use crate::tree::Head;
+use crate::undo::Undo;
+use crate::words::prefetch;
+
+/// A scan takes about this many entries at a time, and at most this many cells.
+const STRETCH: u64 = 2048;
+
+pub struct View<'a, R> {
+    shared: &'a Shared<R>,
+    batch: u64,
+    /// The state as the read began.
+    start: &'a State<R>,
+    pub grid: Grid,
+    pub lanes: Lanes,
+    /// The version's crowds, and the number of its last change.
+    pub crowds: &'a Crowds<R>,
+    pub changes: u64,
+    pub subtree: Subtree,
+}
+
+impl<R: Hashable> View<'_, R> {
+    /// Runs `read` until no undoing or resizing has got in its way. Whatever it made of such a
+    /// moment is thrown away, errors included.
+    pub fn read<T>(
+        shared: &Shared<R>,
+        batch: u64,
+        read: impl Fn(&View<R>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            let start = shared.state();
+            let (_, retained) = start.find(batch)?;
+            let result = read(&View {
+                shared,
+                batch,
+                start: &start,
+                grid: start.tree.grid,
+                lanes: shared.store.lanes,
+                crowds: &retained.crowds,
+                changes: retained.version.changes,
+                subtree: retained.version.subtree,
+            });
+            if shared.state().epoch == start.epoch {
+                return result;
+            }
+        }
+    }
+
+    fn gone(&self, state: &State<R>) -> Error {
+        let (oldest, newest) = state.retained().into_inner();
+        Error::NotRetained { batch: self.batch, oldest, newest }
+    }
+
+    /// The state now, and the version's place in its window.
+    fn now(&self) -> Result<(Guard<Arc<State<R>>>, usize), Error> {
+        let state = self.shared.state();
+        if state.epoch != self.start.epoch {
+            return Err(self.gone(&state));
+        }
+        let (place, _) = state.find(self.batch)?;
+        Ok((state, place))
+    }
+
+    /// What every step since the version at `place` replaced, oldest first, and the levels that they
+    /// all have.
+    fn undos<'s>(&self, state: &'s State<R>, place: usize) -> (Vec<&'s Undo>, u32) {
+        let mut undos = Vec::with_capacity(state.window.len() - place + state.staged.len() - 1);
+        let mut levels = self.grid.levels;
+        for later in state.window.iter_from(place + 1) {
+            undos.extend(later.undos.iter().map(|undo| &**undo));
+            levels = levels.min(later.undo_levels);
+        }
+        undos.extend(state.staged.iter_from(0).map(|undo| &**undo));
+        (undos, levels)
+    }
+
+    /// The siblings on the way to `cell`, from the top, as far down as the version's are still known.
+    pub fn siblings(&self, cell: u32) -> Result<Vec<Hash>, Error> {
+        let (tree, bottom) = (&self.start.tree, self.grid.levels);
+        let above = |level: u32| cell >> (bottom - level);
+        self.start.prefetch(cell);
+        let mut siblings = Vec::with_capacity(bottom as usize + 16);
+        siblings.extend((1..=bottom).map(|level| Hash(tree.hash(level, above(level) ^ 1))));
+        self.start.segment.prefetch(&self.start.segment.index.span(cell));
+
+        let (state, place) = self.now()?;
+        let (undos, levels) = self.undos(&state, place);
+        siblings.truncate(levels as usize);
+        undos.iter().for_each(|undo| undo.prefetch(above(undo.levels)));
+        // A bit for each level whose sibling no step so far has replaced.
+        let mut unfound = (2u64 << levels) - 2;
+        let mut found = Vec::with_capacity(if undos.is_empty() { 0 } else { siblings.len() });
+        for undo in undos {
+            let mut likely = unfound & ((4 << undo.reach(above(undo.levels))) - 1);
+            while likely != 0 {
+                let level = likely.trailing_zeros();
+                likely &= likely - 1;
+                if let Some(old) = undo.find(level, above(level) ^ 1) {
+                    prefetch(old);
+                    found.push((level, old));
+                    unfound &= !(1 << level);
+                }
+            }
+        }
+        found.into_iter().for_each(|(level, old)| siblings[level as usize - 1] = Hash(*old));
+        Ok(siblings)
+    }
+
+    /// The hashes of some nodes of each level, from level 1 to the cells. It is refused if a later
+    /// batch has not kept them all.
+    pub fn rows(
+        &self,
+        nodes: impl Iterator<Item = Range<u32>> + Clone,
+    ) -> Result<Vec<Vec<Digest>>, Error> {
+        let read = |(level, nodes): (u32, Range<u32>)| {
+            Vec::from_iter(nodes.map(|node| self.start.tree.hash(level, node)))
+        };
+        let mut rows = Vec::from_iter((1..).zip(nodes.clone()).map(read));
+        let (state, place) = self.now()?;
+        let (undos, levels) = self.undos(&state, place);
+        if levels < self.grid.levels {
+            return Err(self.gone(&state));
+        }
+        for ((level, nodes), row) in (1..).zip(nodes).zip(&mut rows) {
+            for (node, hash) in nodes.zip(row) {
+                *hash = *undos.iter().find_map(|undo| undo.find(level, node)).unwrap_or(hash);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The buckets of `cells`, and their heads, which may be those of a later version.
+    pub fn fetch(&self, cells: Range<u32>) -> Result<(Fetched<R>, Vec<Head>), Error> {
+        let cells = Vec::from_iter(cells);
+        let heads = Vec::from_iter(cells.iter().map(|&cell| self.start.tree.head(cell)));
+        let (state, _) = self.now()?;
+        Ok((fetch(self.lanes, &state, (self.changes, self.crowds), &cells, &heads)?, heads))
+    }
+
+    /// All the entries of `cells`, crowded or not, and the cells' heads.
+    pub fn entries(&self, cells: Range<u32>) -> Result<(Entries<R>, Vec<Head>), Error> {
+        let (fetched, heads) = self.fetch(cells.clone())?;
+        let mut entries = Entries::with_capacity(fetched.len());
+        for (cell, found) in cells.zip(&fetched.buckets) {
+            fetched.copy_to(found.entries.clone(), &mut entries);
+            if found.is_crowded
+                && let Some(crowd) = self.crowds.under(self.grid.cell_prefix(cell))
+            {
+                let first = entries.len();
+                crowd.records(&mut entries.records);
+                entries.paths.extend(R::paths(self.lanes, &entries.records[first..]));
+            }
+        }
+        Ok((entries, heads))
+    }
+
+    /// The level whose nodes a scan takes one at a time.
+    pub fn stretch_level(&self) -> u32 {
+        let size = self.subtree.count.max(1 << self.grid.levels);
+        size.div_ceil(STRETCH).next_power_of_two().ilog2().min(self.grid.levels - 1)
+    }
+
+    /// The level and node that a scan takes at `path`, and where it goes on.
+    pub fn stretch_at(&self, path: &Path) -> (u32, u32, Option<Path>) {
+        let level = self.stretch_level();
+        let node = self.grid.cell_of(path) >> (self.grid.levels - level);
+        (level, node, (node + 1 < 1 << level).then(|| self.grid.prefix(level, node + 1).start))
+    }
+}

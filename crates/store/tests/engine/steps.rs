@@ -1,0 +1,59 @@
+//! A batch that is applied in several steps.
+
+use rootbook_protocol::OpenRecord;
+use rootbook_store::{ApplyError, Error};
+
+use crate::rig::*;
+
+#[test]
+fn only_the_net_of_a_batch_counts_however_it_is_cut() {
+    let rng = &mut rng(1);
+    let (keys, setup) = (keys(rng, 300), Setup::new(1, 4, 5));
+    let genesis = updates::<OpenRecord>(rng, &keys, 300, 0.0);
+    let (mut stepped, mut whole) = (Rig::new(&setup, genesis.clone()), Rig::new(&setup, genesis));
+    for batch in 1..=12 {
+        let updates = updates(rng, &keys[..25 * batch as usize], 400, 0.3);
+        stepped.stage([]);
+        for step in updates.chunks(batch as usize * 7) {
+            stepped.amend(step.iter().copied());
+        }
+        stepped.assert_readable(batch - 1, &keys[..20]);
+        stepped.publish(batch);
+        stepped.fold_all();
+        whole.commit(updates);
+        whole.fold_all();
+        assert_eq!(stepped.root(), whole.root());
+        stepped.assert_readable(batch.saturating_sub(4), &keys[..20]);
+        for (ours, theirs) in stepped.readers().iter().zip(whole.readers()) {
+            assert_eq!(ours.piece().records(0, 999), theirs.piece().records(0, 999));
+        }
+    }
+}
+
+#[test]
+fn a_step_that_fails_leaves_the_earlier_ones_and_discarding_undoes_them_all() {
+    let rng = &mut rng(2);
+    let keys = keys(rng, 2000);
+    let mut rig = Rig::<OpenRecord>::new(&Setup::new(0, 4, 2), updates(rng, &keys, 4000, 0.0));
+    rig.stage(updates(rng, &keys, 500, 0.3));
+    rig.amend(updates(rng, &keys, 500, 0.3));
+
+    let step = by_path(updates::<OpenRecord>(rng, &keys, 900, 0.3));
+    let (paths, mut records): (Vec<_>, Vec<_>) = step.into_iter().unzip();
+    let last = paths.len() - 1;
+    let refuse_last = |at, _: Option<&_>| if at == last { Err(()) } else { Ok(Some(records[at])) };
+    let refused = rig.slices[0].amend(&ASSETS, &paths, refuse_last);
+    assert!(matches!(refused, Err(ApplyError::Refused { index, .. }) if index == last));
+    records[last] = OpenRecord { asset: 9, ..OpenRecord::new(records[last].tag.0, 7) };
+    let unlisted = rig.slices[0].amend(&ASSETS, &paths, |at, _| Ok::<_, ()>(Some(records[at])));
+    assert!(matches!(unlisted, Err(ApplyError::Store(Error::UnknownAsset { index: 9 }))));
+
+    rig.amend(updates(rng, &keys, 500, 0.3));
+    rig.stage(updates(rng, &keys, 500, 0.3));
+    rig.assert_readable(0, &keys[..20]);
+    rig.scrub().unwrap();
+    rig.discard_after(0);
+    rig.scrub().unwrap();
+    rig.commit(updates(rng, &keys, 500, 0.3));
+    rig.assert_readable(1, &keys[..20]);
+}
