@@ -6,7 +6,9 @@ use rootbook_client::submit::{Kind, Reason, Row, Rows, RowsBuilder, Sign};
 use rootbook_consensus::fuzzing::messages::*;
 use rootbook_consensus::fuzzing::{self as log, Logged, Manifest, frame};
 use rootbook_consensus::{Checkpoint, Command, LogId};
-use rootbook_ledger::fuzzing::{Fences, Motion, Record, Rejection, Seal, State, Verdict};
+use rootbook_ledger::fuzzing::{
+    self as ledger, CommandResult, Record, Rejection, Seal, State, Submit,
+};
 use rootbook_protocol::{HeaderHash, PublicKey, sha256};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -77,21 +79,24 @@ pub const SUBMIT: Target = Target {
 
 const POSITION: LogId = LogId { term: 2, index: 9 };
 
+fn submit() -> Submit {
+    Submit::of(&request(Kind::Changes, 1), 5)
+}
+
+fn state_in(encoded: &[u8]) -> Option<State> {
+    let applied = LogId { term: 2, index: u64::MAX };
+    State::decode(&Checkpoint { applied, state: Bytes::copy_from_slice(encoded) })
+}
+
 fn state() -> State {
-    let mut fences = Fences::default();
-    fences.raise(
-        8,
-        4,
-        Some(Rejection::of(&request(Kind::Changes, 1), Reason::Overdraft { row: 0 })),
+    let key = PublicKey([1; 32]);
+    let json = format!(
+        r#"{{"batch":3,"last_id":6,"next_key":"{key}","max_rows":1000,"fences":{{"by_id":{{}},"floor":0}}}}"#
     );
-    State {
-        batch: 3,
-        last_id: 6,
-        last_rows: None,
-        next_key: PublicKey([1; 32]),
-        max_rows: 1000,
-        fences,
-    }
+    let released = state_in(&[&[1][..], &3_u64.to_be_bytes(), json.as_bytes()].concat()).unwrap();
+    let rejection = Rejection::of(&submit(), Reason::Overdraft { row: 0 });
+    let result = CommandResult::Reject { id: 8, rejection };
+    State::clone(&released.after(4, &ledger::Command::Submit(submit()), result))
 }
 
 /// The heads of log entries, and the state in a checkpoint.
@@ -99,39 +104,31 @@ pub const LEDGER_RECORDS: Target = Target {
     name: "ledger-records",
     seeds: || {
         let (reason, key) = (Reason::Duplicate { row: 2, first_row: 1 }, PublicKey([2; 32]));
-        let verdicts = [
-            Verdict::Publish { id: 7, batch: 4, header: HeaderHash([3; 32]) },
-            Verdict::Reject { id: 7, rejection: Rejection::of(&request(Kind::Changes, 1), reason) },
-            Verdict::Fence { id: 7, reason },
-            Verdict::ChangeKey { key },
-            Verdict::Void,
+        let results = [
+            CommandResult::Publish { id: 7, batch: 4, header: HeaderHash([3; 32]) },
+            CommandResult::Reject { id: 7, rejection: Rejection::of(&submit(), reason) },
+            CommandResult::Fence { id: 7, reason },
+            CommandResult::ChangeKey { key },
+            CommandResult::Void,
         ];
-        let submit = Motion::Submit {
-            time_ms: 5,
-            after_rows: Some(rootbook_protocol::Digest([4; 32])),
-            request: Bytes::new(),
-        };
-        let motions =
-            [submit, Motion::Fence { id: 7 }, Motion::ChangeKey { key }].map(Motion::encode);
-        let seals = verdicts.map(|verdict| Seal { position: POSITION, verdict }.encode());
-        let heads = motions.into_iter().chain(seals).map(|command| command.head);
+        let Submit { open, close } = submit();
+        let rows = [None, Some(close)].map(|close| Record::Rows { open, chunks: vec![], close });
+        let others = [Record::Abort, Record::Fence { id: 7 }, Record::ChangeKey { key }];
+        let seals = results.map(|result| Record::Seal(Seal { position: POSITION, result }));
+        let heads = rows.into_iter().chain(others).chain(seals).map(|record| record.encode().head);
         heads.chain([state().encode()]).map(Vec::from).collect()
     },
     check: |input| {
-        let survives =
-            |state: &State| assert_eq!(State::decode(&state.encode()).as_ref(), Some(state));
+        let survives = |state: &State| assert_eq!(state_in(&state.encode()).as_ref(), Some(state));
         let _ = (State::batch_of(input), Seal::published_batch(input));
         let command = Command { head: Bytes::copy_from_slice(input), ..Command::default() };
         match Record::decode(Some(command)) {
-            Some(Record::Seal(seal)) => survives(&state().after(
-                seal.position.index,
-                &Motion::Fence { id: 7 },
-                seal.verdict,
-            )),
-            Some(Record::Motion(motion)) => {
-                assert!(Record::decode(Some(motion.encode())).is_some())
+            Some(Record::Seal(Seal { position, result })) => {
+                survives(&state().after(position.index, &ledger::Command::Submit(submit()), result))
             }
-            _ => return State::decode(input).inspect(survives).is_some(),
+            Some(Record::Old(_)) => {}
+            Some(record) => assert_eq!(Record::decode(Some(record.clone().encode())), Some(record)),
+            None => return state_in(input).inspect(survives).is_some(),
         }
         true
     },

@@ -180,6 +180,7 @@ impl Shape {
     fn ledger(&self) -> rootbook_ledger::Settings {
         let mut settings = rootbook_ledger::Settings {
             checkpoint_ms: 300,
+            step_rows: 2,
             log_kept_entries: self.log_kept_entries,
             replica: self.replica(),
             feed: self.feed(),
@@ -188,7 +189,6 @@ impl Shape {
         settings.consensus.file_bytes = 8192;
         settings.consensus.cache_bytes = self.cache_bytes;
         settings.consensus.message_bytes = 2000;
-        settings.consensus.ahead_bytes = 50;
         settings.consensus.reserve_bytes = 2000;
         settings
     }

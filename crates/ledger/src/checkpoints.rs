@@ -19,14 +19,14 @@ pub async fn run(node: &Node, reader: Reader, fold_limit: watch::Sender<u64>) ->
     let mut saved = None;
     loop {
         sleep(Duration::from_millis(settings.checkpoint_ms)).await;
-        let view = node.view_when(|view| saved != Some(view.sealed)).await;
+        let view = node.view_when(|view| saved != Some(view.applied)).await;
         node.history.until_durable(view.state.batch).await;
-        let checkpoint = Checkpoint { applied: view.sealed, state: view.state.encode() };
+        let checkpoint = Checkpoint { applied: view.applied, state: view.state.encode() };
         if let Err(error) = node.log.save_checkpoint(checkpoint).await {
             tracing::warn!(%error, "cannot save a checkpoint");
             continue;
         }
-        saved = Some(view.sealed);
+        saved = Some(view.applied);
         fold_limit.send_replace(view.state.batch);
         if let Some(batch) = reader.oldest_segment() {
             node.history.archive.set_floor(batch);

@@ -45,7 +45,7 @@ pub async fn watch(node: &Node) -> Infallible {
     }
 }
 
-/// The time to log for a batch that the exchange says `closed_ms` of. Judging raises it to the
+/// The time to log for a batch that the exchange says `closed_ms` of. Executing it raises that to the
 /// previous header's.
 pub async fn batch_time_ms(node: &Node, closed_ms: Option<u64>) -> Result<u64, Refusal> {
     let ledger_ms = ledger_time_ms(node).await?;

@@ -3,7 +3,7 @@
 //! A ticket stops a submit that has reached the ledger. One that is still looking for the leader
 //! has none, and can only tell that it was ended by comparing its own age with the fence's. So a
 //! fence must be dated after the question, or it would let such a submit through, and before the
-//! answer, or it would end a later one. Each node that judged it read it between the two. One that
+//! answer, or it would end a later one. Each node that executed it read it between the two. One that
 //! was away read it later, and so takes the earliest date that any peer has.
 
 use std::collections::BTreeMap;
@@ -80,8 +80,8 @@ pub async fn consult_peers(node: &Node, index: u64, term: u64) {
 
 /// The age of the fence at `index`, which this node may be just about to see committed.
 pub async fn tell(node: &Node, index: u64) -> Duration {
-    let enacted = node.view_when(|view| view.sealed.index >= index);
-    let _may_be_far_behind = timeout(patience(node) / 2, enacted).await;
+    let applied = node.view_when(|view| view.applied.index >= index);
+    let _may_be_far_behind = timeout(patience(node) / 2, applied).await;
     node.fence_ages.age(index)
 }
 

@@ -1,15 +1,16 @@
 //! What makes "rejected" final.
 //!
 //! Every rejection leaves a fence on its id, at its index in the log. A submit takes its ticket
-//! once, from the index of the newest sealed motion, and no attempt passes a fence newer than its
+//! once, from the index of the newest applied command, and no attempt passes a fence newer than its
 //! ticket. So delayed copies and retries stop at the fence, and a submit begun after it does not.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rootbook_client::submit::Reason;
-use rootbook_client::submit::request::Request;
 use rootbook_protocol::{Digest, sha256};
 use serde::{Deserialize, Serialize};
+
+use crate::command::Submit;
 
 /// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
 pub const MAX_FENCES: usize = 1024;
@@ -61,10 +62,10 @@ pub struct Rejection {
 }
 
 impl Rejection {
-    pub fn of(request: &Request, reason: Reason) -> Self {
-        let after = request.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
-        let [a, b, c, d, ..] = sha256(&[&request.rows.digest(), &after]);
-        Self { reason, ticket: request.attempt.ticket, asked: u32::from_be_bytes([a, b, c, d]) }
+    pub fn of(Submit { close, .. }: &Submit, reason: Reason) -> Self {
+        let after = close.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
+        let [a, b, c, d, ..] = sha256(&[&close.digest.0, &after]);
+        Self { reason, ticket: close.ticket, asked: u32::from_be_bytes([a, b, c, d]) }
     }
 }
 
@@ -74,10 +75,10 @@ impl Fences {
         ticket < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket < fence.index)
     }
 
-    /// What to tell a request that a fence has stopped.
-    pub fn reason_for(&self, request: &Request) -> Reason {
-        self.rejection(request.id)
-            .filter(|earlier| *earlier == Rejection::of(request, earlier.reason))
+    /// What to tell a submit that a fence has stopped.
+    pub fn reason_for(&self, submit: &Submit) -> Reason {
+        self.rejection(submit.open.id)
+            .filter(|earlier| *earlier == Rejection::of(submit, earlier.reason))
             .map_or(Reason::Fenced, |earlier| earlier.reason)
     }
 
@@ -105,15 +106,14 @@ impl Fences {
         }
     }
 
-    /// Lets nothing be saved that is pipelined behind `request`.
-    pub fn break_link(&mut self, request: &Request) {
-        let rows = Digest(request.rows.digest());
-        self.broken.push_front(Link { id: request.id, ticket: request.attempt.ticket, rows });
+    /// Lets nothing be saved that is pipelined behind this submit.
+    pub fn break_link(&mut self, Submit { open, close }: &Submit) {
+        self.broken.push_front(Link { id: open.id, ticket: close.ticket, rows: close.digest });
         self.broken.truncate(MAX_BROKEN_LINKS);
     }
 
-    pub fn follows_broken_link(&self, request: &Request, after_rows: Option<Digest>) -> bool {
-        request.after.zip(after_rows).is_some_and(|(after, rows)| {
+    pub fn follows_broken_link(&self, Submit { close, .. }: &Submit) -> bool {
+        close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
             self.broken.contains(&Link { id: after.id, ticket: after.ticket, rows })
         })
     }

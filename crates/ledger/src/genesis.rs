@@ -8,7 +8,6 @@ use rootbook_host::Disk;
 use rootbook_protocol::{AssetList, Crown, Digest, Header, HeaderHash, LedgerId, Published};
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
 
-use crate::fences::Fences;
 use crate::state::State;
 
 /// The most that [`Genesis::max_rows`] may be.
@@ -56,14 +55,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
     };
     let published = Published { signed: header.sign(key), table };
     Archive::found(&**data, published.clone(), assets)?;
-    let state = State {
-        batch: 0,
-        last_id: id,
-        last_rows: None,
-        next_key: key.public(),
-        max_rows,
-        fences: Fences::default(),
-    };
+    let state = State::at(&header, max_rows);
     // Last, since a folder with no log never starts a cluster.
     rootbook_consensus::bootstrap(data, &voters, &state.encode())?;
     Ok(published)

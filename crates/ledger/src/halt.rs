@@ -5,11 +5,11 @@ use rootbook_feed::WriteError;
 use rootbook_protocol::{HeaderHash, KeyId};
 use rootbook_replica::RestoreError;
 
-use crate::verdict::Verdict;
+use crate::result::CommandResult;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {
-    /// A restart rebuilds the tree from checked bytes and judges the motion again.
+    /// A restart rebuilds the tree from checked bytes and executes the command again.
     #[error(
         "it disagrees with the majority on log entry {position}: they sealed {sealed}, and it computed {computed}"
     )]
@@ -38,9 +38,11 @@ pub enum Halt {
 }
 
 impl Halt {
-    pub fn disagreed(position: LogId, sealed: Verdict, computed: Verdict) -> Self {
-        let describe = |verdict| match verdict {
-            Verdict::Publish { batch, header, .. } => format!("header {header} for batch {batch}"),
+    pub fn disagreed(position: LogId, sealed: CommandResult, computed: CommandResult) -> Self {
+        let describe = |result| match result {
+            CommandResult::Publish { batch, header, .. } => {
+                format!("header {header} for batch {batch}")
+            }
             other => format!("{other:?}"),
         };
         Self::Disagreed { position, sealed: describe(sealed), computed: describe(computed) }

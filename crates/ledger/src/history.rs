@@ -89,7 +89,7 @@ impl History {
         self.patiently(|| self.archive.header(batch)).await
     }
 
-    /// The header that has the exchange's `id`. A verdict rests on this, so it waits as long as
+    /// The header that has the exchange's `id`. A result rests on this, so it waits as long as
     /// it takes to be sure.
     pub async fn header_with_id(&self, id: u64) -> Option<SignedHeader> {
         self.patiently(|| self.archive.header_by_id(id)).await

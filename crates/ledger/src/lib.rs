@@ -1,37 +1,40 @@
 //! A ledger node: orders, recomputes, seals and signs batches.
 //!
-//! Whatever the exchange asks becomes a *motion* in the replicated log. Every node *judges* it for
-//! itself, on an unpublished version of its tree. When a majority reports the same *verdict*, the
-//! leader logs a *seal*, and the seal's commit is publication. Start with `Reign::commit` in
-//! `reign.rs` for the leader's part, and `machine.rs` for every node's.
+//! Whatever the exchange asks becomes a *command* in the replicated log, and a batch's rows go in
+//! ahead of its close. Every node *executes* each command for itself, on an unpublished version of its
+//! tree. When a majority reports the same *result*, the leader logs a *seal*, and the seal's commit is
+//! publication. Start with `machine.rs`, and see `docs/commit.md` for why it is safe.
 
-// What the log holds, and what it comes to.
-mod docket;
+// The rules. Nothing here does I/O, reads a clock or starts a task.
+mod command;
+mod execute;
 mod fences;
+mod machine;
+mod pending;
+mod quorum;
 mod record;
+mod result;
+mod sequencer;
 mod state;
-mod verdict;
-
-// From a motion to a verdict.
-mod judge;
 
 // Every node.
 mod arrears;
 mod bases;
 mod checkpoints;
 mod clocks;
+mod driver;
 mod fence_ages;
 mod halt;
 mod history;
-mod machine;
 mod node;
+mod reports;
 mod witness;
 
 // The leader.
 mod intake;
-mod reign;
-mod tally;
-mod throne;
+mod leader;
+mod leadership;
+mod upload;
 
 // The outside.
 mod genesis;
@@ -72,10 +75,11 @@ use crate::node::Node;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
-    pub use crate::fences::{Fences, Rejection};
-    pub use crate::record::{Motion, Record, Seal};
+    pub use crate::command::{Command, Submit};
+    pub use crate::fences::Rejection;
+    pub use crate::record::{Record, Seal};
+    pub use crate::result::CommandResult;
     pub use crate::state::State;
-    pub use crate::verdict::Verdict;
 }
 
 #[derive(Clone, Debug)]
@@ -205,12 +209,12 @@ async fn take_part(
     tokio::select! {
         biased;
         () = node.until_halted() => {}
-        ended = machine::run(node.clone(), replica, events) => match ended {
+        ended = driver::run(node.clone(), replica, events) => match ended {
             // A failed disk contradicts nothing: `run` ends, and a restart repairs it.
             Ok(()) | Err(Halt::Archive(WriteError::Stopped(_))) => {}
             Err(halt) => node.halt(&halt),
         },
-        () = reign::lead(&node) => {}
+        never = node.leadership.watch(&node) => match never {},
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
         never = arrears::watch(&node) => match never {},
         never = witness::canvass(&node) => match never {},

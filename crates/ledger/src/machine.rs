@@ -1,336 +1,372 @@
-//! What every node does with its log: judge each motion as it arrives, and let it take effect once
-//! its seal is committed.
+//! What every node does with its log, as a state machine. It is handed [`Event`]s and asked for
+//! [`Action`]s, which `driver.rs` carries out.
+//!
+//! 1. Rows go into the tree's open batch as they reach the log, ahead of the sync.
+//! 2. A command is executed at once, on top of the *drafts* before it, and its result is reported.
+//! 3. The leader seals the result that a majority reports. A crash up to here leaves the command in
+//!    the log for the next leader to seal, or in too few logs to count.
+//! 4. The seal commits. It follows the command in the log, so a majority then holds both durably.
+//!    Each node applies its draft, or halts if that differs.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
-use rootbook_consensus::{Checkpoint, Entry, Event, Events, LogId};
-use rootbook_feed::Batch;
-use rootbook_host::{Lane, reached};
-use rootbook_protocol::{Header, HeaderHash, Published, SignedHeader, SliceSummary};
-use rootbook_replica::{Reader, Replica};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use rootbook_client::submit::{Kind, RowsChunk};
+use rootbook_consensus::LogId;
+use rootbook_host::reached;
+use rootbook_protocol::Header;
 
-use crate::docket::Docket;
+use crate::command::{Command, Open};
+use crate::execute::{Candidate, Executed, Execution};
 use crate::halt::Halt;
-use crate::judge::{Candidate, Damaged, Judge, Judgement, id_in};
-use crate::node::{Node, View};
-use crate::record::{Motion, Record};
+use crate::pending::Pending;
+use crate::quorum::{KEPT_REPORTS, Quorum, Report};
+use crate::record::{Record, Seal};
+use crate::result::CommandResult;
 use crate::state::State;
-use crate::tally::{KEPT_VERDICTS, Report};
-use crate::timings::Stage;
-use crate::verdict::Verdict;
 
-/// After a restart the log may hold many motions that are not yet known to be committed.
-const MAX_DRAFTS: usize = KEPT_VERDICTS / 2;
-/// A node that has had nothing to do for this long has caught up as far as it can.
-const IDLE: Duration = Duration::from_millis(50);
+/// After a restart the log may hold many commands that are not yet known to be committed.
+pub const MAX_DRAFTS: usize = KEPT_REPORTS / 2;
 
-/// A judged motion that has not taken effect.
+pub enum Event {
+    Appended(LogId, Record),
+    Truncated {
+        from: u64,
+    },
+    Committed(LogId),
+    /// The term that this node has won, for as long as it may still lead it.
+    Leading(Option<u64>),
+    Reported {
+        voter: usize,
+        report: Report,
+    },
+    /// That voter's reports no longer count, until it repeats them.
+    Lost {
+        voter: usize,
+    },
+    /// The job is done: `None` for [`Action::ApplyRows`].
+    Worked(Option<Executed>),
+    /// The tree was rebuilt at this published header, and has nothing unpublished.
+    Repaired(Header),
+}
+
+pub enum Action {
+    /// A job for the tree, which takes one at a time. Answer with [`Event::Worked`].
+    ApplyRows {
+        kind: Kind,
+        chunks: Vec<RowsChunk>,
+    },
+    /// Likewise. If the id is older than any header here, `look_up` asks for `saved` to be found.
+    Execute {
+        position: LogId,
+        execution: Box<Execution>,
+        look_up: Option<u64>,
+    },
+    /// Drop the tree's open batch, and its versions after this batch.
+    Discard {
+        after: u64,
+    },
+    Report(Report),
+    Seal {
+        term: u64,
+        seal: Seal,
+    },
+    /// The command has taken effect. A new batch comes with its candidate, unless the tree was
+    /// restored past it.
+    Apply {
+        seal: Seal,
+        command: Command,
+        candidate: Option<Box<Candidate>>,
+    },
+    /// [`Machine::progress`] has moved without a command.
+    Show,
+    /// Everything that earlier leaders committed has taken effect, so requests may be taken.
+    Lead {
+        term: u64,
+        inherited: Inherited,
+    },
+}
+
+/// What earlier terms have left undecided.
+#[derive(Default)]
+pub struct Inherited {
+    pub commands: Vec<(LogId, Command)>,
+    pub open: Option<(Open, Vec<RowsChunk>)>,
+}
+
+/// How far the log has taken effect.
+#[derive(Clone)]
+pub struct Progress {
+    /// Every command up to this entry has taken effect, and no later one needs an entry up to it.
+    /// So a checkpoint may lie here.
+    pub applied: LogId,
+    /// Every seal up to this committed entry has taken effect.
+    pub settled: LogId,
+    /// As of `applied`.
+    pub state: Arc<State>,
+}
+
+/// An executed command that has not taken effect.
 struct Draft {
     position: LogId,
-    judgement: Judgement,
+    executed: Executed,
     /// The state after it.
     state: Arc<State>,
 }
 
-struct Machine {
-    node: Arc<Node>,
-    /// Locked only so that a compute job can own it for a while.
-    replica: Arc<Mutex<Replica>>,
-    reader: Reader,
-    docket: Docket,
-    /// One for each of the docket's first live motions, each built on the one before.
-    drafts: VecDeque<Draft>,
-    /// Published, but still staged in the replica, which a compute job may have.
-    unshown: Vec<SignedHeader>,
-    view: View,
-    committed: LogId,
-    may_lead: bool,
+/// The tree's open batch has the chunks up to this entry.
+#[derive(Clone, Copy)]
+struct Working {
+    position: LogId,
+    chunks: usize,
 }
 
-/// Runs until the node must halt.
-pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Result<(), Halt> {
-    let Some(Event::Restore(checkpoint)) = events.next().await else { return Ok(()) };
-    let mut machine = Machine::restore(node, Arc::new(Mutex::new(replica)), checkpoint).await?;
-    reached!("start: the ledger's books are restored");
-    loop {
-        // Reading stops at a decided motion, so a long backlog stays on disk.
-        while machine.docket.decided().is_none()
-            && let Some(Some(event)) = events.next().now_or_never()
-        {
-            machine.take_in(event).await?;
-        }
-        if machine.advance(&mut events).await? {
-            continue;
-        }
-        tokio::select! {
-            biased;
-            () = machine.reader.damaged() => machine.repair().await?,
-            () = machine.node.throne.offered() => machine.set_may_lead(false),
-            event = events.next() => match event {
-                Some(event) => machine.take_in(event).await?,
-                None => return Ok(()),
-            },
-            () = sleep(IDLE), if !machine.may_lead => machine.set_may_lead(true),
-        }
-    }
+enum Job {
+    ApplyRows,
+    Execute { position: LogId, command: Command },
+}
+
+struct Leading {
+    term: u64,
+    /// The newest command whose seal it has proposed.
+    sealed: LogId,
+    takes_requests: bool,
+}
+
+pub struct Machine {
+    pending: Pending,
+    last_appended: LogId,
+    committed: LogId,
+    progress: Progress,
+    /// The newest published header.
+    newest: Header,
+    /// One for each of the first live items, each built on the one before.
+    drafts: VecDeque<Draft>,
+    /// Of the live item after the drafts.
+    working: Option<Working>,
+    job: Option<Job>,
+    /// The tree holds work that the log no longer backs.
+    is_tree_stale: bool,
+    unreported: VecDeque<Report>,
+    quorum: Quorum,
+    leading: Option<Leading>,
 }
 
 impl Machine {
-    async fn take_in(&mut self, event: Event) -> Result<(), Halt> {
+    /// From a checkpoint at `applied`, with the tree at `newest`, which may be a later batch.
+    pub fn new(applied: LogId, state: State, newest: Header, voters: usize) -> Self {
+        assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
+        Self {
+            pending: Pending::default(),
+            last_appended: applied,
+            committed: applied,
+            progress: Progress { applied, settled: applied, state: Arc::new(state) },
+            newest,
+            drafts: VecDeque::new(),
+            working: None,
+            job: None,
+            is_tree_stale: false,
+            unreported: VecDeque::new(),
+            quorum: Quorum::new(voters),
+            leading: None,
+        }
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// Whether a command is sealed that has not taken effect here. No more of the log is wanted
+    /// until it has, so that a long backlog stays on disk.
+    pub fn is_behind(&self) -> bool {
+        self.pending.decided().is_some()
+    }
+
+    pub fn handle(&mut self, event: Event) {
         match event {
-            Event::Appended(Entry { id, command }) => {
-                let record =
-                    Record::decode(command).ok_or(Halt::UnreadableEntry { position: id })?;
-                if let Record::Motion(Motion::Submit { .. }) = &record {
-                    self.node.timings.reach(id, Stage::Logged);
-                }
-                self.docket.append(id, record);
+            Event::Appended(id, record) => {
+                self.last_appended = id;
+                self.pending.append(id, record);
             }
-            Event::Truncated { from } => self.docket.truncate(from),
+            Event::Truncated { from } => self.pending.truncate(from),
             Event::Committed(id) => {
-                self.docket.commit(id.index);
+                assert!(id >= self.committed, "a commit is never undone");
                 self.committed = id;
+                self.progress.applied =
+                    self.pending.commit(id.index).unwrap_or(self.progress.applied);
             }
-            Event::Durable(_) => {}
-            Event::Restore(checkpoint) => {
-                *self = Self::restore(self.node.clone(), self.replica.clone(), checkpoint).await?;
+            Event::Leading(term) if term != self.leading.as_ref().map(|it| it.term) => {
+                let sealed = LogId::GENESIS;
+                self.leading = term.map(|term| Leading { term, sealed, takes_requests: false });
+            }
+            Event::Leading(_) => {}
+            Event::Reported { voter, report } => {
+                self.quorum.hear(voter, report);
+                if self.leading.is_some() && self.quorum.is_split(report.position) {
+                    tracing::warn!(position = %report.position, "the results so far differ, so more are awaited");
+                }
+            }
+            Event::Lost { voter } => self.quorum.forget(voter),
+            Event::Worked(executed) => self.finish_job(executed),
+            Event::Repaired(newest) => {
+                assert!(newest.batch >= self.newest.batch, "a published batch is never lost");
+                (self.newest, self.working, self.job) = (newest, None, None);
+                self.drafts.clear();
             }
         }
-        Ok(())
     }
 
-    /// Does the next piece of work, and says whether there was any.
-    async fn advance(&mut self, events: &mut Events) -> Result<bool, Halt> {
-        self.drop_void_drafts().await;
-        match self.docket.decided() {
-            Some((position, sealed)) if self.is_tree_ahead() || !self.drafts.is_empty() => {
-                self.enact(position, sealed).await?;
-                self.show_replica().await;
-                return Ok(true);
-            }
-            None if self.view.settled != self.committed => {
-                self.view.settled = self.committed;
-                self.node.show(&self.view);
-            }
-            _ => {}
-        }
-        let may_judge = !self.is_tree_ahead() && self.drafts.len() < MAX_DRAFTS;
-        let next = self.docket.live().nth(self.drafts.len()).filter(|_| may_judge);
-        let Some((position, motion)) = next.map(|(position, motion)| (position, motion.clone()))
-        else {
-            return Ok(false);
-        };
-        self.judge(position, motion, events).await?;
-        Ok(true)
+    /// Call it until it gives `None`, after any events.
+    pub fn next_action(&mut self) -> Result<Option<Action>, Halt> {
+        self.drop_stale_work();
+        Ok(match self.unreported.pop_front().map(Action::Report).or_else(|| self.seal()) {
+            Some(action) => Some(action),
+            None => self
+                .apply()?
+                .or_else(|| self.work())
+                .or_else(|| self.settle())
+                .or_else(|| self.lead()),
+        })
     }
 
-    async fn judge(
-        &mut self,
-        position: LogId,
-        motion: Motion,
-        events: &mut Events,
-    ) -> Result<(), Halt> {
-        self.node.timings.reach(position, Stage::Started);
-        let state = self.drafts.back().map_or(&self.view.state, |draft| &draft.state).clone();
-        let previous = *self.headers().last().expect("there is always the newest published one");
-        let saved = match id_in(&motion) {
-            Some(id) if id <= state.last_id => self.header_with_id(id).await,
-            _ => None,
-        };
-        let (node, before) = (self.node.clone(), state.clone());
-        let asked = motion.clone();
-        let mut replica = self.replica.clone().lock_owned().await;
-        let job = move || {
-            let (workers, secret) = (&*node.host.workers, &node.keys.secret);
-            let reach = &|stage| node.timings.reach(position, stage);
-            let (replica, state, previous) = (&mut *replica, &*before, &previous);
-            Judge { workers, secret, replica, state, previous, saved, reach }.judge(&asked)
-        };
-        let mut judging = pin!(self.node.host.workers.run(Lane::Compute, job));
-        let log = self.node.log.clone();
-        let (judged, restore) = loop {
-            // In a backlog the seal of the batch before commits meanwhile, and must not wait.
-            while let Some((position, sealed)) = self.decided_draft() {
-                self.enact(position, sealed).await?;
-            }
-            // A majority has finished this batch, so what keeps this node is its own machine.
-            let _waiting = (self.docket.decided())
-                .map(|_| log.waiting_for_disk("its tree to take a batch that is sealed already"));
-            tokio::select! {
-                biased;
-                judged = &mut judging => break (judged, None),
-                Some(event) = events.next(), if self.docket.decided().is_none() => match event {
-                    Event::Restore(_) => break (judging.await, Some(event)),
-                    _ => self.take_in(event).await?,
-                },
-            }
-        };
-        self.show_replica().await;
-        if let Some(restore) = restore {
-            return self.take_in(restore).await;
+    fn work(&mut self) -> Option<Action> {
+        if self.job.is_some() {
+            return None;
+        } else if std::mem::take(&mut self.is_tree_stale) {
+            return Some(Action::Discard { after: self.tip().batch });
+        } else if self.is_tree_ahead() || self.drafts.len() == MAX_DRAFTS {
+            return None;
         }
-        let judgement = match judged {
-            Ok(judgement) => judgement,
-            Err(Damaged { slice }) => {
-                tracing::warn!(slice, "a batch met a damaged slice");
-                return self.repair().await;
-            }
+        let item = self.pending.live().nth(self.drafts.len())?;
+        let (position, state) = (item.position(), self.drafted_state().clone());
+        let applied = self.working.map_or(0, |working| working.chunks);
+        let Some(command) = item.command else {
+            // A repeat of a saved id needs no tree, and waits for its close.
+            let open = item.still_open().expect("a live item is open or a command");
+            let chunks = item
+                .chunks
+                .get(applied..)
+                .filter(|new| !new.is_empty() && open.id > state.last_id)?;
+            self.working = Some(Working { position, chunks: item.chunks.len() });
+            self.job = Some(Job::ApplyRows);
+            return Some(Action::ApplyRows { kind: open.kind, chunks: chunks.to_vec() });
         };
-        let verdict = judgement.verdict;
-        self.node.reports.send_modify(|reports| reports.push(Report { position, verdict }));
-        self.node.timings.reach(position, Stage::Computed);
-        self.drafts.push_back(Draft {
+        let saved = self.headers().find(|header| Some(header.id) == command.id()).copied();
+        let (chunks, previous) = (item.chunks.clone(), *self.tip());
+        let execution = Box::new(Execution { command, chunks, applied, state, previous, saved });
+        (self.working, self.job) = (None, Some(Job::Execute { position, command }));
+        Some(Action::Execute {
             position,
-            judgement,
-            state: state.after(position.index, &motion, verdict),
-        });
-        Ok(())
+            execution,
+            look_up: command.id().filter(|id| *id < self.newest.id),
+        })
     }
 
-    /// The oldest motion, if its seal is committed and this node has judged it.
-    fn decided_draft(&self) -> Option<(LogId, Verdict)> {
-        let oldest = self.drafts.front()?;
-        self.docket.decided().filter(|(position, _)| *position == oldest.position)
-    }
-
-    /// Gives effect to the oldest motion, whose seal is committed.
-    async fn enact(&mut self, position: LogId, sealed: Verdict) -> Result<(), Halt> {
-        self.node.timings.reach(position, Stage::Sealed);
-        if let Some(Draft { judgement, .. }) = self.drafts.pop_front() {
-            if judgement.verdict != sealed {
-                return Err(Halt::disagreed(position, sealed, judgement.verdict));
+    fn finish_job(&mut self, executed: Option<Executed>) {
+        match (self.job.take().expect("a job was running"), executed) {
+            // It was built on drafts that have gone since.
+            _ if self.is_tree_stale => {}
+            (Job::Execute { position, command }, Some(executed)) => {
+                let state = self.drafted_state().after(position.index, &command, executed.result);
+                self.unreported.push_back(Report { position, result: executed.result });
+                self.drafts.push_back(Draft { position, executed, state });
             }
-            if let Some(candidate) = judgement.candidate {
-                self.publish(candidate).await?;
-                self.node.timings.publish(position, self.view.newest.header.batch);
-            }
-        } else if let Verdict::Publish { batch, header, .. } = sealed {
-            self.check_restored(batch, header).await?;
+            (Job::ApplyRows, None) => {}
+            _ => unreachable!("only a command has a result"),
         }
-        let (_, motion) = self.docket.live().next().expect("a decided motion is live");
-        self.view.state = self.view.state.after(position.index, motion, sealed);
-        let logged = self.docket.close_decided();
-        if let Verdict::Fence { .. } | Verdict::Reject { .. } = sealed {
-            self.node.fence_ages.note(position, logged);
-        }
-        self.view.sealed = position;
-        self.node.show(&self.view);
-        if !self.may_lead && self.node.is_near_log_head(&self.view) {
-            self.set_may_lead(true);
-        }
-        Ok(())
     }
 
-    /// The only place where a header is signed, so no batch number ever has two.
-    async fn publish(
-        &mut self,
-        Candidate { header, assets, staged }: Candidate,
-    ) -> Result<(), Halt> {
-        let key = self.node.keys.signing.iter().find(|key| key.public().id() == header.key_id);
-        let signed = match key {
-            Some(key) => header.sign(key),
-            None => self.node.history.signed_earlier(&header).await?,
+    /// Seals go in the order of their commands, whichever term those are from.
+    fn seal(&mut self) -> Option<Action> {
+        // Until it has read its own first entry, it may not have read all earlier seals.
+        let leading = self.leading.as_mut().filter(|it| it.term == self.last_appended.term)?;
+        let position = self.pending.unsealed().find(|position| *position > leading.sealed)?;
+        let result = self.quorum.agreed(position)?;
+        if position.term < leading.term {
+            reached!("ledger: a leader seals a command of an earlier term");
+        }
+        leading.sealed = position;
+        Some(Action::Seal { term: leading.term, seal: Seal { position, result } })
+    }
+
+    fn apply(&mut self) -> Result<Option<Action>, Halt> {
+        let Some(seal @ Seal { position, result }) = self.pending.decided() else {
+            return Ok(None);
         };
-        let published = Arc::new(Published { signed, table: staged.table });
-        assert!(
-            header.table == SliceSummary::table_digest(&published.table) && published.is_coherent()
-        );
-        // Followers can read it at once. It is written behind, and until then the log covers it.
-        self.node.history.archive.append(Batch::whole(published, assets, staged.open)).await?;
-        self.view.newest = signed;
-        self.unshown.push(signed);
-        Ok(())
+        let candidate = match self.drafts.pop_front() {
+            Some(Draft { position: drafted, executed, .. }) => {
+                assert_eq!(drafted, position, "the oldest draft is of the oldest command");
+                if executed.result != result {
+                    return Err(Halt::disagreed(position, result, executed.result));
+                }
+                executed.candidate
+            }
+            None if self.is_tree_ahead() => None,
+            None => return Ok(None),
+        };
+        if let CommandResult::Publish { batch, .. } = result {
+            assert_eq!(batch, self.progress.state.batch + 1, "batches are sealed in order");
+        }
+        if let Some(Candidate { header, .. }) = candidate.as_deref() {
+            assert_eq!(header.previous, self.newest.hash(), "a header follows the one before");
+            self.newest = *header;
+        }
+        let (command, _) = self.pending.pop_decided();
+        self.progress.state = self.progress.state.after(position.index, &command, result);
+        self.progress.applied = position;
+        Ok(Some(Action::Apply { seal, command, candidate }))
     }
 
-    /// Brings the replica's readers up to what is published. No root waits for this.
-    async fn show_replica(&mut self) {
-        let mut replica = self.replica.lock().await;
-        self.unshown.drain(..).for_each(|signed| drop(replica.publish(signed)));
+    fn settle(&mut self) -> Option<Action> {
+        (!self.is_behind() && self.progress.settled != self.committed).then(|| {
+            self.progress.settled = self.committed;
+            Action::Show
+        })
     }
 
-    /// Holds a batch that came from an archive, not from judging, against its seal.
-    async fn check_restored(&self, batch: u64, sealed: HeaderHash) -> Result<(), Halt> {
-        let held = self.node.history.header(batch).await.header.hash();
-        if held == sealed { Ok(()) } else { Err(Halt::OtherHistory { batch, sealed, held }) }
+    fn lead(&mut self) -> Option<Action> {
+        let settled = self.progress.settled;
+        let leading =
+            self.leading.as_mut().filter(|it| !it.takes_requests && it.term == settled.term)?;
+        leading.takes_requests = true;
+        let live = || self.pending.live();
+        let inherited = Inherited {
+            commands: live().filter_map(|item| Some((item.position(), item.command?))).collect(),
+            open: live().find_map(|item| Some((item.still_open()?, item.chunks.clone()))),
+        };
+        Some(Action::Lead { term: leading.term, inherited })
+    }
+
+    /// Forgets the work on entries that were truncated or dropped, and all that was built on it.
+    fn drop_stale_work(&mut self) {
+        let pairs = self.drafts.iter().zip(self.pending.live());
+        let standing = pairs.take_while(|(draft, item)| draft.position == item.position()).count();
+        let next = self.pending.live().nth(standing);
+        let is_backed =
+            |working: Working| next.is_some_and(|item| item.has_entry(working.position));
+        if standing < self.drafts.len() || !self.working.is_none_or(is_backed) {
+            reached!("ledger: work on the tree is discarded");
+            self.drafts.truncate(standing);
+            (self.working, self.is_tree_stale) = (None, true);
+        }
     }
 
     /// A restore may land past the checkpoint. The log then has seals for batches already held.
     fn is_tree_ahead(&self) -> bool {
-        self.view.newest.header.batch > self.view.state.batch
+        self.newest.batch > self.progress.state.batch
+    }
+
+    fn drafted_state(&self) -> &Arc<State> {
+        self.drafts.back().map_or(&self.progress.state, |draft| &draft.state)
     }
 
     /// The newest published header, then the drafted ones.
     fn headers(&self) -> impl Iterator<Item = &Header> {
-        let drafted = self.drafts.iter().flat_map(|draft| &draft.judgement.candidate);
-        [&self.view.newest.header].into_iter().chain(drafted.map(|candidate| &candidate.header))
+        let drafted = self.drafts.iter().flat_map(|draft| &draft.executed.candidate);
+        [&self.newest].into_iter().chain(drafted.map(|candidate| &candidate.header))
     }
 
-    async fn header_with_id(&self, id: u64) -> Option<Header> {
-        if id >= self.view.newest.header.id {
-            return self.headers().find(|header| header.id == id).copied();
-        }
-        let _waiting = self.node.log.waiting_for_disk("an old header to be read");
-        self.node.history.header_with_id(id).await.map(|signed| signed.header)
-    }
-
-    /// Drops the drafts of motions that were truncated or voided, and all that were built on them.
-    async fn drop_void_drafts(&mut self) {
-        let pairs = self.drafts.iter().zip(self.docket.live());
-        let standing =
-            pairs.take_while(|(draft, (position, _))| draft.position == *position).count();
-        if standing < self.drafts.len() {
-            self.drafts.truncate(standing);
-            let tip = self.headers().last().map_or(0, |header| header.batch);
-            self.replica.lock().await.discard_after(tip);
-        }
-    }
-
-    async fn restore(
-        node: Arc<Node>,
-        replica: Arc<Mutex<Replica>>,
-        checkpoint: Checkpoint,
-    ) -> Result<Self, Halt> {
-        let Checkpoint { applied, state } = checkpoint;
-        let state = State::decode(&state).ok_or(Halt::UnreadableEntry { position: applied })?;
-        node.hide_view();
-        node.fence_ages.note(applied, Instant::now());
-        let newest = node.history.restore(&mut *replica.lock().await, state.batch).await?;
-        let view = View { sealed: applied, settled: applied, state: Arc::new(state), newest };
-        node.show(&view);
-        let (reader, docket, drafts) =
-            (replica.lock().await.reader(), Docket::default(), VecDeque::new());
-        Ok(Self {
-            node,
-            replica,
-            reader,
-            docket,
-            drafts,
-            unshown: Vec::new(),
-            view,
-            committed: applied,
-            may_lead: false,
-        })
-    }
-
-    /// Replaces damaged slices from this node's disk or its peers', while another node leads.
-    async fn repair(&mut self) -> Result<(), Halt> {
-        self.set_may_lead(false);
-        self.node.hide_view();
-        self.drafts.clear();
-        let (mut replica, batch) = (self.replica.lock().await, self.view.newest.header.batch);
-        self.view.newest = self.node.history.restore(&mut replica, batch).await?;
-        self.node.show(&self.view);
-        Ok(())
-    }
-
-    fn set_may_lead(&mut self, may_lead: bool) {
-        self.may_lead = may_lead;
-        self.node.log.set_may_lead(may_lead);
+    fn tip(&self) -> &Header {
+        self.headers().last().expect("there is always the newest published one")
     }
 }

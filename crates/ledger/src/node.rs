@@ -1,7 +1,9 @@
 //! What a node's tasks share.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
 use rootbook_host::Host;
@@ -11,28 +13,38 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use crate::clocks::PeerClocks;
+use crate::command::Command;
 use crate::fence_ages::FenceAges;
 use crate::halt::Halt;
 use crate::history::History;
+use crate::leadership::Leadership;
+use crate::machine::Progress;
 use crate::record::Seal;
+use crate::reports::Reports;
+use crate::result::CommandResult;
 use crate::state::State;
-use crate::tally::Reports;
-use crate::throne::Throne;
 use crate::timings::Timings;
 use crate::witness::{Memory, Witnesses};
 use crate::{Keys, Settings};
 
-/// How far the log has taken effect on this node.
-#[derive(Clone)]
+/// How many results a node keeps for the requests that await them.
+const KEPT_APPLIED: usize = 64;
+
+/// The machine's [`Progress`], as the node's other tasks see it.
 pub struct View {
-    /// The newest motion that has taken effect.
-    pub sealed: LogId,
-    /// Every seal up to this committed entry has taken effect.
+    pub applied: LogId,
     pub settled: LogId,
-    /// As of `sealed`.
     pub state: Arc<State>,
     /// The tree's newest published batch.
     pub newest: SignedHeader,
+}
+
+/// A command that has taken effect.
+#[derive(Clone, Copy)]
+pub struct Applied {
+    pub position: LogId,
+    pub command: Command,
+    pub result: CommandResult,
 }
 
 pub struct Node {
@@ -42,15 +54,16 @@ pub struct Node {
     pub settings: Settings,
     pub log: Consensus,
     pub history: History,
-    pub reports: watch::Sender<Reports>,
-    pub throne: Throne,
-    /// One permit for each motion that is arriving or waiting for room.
-    pub doorway: Semaphore,
+    pub reports: Reports,
+    pub leadership: Leadership,
+    /// One permit for each request that is arriving or waiting for room.
+    pub doorway: Arc<Semaphore>,
     pub timings: Timings,
     pub peer_clocks: PeerClocks,
     pub fence_ages: FenceAges,
     pub witnesses: Witnesses,
     trust: LiveTrust,
+    newest_applied: Mutex<VecDeque<Applied>>,
     /// `None` while the tree is being restored.
     view: watch::Sender<Option<Arc<View>>>,
     halted: watch::Sender<Option<String>>,
@@ -66,8 +79,9 @@ impl Node {
         log: Consensus,
         (history, memory): (History, Memory),
     ) -> Arc<Self> {
-        let doorway = Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS));
-        let (reports, throne, view, halted) = Default::default();
+        let doorway =
+            Arc::new(Semaphore::new(settings.max_waiting.clamp(1, Semaphore::MAX_PERMITS)));
+        let (reports, leadership, newest_applied, view, halted) = Default::default();
         let timings = Timings::new(&host.metrics);
         let archived = history.archive.head().map(|head| head.batch());
         let witnesses = Witnesses::new(memory, archived, &settings.consensus.absent_voters);
@@ -79,13 +93,14 @@ impl Node {
             log,
             history,
             reports,
-            throne,
+            leadership,
             doorway,
             timings,
             peer_clocks: PeerClocks::default(),
             fence_ages: FenceAges::default(),
             witnesses,
             trust,
+            newest_applied,
             view,
             halted,
         })
@@ -106,8 +121,26 @@ impl Node {
         view.ok().and_then(|view| view.clone()).expect("the node holds the sender")
     }
 
-    pub fn show(&self, view: &View) {
-        self.view.send_replace(Some(Arc::new(view.clone())));
+    pub fn show(&self, Progress { applied, settled, state }: Progress, newest: SignedHeader) {
+        self.view.send_replace(Some(Arc::new(View { applied, settled, state, newest })));
+    }
+
+    pub fn note_applied(&self, applied: Applied) {
+        let mut newest = self.newest_applied.lock();
+        newest.truncate(KEPT_APPLIED - 1);
+        newest.push_front(applied);
+    }
+
+    /// Oldest first.
+    pub fn newest_applied(&self) -> Vec<Applied> {
+        self.newest_applied.lock().iter().rev().copied().collect()
+    }
+
+    /// Waits until the log is applied past `position`. `None` if another entry took its place.
+    pub async fn result_at(&self, position: LogId) -> Option<CommandResult> {
+        self.view_when(|view| view.applied >= position).await;
+        let newest = self.newest_applied.lock();
+        newest.iter().find(|it| it.position == position).map(|it| it.result)
     }
 
     pub fn hide_view(&self) -> Option<Arc<View>> {
@@ -130,9 +163,9 @@ impl Node {
     }
 
     /// Whether the node is no further behind its own log than a busy pipeline explains.
-    pub fn is_near_log_head(&self, view: &View) -> bool {
+    pub fn is_near_log_head(&self, state: &State) -> bool {
         let slack = 2 * self.settings.max_unsealed as u64;
-        self.newest_seal().is_some_and(|newest| newest <= view.state.batch + slack)
+        self.newest_seal().is_some_and(|newest| newest <= state.batch + slack)
     }
 
     pub fn trust(&self) -> Arc<Trust> {

@@ -3,14 +3,16 @@
 
 use std::io;
 
+use rootbook_client::submit::RowsChunk;
 use rootbook_consensus::{Entry, LogId, Remains};
 use rootbook_host::Disk;
 use rootbook_protocol::{Header, HeaderHash, PublicKey};
 
-use crate::docket::Docket;
-use crate::record::{Motion, Record};
+use crate::command::Command;
+use crate::pending::Pending;
+use crate::record::{Record, Seal};
+use crate::result::CommandResult;
 use crate::state::State;
-use crate::verdict::Verdict;
 
 pub struct OldLog {
     /// The batch of its checkpoint, which was certainly published. 0 without one.
@@ -26,7 +28,8 @@ pub struct Sealed {
     pub batch: u64,
     pub id: u64,
     pub header: HeaderHash,
-    pub(crate) motion: Motion,
+    pub(crate) command: Command,
+    pub(crate) chunks: Vec<RowsChunk>,
     pub(crate) next_key: PublicKey,
 }
 
@@ -37,25 +40,23 @@ impl OldLog {
         let mut log = Self { checkpoint_batch: 0, sealed: Vec::new(), last, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let too_new = || io::Error::other("its log is from a later version");
-        let State { batch, mut next_key, .. } =
-            State::decode(&checkpoint.state).ok_or_else(too_new)?;
+        let State { batch, mut next_key, .. } = State::decode(&checkpoint).ok_or_else(too_new)?;
         log.checkpoint_batch = batch;
 
-        let mut docket = Docket::default();
+        let mut pending = Pending::default();
         for Entry { id, command } in entries {
-            docket.append(id, Record::decode(command).ok_or_else(too_new)?);
+            pending.append(id, Record::decode(command).ok_or_else(too_new)?);
         }
-        docket.commit(u64::MAX);
-        while let Some((_, verdict)) = docket.decided() {
-            let (_, motion) = docket.live().next().expect("a decided motion is live");
-            match verdict {
-                Verdict::Publish { id, batch, header } => {
-                    log.sealed.push(Sealed { batch, id, header, motion: motion.clone(), next_key });
+        pending.commit(u64::MAX);
+        while let Some(Seal { result, .. }) = pending.decided() {
+            let (command, chunks) = pending.pop_decided();
+            match result {
+                CommandResult::Publish { id, batch, header } => {
+                    log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
                 }
-                Verdict::ChangeKey { key } => next_key = key,
+                CommandResult::ChangeKey { key } => next_key = key,
                 _ => {}
             }
-            docket.close_decided();
         }
         Ok(log)
     }

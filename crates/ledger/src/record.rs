@@ -1,64 +1,62 @@
 //! What the ledger writes in the replicated log.
 //!
-//! A command's head is a version byte and JSON. Only a request has a body: the client's own bytes.
+//! An entry's head is a version byte and JSON. Only rows have a body: the client's own frames.
 
 use bytes::Bytes;
-use rootbook_consensus::{Command, LogId};
+use rootbook_client::submit::RowsChunk;
+use rootbook_client::submit::frames::{Frame, ROWS_HEAD_BYTES};
+use rootbook_client::submit::request::Request;
+use rootbook_consensus::{self as consensus, LogId};
 use rootbook_protocol::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::verdict::Verdict;
+use crate::command::{Close, Open, Submit};
+use crate::result::CommandResult;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Release 0.3.0, which halts at an entry of any other version.
+const OLD_VERSION: u8 = 1;
 
-#[derive(Clone)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
-    /// A leader's first entry, which voids whatever is unsealed.
+    /// A leader's first entry.
     NewTerm,
-    Motion(Motion),
-    Seal(Seal),
-}
-
-/// Something asked of the ledger. Every node works out a verdict, which counts once it is sealed.
-#[derive(Clone)]
-pub enum Motion {
-    /// `after_rows` is the digest of the rows that the request's `after` stands for.
-    Submit {
-        time_ms: u64,
-        after_rows: Option<Digest>,
-        request: Bytes,
+    /// The next rows of a batch, and perhaps its close. Row 0 opens it, so a batch that comes in one
+    /// piece is one entry.
+    Rows {
+        open: Open,
+        chunks: Vec<RowsChunk>,
+        close: Option<Close>,
     },
+    /// Drops the open batch. So does any other batch, fence or change of key.
+    Abort,
     Fence {
         id: u64,
     },
     ChangeKey {
         key: PublicKey,
     },
+    Seal(Seal),
+    /// As 0.3.0 wrote it: the next term's first entry voids it, unless it is sealed by then.
+    Old(Box<Record>),
 }
 
-/// The verdict that a majority reached on the motion at `position`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The result that a majority reached on the command at `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
-    #[serde(with = "LogIdFields")]
     pub position: LogId,
-    pub verdict: Verdict,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "LogId")]
-pub struct LogIdFields {
-    term: u64,
-    index: u64,
+    #[serde(alias = "verdict")]
+    pub result: CommandResult,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Head {
-    Submit {
-        time_ms: u64,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        after_rows: Option<Digest>,
+    Rows {
+        open: Open,
+        close: Option<Close>,
     },
+    Abort,
     Fence {
         id: u64,
     },
@@ -66,59 +64,90 @@ enum Head {
         key: PublicKey,
     },
     Seal(Seal),
+    /// Only 0.3.0 wrote this, with a whole request as its body.
+    Submit {
+        time_ms: u64,
+        after_rows: Option<Digest>,
+    },
 }
 
 impl Head {
-    fn with_body(self, body: Bytes) -> Command {
-        let flagged = matches!(self, Self::Seal(Seal { verdict: Verdict::Publish { .. }, .. }));
-        let mut head = vec![VERSION];
-        serde_json::to_writer(&mut head, &self).expect("a head has no maps, so it serializes");
-        Command { head: head.into(), body, flagged }
-    }
-
-    fn decode(head: &[u8]) -> Option<Self> {
-        serde_json::from_slice(head.strip_prefix(&[VERSION])?).ok()
-    }
-}
-
-impl Motion {
-    pub fn encode(self) -> Command {
-        match self {
-            Self::Submit { time_ms, after_rows, request } => {
-                Head::Submit { time_ms, after_rows }.with_body(request)
-            }
-            Self::Fence { id } => Head::Fence { id }.with_body(Bytes::new()),
-            Self::ChangeKey { key } => Head::ChangeKey { key }.with_body(Bytes::new()),
-        }
-    }
-}
-
-impl Seal {
-    /// The command is flagged if it publishes a batch.
-    pub fn encode(self) -> Command {
-        Head::Seal(self).with_body(Bytes::new())
-    }
-
-    /// The batch that a flagged command's head publishes.
-    pub fn published_batch(head: &[u8]) -> Option<u64> {
-        match Head::decode(head)? {
-            Head::Seal(Self { verdict: Verdict::Publish { batch, .. }, .. }) => Some(batch),
-            _ => None,
-        }
+    fn decode(head: &[u8]) -> Option<(u8, Self)> {
+        let (&version, json) = head.split_first()?;
+        [VERSION, OLD_VERSION].contains(&version).then_some(())?;
+        Some((version, serde_json::from_slice(json).ok()?))
     }
 }
 
 impl Record {
-    /// `None` if a later version wrote the command.
-    pub fn decode(command: Option<Command>) -> Option<Self> {
-        let Some(Command { head, body, .. }) = command else { return Some(Self::NewTerm) };
-        Some(match Head::decode(&head)? {
-            Head::Submit { time_ms, after_rows } => {
-                Self::Motion(Motion::Submit { time_ms, after_rows, request: body })
+    /// Whether it asks for a result.
+    pub fn is_command(&self) -> bool {
+        match self {
+            Self::Rows { close, .. } => close.is_some(),
+            Self::Fence { .. } | Self::ChangeKey { .. } => true,
+            Self::Old(record) => record.is_command(),
+            Self::NewTerm | Self::Abort | Self::Seal(_) => false,
+        }
+    }
+
+    /// It is flagged if it is the seal of a new batch.
+    pub fn encode(self) -> consensus::Command {
+        let mut body = Vec::new();
+        let head = match self {
+            Self::Rows { open, chunks, close } => {
+                body.reserve(chunks.iter().map(|it| ROWS_HEAD_BYTES + it.bytes.len()).sum());
+                chunks.into_iter().for_each(|chunk| Frame::Rows(chunk).encode_into(&mut body));
+                Head::Rows { open, close }
             }
-            Head::Fence { id } => Self::Motion(Motion::Fence { id }),
-            Head::ChangeKey { key } => Self::Motion(Motion::ChangeKey { key }),
-            Head::Seal(seal) => Self::Seal(seal),
-        })
+            Self::Abort => Head::Abort,
+            Self::Fence { id } => Head::Fence { id },
+            Self::ChangeKey { key } => Head::ChangeKey { key },
+            Self::Seal(seal) => Head::Seal(seal),
+            Self::NewTerm | Self::Old(_) => unreachable!("these are only ever read"),
+        };
+        let flagged =
+            matches!(head, Head::Seal(Seal { result: CommandResult::Publish { .. }, .. }));
+        let mut encoded = vec![VERSION];
+        serde_json::to_writer(&mut encoded, &head).expect("a head has no maps, so it serializes");
+        consensus::Command { head: encoded.into(), body: body.into(), flagged }
+    }
+
+    /// `None` if a later version wrote it.
+    pub fn decode(entry: Option<consensus::Command>) -> Option<Self> {
+        let Some(consensus::Command { head, body, .. }) = entry else { return Some(Self::NewTerm) };
+        let (version, head) = Head::decode(&head)?;
+        let record = match head {
+            Head::Rows { open, close } => Self::Rows { open, chunks: chunks_in(body)?, close },
+            Head::Abort => Self::Abort,
+            Head::Fence { id } => Self::Fence { id },
+            Head::ChangeKey { key } => Self::ChangeKey { key },
+            Head::Seal(seal) => return Some(Self::Seal(seal)),
+            Head::Submit { time_ms, after_rows } => {
+                let request = Request::decode(&body).ok()?;
+                let Submit { open, close } = Submit::of(&request, time_ms);
+                let close = Some(Close { after_rows, ..close });
+                Self::Rows { open, chunks: request.rows.to_chunks().collect(), close }
+            }
+        };
+        Some(if version == OLD_VERSION { Self::Old(Box::new(record)) } else { record })
+    }
+}
+
+fn chunks_in(mut body: Bytes) -> Option<Vec<RowsChunk>> {
+    let mut chunks = Vec::new();
+    while !body.is_empty() {
+        let Frame::Rows(chunk) = Frame::take(&mut body).ok()?? else { return None };
+        chunks.push(chunk);
+    }
+    Some(chunks)
+}
+
+impl Seal {
+    /// The batch that a flagged entry's head publishes.
+    pub fn published_batch(head: &[u8]) -> Option<u64> {
+        match Head::decode(head)?.1 {
+            Head::Seal(Self { result: CommandResult::Publish { batch, .. }, .. }) => Some(batch),
+            _ => None,
+        }
     }
 }

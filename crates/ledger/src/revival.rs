@@ -3,16 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_client::submit::Rows;
 use rootbook_client::submit::request::{Attempt, Request};
+use rootbook_client::submit::{Rows, RowsChunk};
 use rootbook_feed::Batch;
 use rootbook_host::{Disk, Workers};
 use rootbook_protocol::{Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
 use rootbook_replica::Replica;
 
-use crate::fences::Fences;
-use crate::judge::{Candidate, Judge};
-use crate::record::Motion;
+use crate::command::{Command, Submit};
+use crate::execute::{Execution, Executor};
 use crate::state::State;
 use crate::witness::{Reach, mark};
 use crate::{MAX_ROWS, Sealed};
@@ -28,7 +27,7 @@ pub fn start_log(
 ) -> io::Result<()> {
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, Reach::Audited)?;
-    rootbook_consensus::bootstrap(data, voters, &state_at(newest, max_rows).encode())
+    rootbook_consensus::bootstrap(data, voters, &State::at(newest, max_rows).encode())
 }
 
 /// Makes the delta of the batch after `previous` again, and moves `replica` on to it. It gives `None`,
@@ -45,40 +44,39 @@ impl Reenactor<'_> {
     pub fn submitted(self, signed: SignedHeader, rows: Rows) -> Option<Batch> {
         let Header { id, time_ms, next_key, .. } = signed.header;
         let request = Request { id, attempt: Attempt { ticket: 0, term: 0 }, after: None, rows };
-        let motion =
-            Motion::Submit { time_ms, after_rows: None, request: request.encode().concat().into() };
-        self.reenact(&motion, next_key, |header| (*header == signed.header).then_some(signed))
+        let (command, chunks) =
+            (Command::Submit(Submit::of(&request, time_ms)), request.rows.to_chunks().collect());
+        self.reenact(command, chunks, next_key, |header| {
+            (*header == signed.header).then_some(signed)
+        })
     }
 
     /// From a log. `key` is the one that the previous header names.
     pub fn sealed(self, sealed: &Sealed, key: &SigningKey) -> Option<Batch> {
         let sign = |header: &Header| (header.hash() == sealed.header).then(|| header.sign(key));
-        self.reenact(&sealed.motion, sealed.next_key, sign)
+        self.reenact(sealed.command, sealed.chunks.clone(), sealed.next_key, sign)
     }
 
     fn reenact(
         self,
-        motion: &Motion,
+        command: Command,
+        chunks: Vec<RowsChunk>,
         next_key: PublicKey,
         sign: impl FnOnce(&Header) -> Option<SignedHeader>,
     ) -> Option<Batch> {
-        let Self { workers, secret, replica, ref previous } = self;
-        let state = &State { next_key, ..state_at(previous, MAX_ROWS) };
-        let judge =
-            Judge { workers, secret, replica, state, previous, saved: None, reach: &|_| {} };
-        let candidate = judge.judge(motion).ok().and_then(|judgement| judgement.candidate);
-        let Some((signed, Candidate { assets, staged, .. })) =
-            candidate.and_then(|candidate| Some((sign(&candidate.header)?, candidate)))
+        let Self { workers, secret, replica, previous } = self;
+        let state = Arc::new(State::at(&Header { next_key, ..previous }, MAX_ROWS));
+        let execution = Execution { command, chunks, applied: 0, state, previous, saved: None };
+        let executed =
+            Executor { workers, secret, replica, on_applied: &|| {} }.execute(&execution);
+        let candidate = executed.ok().and_then(|executed| executed.candidate);
+        let Some((signed, staged)) = candidate.and_then(|it| Some((sign(&it.header)?, it.staged)))
         else {
             replica.discard_after(previous.batch);
             return None;
         };
         replica.publish(signed);
-        Some(Batch::whole(Arc::new(Published { signed, table: staged.table }), assets, staged.open))
+        let published = Arc::new(Published { signed, table: staged.table });
+        Some(Batch::whole(published, staged.assets, staged.open))
     }
-}
-
-fn state_at(header: &Header, max_rows: u32) -> State {
-    let Header { batch, id, next_key, .. } = *header;
-    State { batch, last_id: id, last_rows: None, next_key, max_rows, fences: Fences::default() }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_client::submit::api::{OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH};
+use rootbook_client::submit::api::{
+    BATCHES_PATH, MIN_TERM_HEADER, OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH,
+};
 use rootbook_consensus::ROUTE_PREFIX;
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
@@ -12,9 +14,9 @@ use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json,
 use crate::clocks::CLOCK_PATH;
 use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
+use crate::reports::RESULTS_PATH;
 use crate::status::{STATUS_PATH, status};
-use crate::tally::{VERDICTS_PATH, own_reports};
-use crate::{intake, witness};
+use crate::{intake, reports, witness};
 
 const SEAL_PATH: &str = "/v1/seal";
 const MAX_JSON_BYTES: usize = 4096;
@@ -57,7 +59,7 @@ impl Routes {
         // The exchange's next call could fork the ledger, so it waits while its header is examined.
         let admit_exchange = async || {
             caller.require(&[Role::Exchange])?;
-            intake::leading(node)?;
+            node.leadership.require(node)?;
             if let Some(seen) = seen.filter(|seen| !node.is_at(seen)) {
                 witness::hear_exchange(node, seen).await?;
             }
@@ -65,12 +67,20 @@ impl Routes {
         };
         match (method.clone(), uri.path()) {
             (Method::POST, TICKET_PATH) => {
+                caller.require(&[Role::Exchange])?;
+                let min_term = intake::header(&request, MIN_TERM_HEADER, |it| it.parse().ok())?;
+                let query = read_json(request, MAX_JSON_BYTES).await?;
+                let first_unwon = node.leadership.await_term(node, min_term).await?;
                 admit_exchange().await?;
-                intake::ticket(node, read_json(request, MAX_JSON_BYTES).await?).await
+                intake::ticket(node, query, first_unwon).await
+            }
+            (Method::POST, BATCHES_PATH) => {
+                admit_exchange().await?;
+                intake::frames(node, request).await
             }
             (Method::POST, SUBMIT_PATH) => {
                 admit_exchange().await?;
-                intake::submit(node, request).await
+                intake::whole(node, request).await
             }
             (Method::POST, OUTCOME_PATH) => {
                 admit_exchange().await?;
@@ -80,9 +90,9 @@ impl Routes {
                 admit_exchange().await?;
                 intake::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
-            (Method::POST, VERDICTS_PATH) => {
+            (Method::GET, RESULTS_PATH) => {
                 caller.require(&[Role::Ledger])?;
-                Ok(reply::json(&own_reports(node, read_json(request, MAX_JSON_BYTES).await?).await))
+                Ok(reports::serve(node))
             }
             (Method::POST, FENCE_AGE_PATH) => {
                 caller.require(&[Role::Ledger])?;

@@ -1,4 +1,4 @@
-//! Every size and period of a ledger node. None of them affects a verdict.
+//! Every size and period of a ledger node. None of them affects a result.
 
 use std::time::Duration;
 
@@ -7,20 +7,23 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// How many motions a leader keeps in its log unsealed, from 1 to 32.
+    /// How many commands a leader keeps in its log unsealed, from 1 to 32.
     pub max_unsealed: usize,
     /// How many more may be arriving or waiting for room. Further ones are refused at once.
     pub max_waiting: usize,
     /// How long one may wait for room before it is refused.
     pub queue_wait_ms: u64,
+    /// A leader logs an open batch's rows once this many are waiting, and every node then applies
+    /// them. Fewer leave less for the close, and cost more syncs and hashing.
+    pub step_rows: u32,
     /// A leader takes no batch while its archive has more than this many still to sync.
     pub max_unarchived: u64,
     /// How long a start waits for each follower to show its newest header, and for auditors to
     /// reach a relay that has just come up.
     pub canvass_ms: u64,
     pub checkpoint_ms: u64,
-    /// Behind its checkpoint the log keeps this many entries for slow followers, two a batch,
-    /// unless `log_kept_bytes` of requests come to fewer.
+    /// Behind its checkpoint the log keeps this many entries for slow followers, unless
+    /// `log_kept_bytes` of rows come to fewer.
     pub log_kept_entries: u64,
     pub log_kept_bytes: u64,
     /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
@@ -36,10 +39,11 @@ impl Default for Settings {
             max_unsealed: 4,
             max_waiting: 16,
             queue_wait_ms: 2000,
+            step_rows: 256,
             max_unarchived: 64,
             canvass_ms: 1000,
             checkpoint_ms: 1000,
-            log_kept_entries: 1000,
+            log_kept_entries: 100_000,
             log_kept_bytes: 256 << 20,
             pins: Default::default(),
             consensus: Default::default(),

@@ -4,76 +4,104 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
-use rootbook_client::submit::request::Request;
+use rootbook_consensus::Checkpoint;
 use rootbook_host::reached;
-use rootbook_protocol::{Digest, PublicKey};
+use rootbook_protocol::{Digest, Header, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::command::{Command, Submit};
 use crate::fences::Fences;
-use crate::record::Motion;
-use crate::verdict::Verdict;
+use crate::result::CommandResult;
 
 const VERSION: u8 = 1;
+/// Each writer needs only its own.
+const MAX_LAST_DIGESTS: usize = 8;
 
-/// Small enough to be the whole of a checkpoint, and a function of the sealed motions alone, so a
+/// Small enough to be the whole of a checkpoint, and a function of the sealed commands alone, so a
 /// node whose tree is ahead of its log can bring it up to date without computing anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// The newest batch.
     pub batch: u64,
     pub last_id: u64,
-    /// The digest of that batch's rows, in the order in which they were last sent. `None` if this
-    /// log has not seen them: after genesis, a restore, or a checkpoint of 0.3.0.
-    pub last_rows: Option<Digest>,
+    /// The digests under which that batch's rows were sent, since each writer may order and cut them
+    /// in its own way. Empty after genesis, a restore, or a checkpoint of 0.3.0.
+    #[serde(default)]
+    last_digests: Vec<Digest>,
+    /// The index of the newest command.
+    #[serde(default = "unsaid")]
+    pub ticket: u64,
     /// The key that the next header names as the signer of the one after.
     pub next_key: PublicKey,
     pub max_rows: u32,
     pub fences: Fences,
 }
 
+/// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
+fn unsaid() -> u64 {
+    u64::MAX
+}
+
 impl State {
-    /// The state after the verdict on `motion`, which is at `index` of the log.
-    pub fn after(&self, index: u64, motion: &Motion, verdict: Verdict) -> Arc<Self> {
-        let mut next = self.clone();
-        let submit = submit_in(motion);
-        let rows = submit.as_ref().map(|(request, _)| Digest(request.rows.digest()));
-        match verdict {
-            Verdict::Publish { id, batch, .. } => {
-                (next.batch, next.last_id, next.last_rows) = (batch, id, rows);
+    /// Of a log that begins after `header`.
+    pub fn at(header: &Header, max_rows: u32) -> Self {
+        let (Header { batch, id, next_key, .. }, fences) = (*header, Fences::default());
+        Self { batch, last_id: id, last_digests: Vec::new(), ticket: 0, next_key, max_rows, fences }
+    }
+
+    /// The state after `command`, which is at `index` of the log.
+    pub fn after(&self, index: u64, command: &Command, result: CommandResult) -> Arc<Self> {
+        let mut next = Self { ticket: index, ..self.clone() };
+        match result {
+            CommandResult::Publish { id, batch, .. } => {
+                (next.batch, next.last_id, next.last_digests) = (batch, id, Vec::new());
                 next.fences.drop_below(id);
             }
-            Verdict::AlreadySaved { batch } if batch == self.batch => {
-                next.last_rows = rows.or(self.last_rows);
+            CommandResult::Reject { id, rejection } => {
+                next.fences.raise(id, index, Some(rejection))
             }
-            Verdict::Reject { id, rejection } => next.fences.raise(id, index, Some(rejection)),
-            Verdict::Fence { id, .. } => next.fences.raise(id, index, None),
-            Verdict::ChangeKey { key } => next.next_key = key,
-            Verdict::AlreadySaved { .. } | Verdict::Stopped { .. } | Verdict::Void => {}
+            CommandResult::Fence { id, .. } => next.fences.raise(id, index, None),
+            CommandResult::ChangeKey { key } => next.next_key = key,
+            CommandResult::AlreadySaved { .. }
+            | CommandResult::Stopped { .. }
+            | CommandResult::Void => {}
         }
-        if let Some((request, after_rows)) = submit
-            && match verdict {
-                Verdict::Reject { .. } | Verdict::Stopped { .. } => true,
-                // A repeat is "saved" whatever it follows, but must not hide a rejection.
-                Verdict::AlreadySaved { .. } => {
-                    self.fences.follows_broken_link(&request, after_rows)
-                }
-                _ => false,
-            }
-        {
-            next.fences.break_link(&request);
+        if let Command::Submit(submit) = command {
+            next.note_submit(submit, result);
         }
         Arc::new(next)
     }
 
-    /// Why a request cannot come next, going by the batch that it must follow.
-    pub fn out_of_turn(&self, request: &Request, after_rows: Option<Digest>) -> Option<Reason> {
-        let after = request.after?;
+    /// Keeps what the batch behind `submit` in a pipeline will be held against.
+    fn note_submit(&mut self, submit: &Submit, result: CommandResult) {
+        if let CommandResult::Publish { batch, .. } | CommandResult::AlreadySaved { batch } = result
+            && batch == self.batch
+        {
+            self.last_digests.retain(|digest| *digest != submit.close.digest);
+            self.last_digests.insert(0, submit.close.digest);
+            self.last_digests.truncate(MAX_LAST_DIGESTS);
+        }
+        let is_broken = match result {
+            CommandResult::Reject { .. } | CommandResult::Stopped { .. } => true,
+            // A repeat is "saved" whatever it follows, but must not hide a rejection.
+            CommandResult::AlreadySaved { .. } => self.fences.follows_broken_link(submit),
+            _ => false,
+        };
+        if is_broken {
+            self.fences.break_link(submit);
+        }
+    }
+
+    /// Why a batch cannot come next, going by the one that it must follow.
+    pub fn out_of_turn(&self, submit: &Submit) -> Option<Reason> {
+        let after = submit.close.after?;
+        let is_other = |named| !self.last_digests.is_empty() && !self.last_digests.contains(&named);
         if self.fences.stops(after.id, after.ticket) {
             Some(Reason::AfterRejected { after: after.id })
         } else if after.id != self.last_id {
             Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
-        } else if after_rows.zip(self.last_rows).is_some_and(|(named, saved)| named != saved)
-            || self.fences.follows_broken_link(request, after_rows)
+        } else if submit.close.after_rows.is_some_and(is_other)
+            || self.fences.follows_broken_link(submit)
         {
             reached!("ledger: another writer saved the id that a batch follows");
             Some(Reason::AfterRejected { after: after.id })
@@ -89,19 +117,14 @@ impl State {
         encoded.into()
     }
 
-    pub fn decode(encoded: &[u8]) -> Option<Self> {
-        serde_json::from_slice(split(encoded)?.1).ok()
+    pub fn decode(checkpoint: &Checkpoint) -> Option<Self> {
+        let state: Self = serde_json::from_slice(split(&checkpoint.state)?.1).ok()?;
+        Some(Self { ticket: state.ticket.min(checkpoint.applied.index), ..state })
     }
 
     pub fn batch_of(encoded: &[u8]) -> Option<u64> {
         split(encoded).map(|(batch, _)| batch)
     }
-}
-
-/// The request, and the rows that it names as those before it.
-fn submit_in(motion: &Motion) -> Option<(Request, Option<Digest>)> {
-    let Motion::Submit { request, after_rows, .. } = motion else { return None };
-    Request::decode(request).ok().map(|request| (request, *after_rows))
 }
 
 fn split(encoded: &[u8]) -> Option<(u64, &[u8])> {

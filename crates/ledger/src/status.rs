@@ -49,15 +49,16 @@ pub fn status(node: &Node) -> Status {
             node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
         ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
+        _ if let Some(reason) = node.reports.want_of_upgrades() => (State::Stale, Some(reason)),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
-        (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(view) => {
+        (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(&view.state) => {
             (State::Joining, Some("replaying the log".into()))
         }
         _ => (State::Ready, node.history.archive.trouble()),
     };
     // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
     // until it sees a leader.
-    let leader = state == State::Ready && node.throne.reign().is_some();
+    let leader = state == State::Ready && node.leadership.current().is_some();
     let witnessed = node.witnesses.have_vouched();
     let (state, detail) = match state {
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.hindrance())),

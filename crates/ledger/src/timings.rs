@@ -8,7 +8,7 @@ use rootbook_host::{Histogram, Labelled, Metrics};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-const KEPT_MOTIONS: usize = 64;
+const KEPT_TRACES: usize = 64;
 
 /// The first two and `Agreed` are seen by the leader alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,13 +16,15 @@ const KEPT_MOTIONS: usize = 64;
 pub enum Stage {
     /// The request's first bytes came in.
     Arrived,
+    /// Its close came in.
     Received,
-    /// This node read it from its log.
+    /// This node read the close from its log.
     Logged,
-    /// The batches before it were computed, and work on it began.
+    /// The batches before it were computed, and work on the close began.
     Started,
+    /// Its last rows were applied.
     Tagged,
-    /// The rows were netted, the tree updated and the header's hash reported.
+    /// The header was finished, and its hash reported.
     Computed,
     Agreed,
     /// The seal was seen committed.
@@ -53,7 +55,7 @@ struct Trace {
 impl Timings {
     pub fn new(metrics: &Metrics) -> Self {
         let stages = "What a batch took to reach a stage of the commit from the stage before";
-        let whole = "From a batch's first byte at the leader to its published root";
+        let whole = "From a batch's close at the leader to its published root";
         Self {
             traces: Mutex::default(),
             stages: metrics.histograms("batch_stage_seconds", stages, ["stage"]),
@@ -79,15 +81,15 @@ impl Timings {
 
     fn observe(&self, stages: &BTreeMap<Stage, Instant>) {
         let mut times = stages.iter();
-        let Some((&first, &began)) = times.next() else { return };
+        let Some((_, &began)) = times.next() else { return };
         // Followers may agree before the leader has computed, so a stage can take no time.
         let ended = times.fold(began, |before, (stage, &time)| {
             let name = format!("{stage:?}").to_lowercase();
             self.stages.of([&name]).observe(time.saturating_duration_since(before).as_secs_f64());
             time.max(before)
         });
-        if first == Stage::Arrived {
-            self.whole.observe((ended - began).as_secs_f64());
+        if let Some(&closed) = stages.get(&Stage::Received) {
+            self.whole.observe((ended - closed).as_secs_f64());
         }
     }
 
@@ -106,7 +108,7 @@ impl Timings {
         let mut traces = self.traces.lock();
         let index = traces.iter().position(|trace| trace.position == position);
         if index.is_none() {
-            traces.truncate(KEPT_MOTIONS - 1);
+            traces.truncate(KEPT_TRACES - 1);
             traces.push_front(Trace { position, batch: None, stages: BTreeMap::new() });
         }
         change(&mut traces[index.unwrap_or(0)]);

@@ -105,11 +105,7 @@ pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, hyp
 }
 
 /// A declared length past `limit` is refused before a byte is read.
-pub(crate) async fn read_whole(
-    body: &mut Incoming,
-    limit: usize,
-    mut watch: impl FnMut(&[u8]),
-) -> Result<Bytes, ReadError> {
+pub(crate) async fn read_whole(body: &mut Incoming, limit: usize) -> Result<Bytes, ReadError> {
     if body.size_hint().lower() > limit as u64 {
         return Err(ReadError::TooLarge);
     }
@@ -118,7 +114,6 @@ pub(crate) async fn read_whole(
         if whole.len() + chunk.len() > limit {
             return Err(ReadError::TooLarge);
         }
-        watch(&chunk);
         whole.reserve(chunk.len() + body.size_hint().lower() as usize);
         whole.extend_from_slice(&chunk);
     }

@@ -189,8 +189,7 @@ impl Reply {
     }
 
     pub async fn bytes(mut self, limit: usize) -> Result<Bytes, CallError> {
-        let read =
-            timeout_at(self.deadline, read_whole(self.response.body_mut(), limit, |_| {})).await;
+        let read = timeout_at(self.deadline, read_whole(self.response.body_mut(), limit)).await;
         match read.map_err(|_| CallError::TimedOut)? {
             Ok(bytes) => {
                 self.release();

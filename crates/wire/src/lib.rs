@@ -48,7 +48,7 @@ pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{
-    declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,
+    BodyReader, declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,
 };
 pub use rights::{BACKUP, MONITOR};
 pub use roster::{Member, Part, Role, Roster, RosterError};

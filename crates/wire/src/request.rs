@@ -3,13 +3,14 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http::{StatusCode, Uri};
-use hyper::body::Body as _;
+use hyper::body::{Body as _, Incoming};
 use rootbook_protocol::Strict;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
-use crate::body::{ReadError, read_whole};
+use crate::body::next_chunk;
 use crate::{Refusal, Request};
 
 /// A body gets this long, and a microsecond more for each byte: 1 MB/s at the least.
@@ -29,20 +30,65 @@ pub async fn read_body(request: Request, limit: usize) -> Result<Bytes, Refusal>
 pub async fn read_body_watching(
     request: Request,
     limit: usize,
-    watch: impl FnMut(&[u8]),
+    mut watch: impl FnMut(&[u8]),
 ) -> Result<Bytes, Refusal> {
-    let mut body = request.into_body();
-    let expected_bytes = body.size_hint().exact().unwrap_or(u64::MAX).min(limit as u64);
-    let patience = BODY_GRACE + Duration::from_micros(expected_bytes);
-    match tokio::time::timeout(patience, read_whole(&mut body, limit, watch)).await {
-        Ok(Ok(bytes)) => Ok(bytes),
-        Ok(Err(ReadError::TooLarge)) => {
-            let message = format!("the body is over the limit of {limit} bytes");
-            Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message))
-        }
-        Ok(Err(ReadError::Broken(_))) => Err(Refusal::bad_request("the body was cut short")),
-        Err(_) => Err(Refusal::new(StatusCode::REQUEST_TIMEOUT, "the body arrived too slowly")),
+    let mut whole = BytesMut::new();
+    let mut reader = BodyReader::new(request, limit)?;
+    while let Some(bytes) = reader.next().await? {
+        watch(&bytes);
+        whole.reserve(bytes.len() + reader.body.size_hint().lower() as usize);
+        whole.extend_from_slice(&bytes);
     }
+    Ok(whole.freeze())
+}
+
+/// Gives a request's body as it arrives.
+pub struct BodyReader {
+    body: Incoming,
+    read_bytes: usize,
+    limit: usize,
+    deadline: Instant,
+    /// If it has one, each arrival moves the deadline.
+    silence: Option<Duration>,
+}
+
+impl BodyReader {
+    /// With the limits of [`read_body`]. A declared length past `limit` is refused at once.
+    pub fn new(request: Request, limit: usize) -> Result<Self, Refusal> {
+        let declared = declared_bytes(&request);
+        if declared > Some(limit as u64) {
+            return Err(too_large(limit));
+        }
+        let patience = BODY_GRACE + Duration::from_micros(declared.unwrap_or(limit as u64));
+        let deadline = Instant::now() + patience;
+        Ok(Self { body: request.into_body(), read_bytes: 0, limit, deadline, silence: None })
+    }
+
+    /// For a body that may go on for as long as it is never silent for `silence`.
+    pub fn endless(request: Request, silence: Duration) -> Self {
+        let (body, deadline) = (request.into_body(), Instant::now() + silence);
+        Self { body, read_bytes: 0, limit: usize::MAX, deadline, silence: Some(silence) }
+    }
+
+    /// The next bytes, or `None` at the end. Cancel-safe.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Refusal> {
+        let slow = |_| Refusal::new(StatusCode::REQUEST_TIMEOUT, "the body arrived too slowly");
+        let next = timeout_at(self.deadline, next_chunk(&mut self.body)).await.map_err(slow)?;
+        let bytes = next.map_err(|_| Refusal::bad_request("the body was cut short"))?;
+        self.read_bytes = self.read_bytes.saturating_add(bytes.as_ref().map_or(0, Bytes::len));
+        self.deadline = self.silence.map_or(self.deadline, |silence| Instant::now() + silence);
+        if self.read_bytes > self.limit { Err(too_large(self.limit)) } else { Ok(bytes) }
+    }
+
+    /// Reads to the end, within the same limits, so that the connection can carry another request.
+    pub async fn discard(mut self) {
+        while let Ok(Some(_)) = self.next().await {}
+    }
+}
+
+fn too_large(limit: usize) -> Refusal {
+    let message = format!("the body is over the limit of {limit} bytes");
+    Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message)
 }
 
 pub async fn read_json<T: DeserializeOwned>(request: Request, limit: usize) -> Result<T, Refusal> {

@@ -6,7 +6,6 @@
 pub mod api;
 mod batch;
 mod chunk;
-mod cutter;
 mod early;
 pub mod frames;
 mod leader;
@@ -19,7 +18,6 @@ mod submitter;
 
 pub use batch::{Batch, Dated};
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, RowsChunk};
-pub use cutter::Cutter;
 pub use open::OpenBatch;
 pub use outcome::{Outcome, Reason};
 pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};

@@ -1,8 +1,14 @@
-//! The body of `POST /v1/submit`, which the leader logs exactly as it came.
+//! The body of `POST /v1/submit`.
 
-use bytes::{Buf, BufMut, Bytes};
+use std::collections::VecDeque;
 
-use super::{Malformed, Rows};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::frames::Close;
+use super::rows::{ChunkLabel, HEAD_BYTES, labels, read_head, table_end};
+use super::{Kind, Malformed, Rows, RowsChunk};
 
 const MAGIC: &[u8; 4] = b"RBRQ";
 const VERSION: u8 = 1;
@@ -20,7 +26,7 @@ pub struct Attempt {
 }
 
 /// The batch that a request must come straight after.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct After {
     pub id: u64,
     /// The ticket of that batch's submit if it is still running, so that its rejection passes to
@@ -61,8 +67,27 @@ impl Request {
 
     /// Checks the preamble and the table of chunks, which takes microseconds.
     pub fn decode(encoded: &Bytes) -> Result<Self, Malformed> {
-        let preamble = encoded.get(..PREAMBLE_BYTES).ok_or(Malformed::Format)?;
-        let (checked, mut checksum) = preamble.split_at(CHECKED_BYTES);
+        let Head { id, term, close, .. } = Head::decode(encoded)?.ok_or(Malformed::Format)?;
+        let rows = Rows::decode(encoded.slice(PREAMBLE_BYTES..))?;
+        Ok(Self { id, attempt: Attempt { ticket: close.ticket, term }, after: close.after, rows })
+    }
+}
+
+/// What a request says before its chunks, in the words of an open and a close.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub id: u64,
+    pub term: u64,
+    pub kind: Kind,
+    /// Without what HTTP headers say.
+    pub close: Close,
+}
+
+impl Head {
+    /// `None` until `encoded` reaches the end of the table.
+    fn decode(encoded: &[u8]) -> Result<Option<Self>, Malformed> {
+        let Some(front) = encoded.get(..PREAMBLE_BYTES + HEAD_BYTES) else { return Ok(None) };
+        let (checked, mut checksum) = front.split_at(CHECKED_BYTES);
         let mut fields = checked.strip_prefix(MAGIC).ok_or(Malformed::Format)?;
         if fields.get_u8() != VERSION {
             return Err(Malformed::Format);
@@ -70,25 +95,62 @@ impl Request {
         if crc32fast::hash(checked) != checksum.get_u32() {
             return Err(Malformed::Checksum);
         }
-        let id = fields.get_u64();
-        let attempt = Attempt { ticket: fields.get_u64(), term: fields.get_u64() };
+        let (id, ticket, term) = (fields.get_u64(), fields.get_u64(), fields.get_u64());
         let after = match (fields.get_u8(), fields.get_u64(), fields.get_u64()) {
             (0, 0, 0) => None,
             (1, id, ticket) => Some(After { id, ticket }),
             _ => return Err(Malformed::Format),
         };
-        let rows = Rows::decode(encoded.slice(PREAMBLE_BYTES..))?;
-        if rows.digest() != fields {
+        let (kind, rows) = read_head(&front[PREAMBLE_BYTES..])?;
+        let Some(table) = encoded[PREAMBLE_BYTES..].get(..table_end(rows)) else { return Ok(None) };
+        let digest: [u8; 32] = Sha256::digest(table).into();
+        if digest != fields {
             return Err(Malformed::Checksum);
         }
-        Ok(Self { id, attempt, after, rows })
+        let close = Close { ticket, rows, digest, closed_ms: None, after, after_rows: None };
+        Ok(Some(Self { id, term, kind, close }))
+    }
+}
+
+/// Reads a request that is still arriving: first its head, and then its chunks.
+#[derive(Default)]
+pub struct RequestReader {
+    uncut: BytesMut,
+    awaited: VecDeque<ChunkLabel>,
+}
+
+impl RequestReader {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.uncut.extend_from_slice(bytes);
+    }
+
+    /// Takes the head, if it is all there.
+    pub fn head(&mut self) -> Result<Option<Head>, Malformed> {
+        Ok(Head::decode(&self.uncut)?.inspect(|head| {
+            let front = self.uncut.split_to(PREAMBLE_BYTES + table_end(head.close.rows));
+            self.awaited = labels(head.kind, head.close.rows, &front[PREAMBLE_BYTES..]).collect();
+        }))
+    }
+
+    pub fn next_chunk(&mut self) -> Option<RowsChunk> {
+        let label = self.awaited.pop_front_if(|label| label.length <= self.uncut.len())?;
+        Some(label.holding(self.uncut.split_to(label.length).freeze()))
+    }
+
+    /// Whether every chunk has been taken.
+    pub fn is_done(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    pub fn has_surplus(&self) -> bool {
+        self.is_done() && !self.uncut.is_empty()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::submit::{Kind, Row, RowsBuilder, Sign};
+    use crate::submit::{Row, RowsBuilder, Sign};
 
     fn request(rows: &[Row<'_>]) -> Request {
         let mut builder = RowsBuilder::new(Kind::Changes);
@@ -122,6 +184,25 @@ mod tests {
                 (decoded.id, decoded.attempt, decoded.after),
                 (7, request(&[]).attempt, request(&[]).after)
             );
+        }
+    }
+
+    #[test]
+    fn a_reader_gives_the_same_chunks_wherever_the_bytes_are_split() {
+        for count in [0, 1, 512, 513, 1500] {
+            let request = request(&Vec::from_iter((0..count).map(|n| row("a", Sign::Plus, n))));
+            let encoded = request.encode().concat();
+            for step in [1, 7, 5000, encoded.len()] {
+                let (mut reader, mut head, mut chunks) = (RequestReader::default(), None, vec![]);
+                for part in encoded.chunks(step) {
+                    reader.push(part);
+                    head = head.or_else(|| reader.head().unwrap());
+                    chunks.extend(std::iter::from_fn(|| reader.next_chunk()));
+                }
+                assert_eq!(head.unwrap().close.digest, request.rows.digest());
+                assert!(request.rows.to_chunks().eq(chunks));
+                assert!(reader.is_done() && !reader.has_surplus());
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
-use rootbook_host::{Clock, Disk, Host, MemoryDisk, Metrics};
+use rootbook_host::{Clock, Disk, Host, MemoryDisk};
 use rootbook_ledger::{Genesis, Keys, Settings, Status};
 use rootbook_protocol::{Amount, AssetList, Encoded, LedgerId, OpenRecord, SignedHeader};
 use rootbook_protocol::{SigningKey, Slicing, Trust};
@@ -54,7 +54,6 @@ pub struct Machine {
 
 struct Running {
     reader: Reader,
-    metrics: Metrics,
     killed: CancellationToken,
     task: JoinHandle<Result<(), rootbook_ledger::Error>>,
 }
@@ -168,7 +167,7 @@ impl Cluster {
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
         let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
         let replica = Replica::new(host.clone(), settings.replica.clone());
-        let (reader, metrics) = (replica.reader(), host.metrics.clone());
+        let reader = replica.reader();
         let run = rootbook_ledger::run_on(
             replica,
             host,
@@ -178,7 +177,7 @@ impl Cluster {
             settings,
             killed.clone(),
         );
-        machine.running = Some(Running { reader, metrics, killed, task: tokio::spawn(run) });
+        machine.running = Some(Running { reader, killed, task: tokio::spawn(run) });
     }
 
     pub async fn start_all(&mut self) {
@@ -207,14 +206,6 @@ impl Cluster {
 
     pub fn reader(&self, node: usize) -> &Reader {
         &self.machines[node].running.as_ref().expect("the node is running").reader
-    }
-
-    /// A counter's value, since the node last booted.
-    pub fn counted(&self, node: usize, counter: &str) -> u64 {
-        let running = self.machines[node].running.as_ref().expect("the node is running");
-        let (text, name) =
-            (Metrics::encode(&[&running.metrics]), format!("rootbook_{counter}_total "));
-        text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).expect("it is listed")
     }
 
     pub fn peer(&self, node: usize) -> Peer {
@@ -349,7 +340,7 @@ fn small_settings() -> Settings {
     settings.replica.scrub_records_per_s = 0;
     settings.replica.store.fold_cycle_batches = 4;
     settings.consensus.file_bytes = 4096;
-    settings.consensus.ahead_bytes = 100;
+    settings.step_rows = 2;
     settings.consensus.reserve_bytes = 1 << 20;
     settings.feed.archive.keep_bytes = 0;
     settings.feed.archive.cache_bytes = 0;

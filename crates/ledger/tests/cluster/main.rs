@@ -11,6 +11,7 @@ mod disks;
 mod failover;
 mod fences;
 mod inodes;
+mod open_batches;
 mod rules;
 mod slow_disks;
 mod uploads;

@@ -283,10 +283,12 @@ async fn a_retired_signing_key_never_comes_back() {
 async fn only_the_exchange_may_submit() {
     let cluster = Cluster::start(1).await;
     let ledger = cluster.transport("auditor").peer("ledger-0");
-    for path in [TICKET_PATH, SUBMIT_PATH, OUTCOME_PATH, "/v1/signing-key", "/v1/verdicts"] {
+    for path in [TICKET_PATH, SUBMIT_PATH, OUTCOME_PATH, "/v1/signing-key", "/v1/batches"] {
         let refused = ledger.post(path, "{}").bytes(1024).await.unwrap_err();
         assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN), "{path}");
     }
+    let refused = ledger.get("/v1/results").send().await.err().unwrap();
+    assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN));
 }
 
 #[tokio::test(start_paused = true)]

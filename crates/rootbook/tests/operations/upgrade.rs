@@ -4,18 +4,40 @@ use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::released;
-use crate::shell::{Shell, own_ports};
+use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
-#[test]
-fn every_node_is_upgraded_in_turn_and_no_batch_or_proof_fails() {
+fn run_by_the_release(flags: &str) -> Site {
     let shell = Shell::new();
-    let flags = "--provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2";
     let init = format!("init c --genesis books.csv {flags} --base-port {}", own_ports());
     released::run(&shell, &init).succeeds();
-    let site = Site::run_by(released::command(), shell);
+    Site::run_by(released::command(), shell)
+}
+
+fn submit_by_the_release(site: &Site, id: u64, change: i32) -> Ran {
+    site.shell.write("batch.csv", format!("account,asset,change\nkim,BTC,{change}\n"));
+    released::run(&site.shell, &format!("submit -c c batch.csv --id {id} --json"))
+}
+
+#[test]
+fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof_fails() {
+    let site = run_by_the_release(
+        "--provers 2 --relays 2 --auditors 6 --slice-bits 2 --compute-threads 2",
+    );
+    let saved = [1, 2].map(|id| submit_by_the_release(&site, id, 1).json(0));
+    let rejected = submit_by_the_release(&site, 9000, -5).json(1);
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().for_each(|name| site.start(name));
+
+    // Its programs go on working too.
+    assert_eq!([1, 2].map(|id| submit_by_the_release(&site, id, 1).json(0)), saved);
+    assert_eq!(site.shell.run("outcome -c c --id 9000 --json").json(1)["code"], rejected["code"]);
+    assert_eq!(submit_by_the_release(&site, 3, 1).json(0)["batch"], 3);
+    site.pay(3);
+    site.wait_until_level();
 
     let receipts = site.under_load(|| {
         for name in site.nodes() {
@@ -29,17 +51,20 @@ fn every_node_is_upgraded_in_turn_and_no_batch_or_proof_fails() {
     site.shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
 }
 
-/// The upgraded nodes once waited for ever for an answer that the third had no way to give.
 #[test]
-fn a_ledger_that_loses_power_in_mid_upgrade_goes_on_by_itself() {
-    let shell = Shell::new();
-    let init = format!("init c --genesis books.csv {SMALL} --base-port {}", own_ports());
-    released::run(&shell, &init).succeeds();
-    let site = Site::run_by(released::command(), shell);
-    site.assert_sound();
+fn a_ledger_that_is_half_upgraded_names_the_rest_and_goes_on_once_they_follow() {
+    let site = run_by_the_release(SMALL);
+    submit_by_the_release(&site, 1, 1).succeeds();
     LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     ["ledger-1", "ledger-2"].iter().for_each(|name| site.start(name));
     site.start_with(released::command(), "ledger-3", |_| {});
+    let names_it =
+        |node: &&Value| node["detail"].as_str().is_some_and(|it| it.ends_with("are not: ledger-3"));
+    eventually("both say what is wrong", || site.status().iter().filter(names_it).count() == 2);
+
+    site.stop("ledger-3", Signal::TERM);
+    site.start("ledger-3");
+    site.pay(1);
     site.assert_sound();
 }
 

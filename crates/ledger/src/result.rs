@@ -1,4 +1,4 @@
-//! What a node concludes about a motion.
+//! What a node concludes about a command.
 
 use rootbook_client::submit::Reason;
 use rootbook_protocol::{HeaderHash, PublicKey};
@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::fences::Rejection;
 
-/// A fixed function of the log up to the motion, so honest nodes reach the same one.
+/// A fixed function of the log up to the command, so honest nodes reach the same one.
 ///
 /// Rejections are agreed and sealed just as batches are: an overdraft that only one machine sees
 /// would split the ledger as surely as a wrong root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Verdict {
+pub enum CommandResult {
     Publish {
         id: u64,
         batch: u64,
@@ -39,6 +39,6 @@ pub enum Verdict {
     ChangeKey {
         key: PublicKey,
     },
-    /// The request was damaged on its way to the log, and decides nothing.
+    /// The rows were damaged on its way to the log, and decide nothing.
     Void,
 }

@@ -1,0 +1,131 @@
+//! One term of this node as leader: how requests get into its log.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, MutexGuard};
+use rootbook_consensus::{LogId, Refused};
+use rootbook_wire::{Refusal, StatusCode};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::machine::{Inherited, MAX_DRAFTS};
+use crate::node::Node;
+use crate::record::Record;
+use crate::result::CommandResult;
+use crate::sequencer::Sequencer;
+
+/// Ready once an entry has its place in the leader's log.
+pub type Proposed = BoxFuture<'static, Result<LogId, Refused>>;
+
+pub struct Leader {
+    pub term: u64,
+    pub node: Arc<Node>,
+    pub over: CancellationToken,
+    /// Locked until what it gives is proposed, so that its order is the log's.
+    sequencer: Mutex<Sequencer>,
+    /// One permit for each command that may be in the log unsealed.
+    room: Arc<Semaphore>,
+}
+
+impl Leader {
+    pub fn new(node: Arc<Node>, term: u64, mut inherited: Inherited) -> Arc<Self> {
+        let undecided = Vec::from_iter(inherited.commands.iter().map(|(position, _)| *position));
+        let decided = node.newest_applied().into_iter().map(|it| (it.position, it.command));
+        inherited.commands.splice(..0, decided);
+        let leader = Arc::new(Self {
+            term,
+            over: CancellationToken::new(),
+            sequencer: Mutex::new(Sequencer::new(node.settings.step_rows, inherited)),
+            room: Arc::new(Semaphore::new(node.settings.max_unsealed.clamp(1, MAX_DRAFTS))),
+            node,
+        });
+        for position in undecided.into_iter().rev() {
+            let (leader, room) = (leader.clone(), leader.room.clone().try_acquire_owned());
+            tokio::spawn(async move { leader.result(position).await.map(|_| drop(room)) });
+        }
+        leader
+    }
+
+    pub fn sequencer(&self) -> MutexGuard<'_, Sequencer> {
+        self.sequencer.lock()
+    }
+
+    pub fn propose(&self, _in_order: &Sequencer, record: Record) -> Proposed {
+        self.node.log.propose(self.term, record.encode()).boxed()
+    }
+
+    /// Logs the entry that `step` gives, if any, and does not wait for it.
+    pub fn tidy(&self, step: impl FnOnce(&mut Sequencer) -> Option<Record>) {
+        let mut sequencer = self.sequencer();
+        if let Some(record) = step(&mut sequencer) {
+            drop(self.propose(&sequencer, record));
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.room.available_permits() > 0
+    }
+
+    /// Waits until one more command may be logged.
+    pub async fn room(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let room = self.over.run_until_cancelled(self.room.clone().acquire_owned());
+        let room = timeout(self.node.settings.queue_wait(), room).await.map_err(|_| busy())?;
+        room.and_then(Result::ok).ok_or_else(deposed)
+    }
+
+    /// Keeps `room` until the command is decided, whether or not its caller stays.
+    pub fn see_through(
+        self: &Arc<Self>,
+        room: OwnedSemaphorePermit,
+        proposed: Proposed,
+    ) -> impl Future<Output = Result<LogId, Refusal>> + use<> {
+        let (leader, proposed) = (self.clone(), proposed.shared());
+        let logged = proposed.clone();
+        tokio::spawn(async move {
+            match logged.await {
+                Ok(position) => drop(leader.result(position).await),
+                Err(_) => leader.tidy(|sequencer| sequencer.close_refused()),
+            }
+            drop(room);
+        });
+        proposed.map(|logged| logged.map_err(refusal))
+    }
+
+    /// Logs a fence or a change of key, and waits for its result.
+    pub async fn decide(
+        self: &Arc<Self>,
+        record: Record,
+    ) -> Result<Option<CommandResult>, Refusal> {
+        let room = self.room().await?;
+        let proposed = {
+            let mut sequencer = self.sequencer();
+            sequencer.interrupt();
+            self.propose(&sequencer, record)
+        };
+        Ok(self.result(self.see_through(room, proposed).await?).await)
+    }
+
+    /// `None` if the term ends first. The next leader may seal the command all the same.
+    pub async fn result(&self, position: LogId) -> Option<CommandResult> {
+        self.over.run_until_cancelled(self.node.result_at(position)).await.flatten()
+    }
+}
+
+pub fn refusal(refused: Refused) -> Refusal {
+    match refused {
+        Refused::NotLeader => Refusal::unavailable(refused),
+        Refused::TooLarge => Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, refused),
+        Refused::DiskFull => Refusal::new(StatusCode::INSUFFICIENT_STORAGE, refused),
+    }
+}
+
+pub fn busy() -> Refusal {
+    Refusal::new(StatusCode::TOO_MANY_REQUESTS, "the ledger's queue is full")
+}
+
+pub fn deposed() -> Refusal {
+    Refusal::unavailable("the leader changed")
+}

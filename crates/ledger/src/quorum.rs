@@ -1,0 +1,75 @@
+//! The results that the voters have reported, and whether a majority shares one.
+
+use std::collections::BTreeMap;
+
+use rootbook_consensus::LogId;
+use serde::{Deserialize, Serialize};
+
+use crate::result::CommandResult;
+
+/// At least twice as many as a node works ahead of the seals.
+pub const KEPT_REPORTS: usize = 64;
+
+/// One node's result of one command. A log id fixes all that precedes it, so it holds in any term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub position: LogId,
+    pub result: CommandResult,
+}
+
+/// Each voter's newest reports, this node's among them.
+pub struct Quorum(Vec<BTreeMap<LogId, CommandResult>>);
+
+impl Quorum {
+    pub fn new(voters: usize) -> Self {
+        Self(vec![BTreeMap::new(); voters])
+    }
+
+    /// A repair can change a result, so the later report counts.
+    pub fn hear(&mut self, voter: usize, Report { position, result }: Report) {
+        let reports = &mut self.0[voter];
+        reports.insert(position, result);
+        if reports.len() > KEPT_REPORTS {
+            reports.pop_first();
+        }
+    }
+
+    pub fn forget(&mut self, voter: usize) {
+        self.0[voter].clear();
+    }
+
+    /// The result of more than half of all voters, heard or not.
+    pub fn agreed(&self, position: LogId) -> Option<CommandResult> {
+        let results = || self.0.iter().filter_map(|reports| reports.get(&position)).copied();
+        results().find(|result| results().filter(|it| it == result).count() > self.0.len() / 2)
+    }
+
+    /// Whether the results so far differ, so that more are awaited.
+    pub fn is_split(&self, position: LogId) -> bool {
+        let heard = self.0.iter().filter(|reports| reports.contains_key(&position)).count();
+        heard > self.0.len() / 2 && self.agreed(position).is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn majority(results: &[Option<CommandResult>]) -> Option<CommandResult> {
+        let (mut quorum, position) = (Quorum::new(results.len()), LogId::GENESIS);
+        for (voter, result) in results.iter().enumerate() {
+            result.iter().for_each(|&result| quorum.hear(voter, Report { position, result }));
+        }
+        quorum.agreed(position)
+    }
+
+    #[test]
+    fn a_majority_is_of_all_voters_not_of_those_heard() {
+        let [a, b] = [1, 2].map(|batch| Some(CommandResult::AlreadySaved { batch }));
+        assert_eq!(majority(&[a]), a);
+        assert_eq!(majority(&[a, b, None]), None);
+        assert_eq!(majority(&[a, b, b]), b);
+        assert_eq!(majority(&[a, a, b, None, None]), None);
+        assert_eq!(majority(&[a, a, b, b, a]), a);
+    }
+}

@@ -1,0 +1,129 @@
+//! How ledger nodes hear each other's results.
+//!
+//! Each keeps a call open to every other, whoever leads. So a report costs one trip, and a new leader
+//! has them all already.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, select_all};
+use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use rootbook_wire::{Body, Peer, Response, StatusCode, reply};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::machine::Event;
+use crate::node::Node;
+use crate::quorum::{KEPT_REPORTS, Report};
+
+/// Gives another ledger node this one's newest reports and all later ones, as lines of JSON.
+pub const RESULTS_PATH: &str = "/v1/results";
+/// With nothing to report for this long, a node sends an empty line.
+const KEEP_ALIVE: Duration = Duration::from_millis(250);
+const SILENCE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub struct Reports {
+    /// This node's newest, and how many it has made.
+    own: watch::Sender<(VecDeque<Report>, usize)>,
+    /// The peers whose last answer was that they know no such call.
+    outdated: Mutex<BTreeSet<String>>,
+}
+
+impl Reports {
+    pub fn push(&self, report: Report) {
+        self.own.send_modify(|(newest, count)| {
+            if newest.len() == KEPT_REPORTS {
+                newest.pop_front();
+            }
+            newest.push_back(report);
+            *count += 1;
+        });
+    }
+
+    /// Why this node takes no batch, if a peer would halt on reading it.
+    pub fn want_of_upgrades(&self) -> Option<String> {
+        let names = Vec::from_iter(self.outdated.lock().iter().cloned()).join(", ");
+        (!names.is_empty())
+            .then(|| format!("every ledger node must be upgraded, and these are not: {names}"))
+    }
+}
+
+/// This node's reports, in groups. A node whose history may be an old one tells nothing, so that
+/// nothing is sealed on its word.
+fn own(node: Arc<Node>) -> impl Stream<Item = Vec<Report>> {
+    stream::unfold((node.reports.own.subscribe(), node, 0), async |(mut own, node, told)| {
+        node.witnesses.until_vouched().await;
+        let (news, told) = {
+            let (newest, count) = &*own.wait_for(|(_, count)| *count > told).await.ok()?;
+            (newest.range(newest.len().saturating_sub(count - told)..).copied().collect(), *count)
+        };
+        Some((news, (own, node, told)))
+    })
+}
+
+pub fn serve(node: &Arc<Node>) -> Response {
+    let lines = stream::unfold(own(node.clone()).boxed(), async |mut own| {
+        let news = timeout(KEEP_ALIVE, own.next()).await.unwrap_or(Some(Vec::new()))?;
+        let lines = news.iter().map(|it| serde_json::to_string(it).expect("a report has no maps"));
+        Some((Ok((Vec::from_iter(lines).join("\n") + "\n").into()), own))
+    });
+    reply::typed(reply::JSON, Body::stream(lines))
+}
+
+/// The number of voters, and what they report from now on, this node among them.
+pub fn of_all_voters(node: &Arc<Node>) -> (usize, BoxStream<'static, Event>) {
+    let peers = node.log.peers();
+    let of_peer = |(voter, name): (usize, &String)| {
+        let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
+        let one_call = move |()| {
+            let reports = stream::once(listen(node.clone(), peer.clone())).flatten();
+            let pause =
+                stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
+            events(voter, reports).chain(pause)
+        };
+        stream::repeat(()).flat_map(one_call).boxed()
+    };
+    let own = events(peers.len(), own(node.clone()).flat_map(stream::iter)).boxed();
+    (peers.len() + 1, select_all(peers.iter().enumerate().map(of_peer).chain([own])).boxed())
+}
+
+/// `reports`, and then that they are void: the voter may come back with another disk.
+fn events(
+    voter: usize,
+    reports: impl Stream<Item = Report> + Send + 'static,
+) -> impl Stream<Item = Event> {
+    stream::unfold(Some((reports.boxed(), false)), move |state| async move {
+        let (mut reports, has_reported) = state?;
+        match reports.next().await {
+            Some(report) => Some((Event::Reported { voter, report }, Some((reports, true)))),
+            None => has_reported.then_some((Event::Lost { voter }, None)),
+        }
+    })
+}
+
+/// One call's reports, until it fails.
+async fn listen(node: Arc<Node>, peer: Peer) -> BoxStream<'static, Report> {
+    let reply = peer.get(RESULTS_PATH).timeout(CALL_TIMEOUT).send().await;
+    let mut outdated = node.reports.outdated.lock();
+    outdated.remove(peer.name());
+    if reply.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND)) {
+        outdated.insert(peer.name().into());
+    }
+    let Ok(reply) = reply else { return stream::empty().boxed() };
+    let mut uncut = Vec::new();
+    let lines = reply.into_stream(SILENCE).map_ok(move |bytes| {
+        uncut.extend_from_slice(&bytes);
+        let whole = uncut.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        let reports = Vec::from_iter(
+            serde_json::Deserializer::from_slice(&uncut[..whole]).into_iter().map_while(Result::ok),
+        );
+        uncut.drain(..whole);
+        reports
+    });
+    lines.flat_map(|reports| stream::iter(reports.unwrap_or_default())).boxed()
+}
