@@ -1,8 +1,12 @@
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path
 
 import pytest
-from real_cluster import Cluster, init
+from books import Books
+from real_cluster import Cluster, GoBetween, init
+
+from rootbook.exchange import Exchange
 
 
 @pytest.fixture(scope="session")
@@ -11,3 +15,10 @@ def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with closing(Cluster(folder)) as cluster:
         cluster.revive()
         yield cluster
+
+
+@pytest.fixture
+def books(running: Cluster, tmp_path: Path) -> Iterator[Books]:
+    running.revive()
+    with closing(GoBetween(running.folder, tmp_path)) as between, Exchange(tmp_path) as exchange:
+        yield Books(running, between, exchange)

@@ -9,8 +9,8 @@ import subprocess
 import threading
 import time
 import tomllib
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPException, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -20,6 +20,7 @@ from typing import Any
 from rootbook.exchange.folder import Folder, Node
 
 ROOTBOOK = Path(os.environ.get("ROOTBOOK", Path(__file__).parents[3] / "target/debug/rootbook"))
+CLOSE_BYTES = 108
 
 
 def rootbook(*arguments: object) -> str:
@@ -92,15 +93,27 @@ class Call:
     node: Node
     path: str
     body: bytes
-    seen: str | None
+    headers: dict[str, str]
     tls: ssl.SSLContext
 
+    def ticket(self) -> bytes:
+        return self.body[-CLOSE_BYTES + 1 :][:8]
+
+    def term(self) -> bytes:
+        return self.body[10:18]
+
+    @contextmanager
+    def without_its_close(self) -> Iterator[None]:
+        """Sends all of a batch's rows, and then waits."""
+        headers = self.headers | {"Content-Length": str(len(self.body))}
+        with closing(HTTPSConnection(self.node.address, context=self.tls)) as connection:
+            connection.request("POST", self.path, self.body[:-CLOSE_BYTES], headers)
+            yield
+
     def deliver(self, once_logged: Callable[[], None] = lambda: None) -> Reply:
-        headers = {} if self.seen is None else {"rootbook-seen": self.seen}
-        kind = "application/octet-stream" if self.path == "/v1/submit" else "application/json"
         connection = HTTPSConnection(self.node.address, timeout=60, context=self.tls)
         with closing(connection), suppress(OSError, HTTPException):
-            connection.request("POST", self.path, self.body, headers | {"Content-Type": kind})
+            connection.request("POST", self.path, self.body, self.headers)
             response = connection.getresponse()
             once_logged()
             return response.status, response.read()
@@ -108,13 +121,18 @@ class Call:
 
 
 class GoBetween:
-    """Stands before each ledger node, with its certificate. Clients open `folder` to use it."""
+    """Stands before each ledger node, with its certificate. Clients open `folder` to use it.
+
+    It passes a call on once all of its body has come.
+    """
 
     def __init__(self, cluster: Path, folder: Path) -> None:
         self.folder = folder
         self.calls: list[Call] = []
         self.faults: list[Callable[[Call], Reply]] = []
-        """What happens to the next calls of `/v1/submit`. Later ones are delivered."""
+        """What happens to the next calls of `/v1/batches`. Later ones are delivered."""
+        self.ticket_faults: list[Callable[[Call], Reply]] = []
+        """The same for calls for a ticket, but for those that wait for a later term."""
         shutil.copytree(cluster / "exchange", folder / "exchange")
         roster = folder / "exchange/roster.toml"
         self._servers = []
@@ -124,7 +142,7 @@ class GoBetween:
             roster.write_text(roster.read_text().replace(f'"{node.address}"', address))
 
     def submits(self) -> list[Call]:
-        return [call for call in self.calls if call.path == "/v1/submit"]
+        return [call for call in self.calls if call.path == "/v1/batches"]
 
     def close(self) -> None:
         for server in self._servers:
@@ -133,17 +151,29 @@ class GoBetween:
 
     def _reply(self, call: Call) -> Reply:
         self.calls.append(call)
-        is_faulty = call.path == "/v1/submit" and self.faults
-        return self.faults.pop(0)(call) if is_faulty else call.deliver()
+        faults = {"/v1/batches": self.faults, "/v1/ticket": self.ticket_faults}.get(call.path)
+        is_held = "rootbook-min-term" in call.headers
+        return faults.pop(0)(call) if faults and not is_held else call.deliver()
 
     def _serve(self, cluster: Path, node: Node) -> ThreadingHTTPServer:
         tls, reply_to = Folder(cluster).tls(), self._reply
 
         class Handler(BaseHTTPRequestHandler):
+            def read_body(self) -> bytes:
+                if length := self.headers["Content-Length"]:
+                    return self.rfile.read(int(length))
+                body = b""
+                while size := int(self.rfile.readline(), 16):
+                    body += self.rfile.read(size + 2)[:-2]
+                self.rfile.readline()
+                return body
+
             def do_POST(self) -> None:
-                length = int(self.headers["Content-Length"])
-                body, seen = self.rfile.read(length), self.headers["rootbook-seen"]
-                if reply := reply_to(Call(node, self.path, body, seen, tls)):
+                kept = ("rootbook-", "Content-Type")
+                headers = {
+                    name: text for name, text in self.headers.items() if name.startswith(kept)
+                }
+                if reply := reply_to(Call(node, self.path, self.read_body(), headers, tls)):
                     self.send_response_only(reply[0])
                     self.send_header("Content-Length", str(len(reply[1])))
                     self.end_headers()

@@ -1,24 +1,23 @@
 from decimal import Decimal, localcontext
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 from rootbook import Refused
 from rootbook.exchange import Amount, Balances, Changes, Unknown
-from rootbook.exchange.request import Request
+from rootbook.exchange.frames import Chunks, opening
 
 
-def test_the_documented_request() -> None:
+def test_the_documented_frames() -> None:
     rows = Changes()
     rows.debit("1001", "btc", "0.25")
     rows.credit("1002", "BTC", Decimal("25E-2"))
-    assert Request.of(rows, 42, 41, 0).encode(977, 3) == bytes.fromhex("""
-        52425251 01 000000000000002a 00000000000003d1 0000000000000003
-        01 0000000000000029 00000000000003d1
-        729ed970206e008a88314f75b88072bd83d653a86c63bf42e9d71a36137f0017 39e45811
-        01 00000002 00000024 fc3ce291c11da7a8d35ee49607d845e51e450e1f10774277742f9389c053db07
-        04 31303031 03 425443 88 03782dace9d90000
-        04 31303032 03 425443 08 03782dace9d90000""")
+    chunks = Chunks(rows.kind)
+    chunks.add(rows.encoded(0, 2))
+    sent = opening(42, 3, rows.kind, b"\x07" * 16), *chunks.frames, chunks.closing(977, 0, 41)
+    manual = (Path(__file__).parents[3] / "docs/ledger-api.md").read_text()
+    assert b"".join(sent).hex() in "".join(manual.split())
 
 
 @pytest.mark.parametrize(
@@ -37,7 +36,8 @@ def test_the_documented_request() -> None:
 )
 def test_amounts_are_exact_in_any_decimal_context(text: str, same: Amount) -> None:
     with localcontext(prec=2):
-        assert Changes([("a", "A", same)]).encode() == Changes([("a", "A", text)]).encode()
+        first, second = Changes([("a", "A", same), ("a", "A", text)]).encoded(0, 2)
+    assert first == second
 
 
 @pytest.mark.parametrize(

@@ -1,17 +1,16 @@
-"""Submits to a real cluster. Each test has an account of its own, and ends with its balance."""
+"""Submits to a real cluster."""
 
 import asyncio
 import json
 import shutil
 import threading
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from decimal import Decimal
 from pathlib import Path
 
 import pytest
-from real_cluster import Call, Cluster, GoBetween, Reply, rootbook
+from books import Books
+from real_cluster import Call, Cluster, Reply, rootbook
 
 from rootbook.exchange import (
     AsyncExchange,
@@ -23,35 +22,6 @@ from rootbook.exchange import (
     Saved,
     Unknown,
 )
-
-TICKET, TERM = slice(13, 21), slice(21, 29)
-
-
-class Books:
-    def __init__(self, cluster: Cluster, between: GoBetween, exchange: Exchange) -> None:
-        self.cluster, self.between, self.exchange = cluster, between, exchange
-        status = cluster.status()
-        self.after, self.id, self.batch = status["id"], status["id"] + 1, status["batch"] + 1
-        self.account = between.folder.name
-
-    def submit(self, change: str = "1", timeout: float = 30) -> Outcome:
-        rows = Changes([(self.account, "BTC", change)])
-        return self.exchange.submit(rows, id=self.id, after=self.after, timeout=timeout)
-
-    def assert_saved_once(self, outcome: Outcome, balance: str = "1") -> None:
-        assert isinstance(outcome, Saved)
-        self.cluster.revive()
-        status = self.cluster.status()
-        assert (outcome.batch, outcome.root.hex()) == (status["batch"], status["root"])
-        assert outcome.batch == self.batch
-        assert self.cluster.balance(self.account, "BTC", self.batch) == balance
-
-
-@pytest.fixture
-def books(running: Cluster, tmp_path: Path) -> Iterator[Books]:
-    running.revive()
-    with closing(GoBetween(running.folder, tmp_path)) as between, Exchange(tmp_path) as exchange:
-        yield Books(running, between, exchange)
 
 
 def lose_the_answer(call: Call) -> Reply:
@@ -101,7 +71,7 @@ def test_a_lost_answer_is_asked_for_again_with_the_same_ticket(books: Books) -> 
     ]
     books.assert_saved_once(books.submit())
     assert len(books.between.submits()) >= 6
-    assert len({call.body[TICKET] for call in books.between.submits()}) == 1
+    assert len({call.ticket() for call in books.between.submits()}) == 1
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -128,8 +98,8 @@ def test_it_rides_through_losing_the_leader(books: Books, fault: str, is_logged:
     books.assert_saved_once(outcome)
     first, *_, last = books.between.submits()
     assert first.node != last.node
-    assert first.body[TICKET] == last.body[TICKET]
-    assert first.body[TERM] < last.body[TERM]
+    assert first.ticket() == last.ticket()
+    assert first.term() < last.term()
 
 
 def test_without_a_majority_it_is_unknown_until_sent_again(books: Books) -> None:
@@ -177,7 +147,7 @@ def test_outcome_ends_a_submit_that_has_no_ticket_yet(books: Books, tmp_path: Pa
             return [ended, await submit]
 
     assert asyncio.run(race()) == [Rejected("fenced")] * 2
-    assert books.between.submits()[0].body[TICKET] == bytes(8)
+    assert books.between.submits()[0].ticket() == bytes(8)
     books.assert_saved_once(books.submit())
 
 
@@ -217,10 +187,10 @@ def test_the_newest_header_is_kept_and_shown(books: Books, tmp_path: Path) -> No
     receipt = rootbook("prove", "-c", books.cluster.folder, "--batch", books.batch, "1001", "BTC")
     header = json.loads(receipt)["header"]
     assert (tmp_path / "exchange/seen").read_text() == header + "\n"
-    assert books.between.calls[-1].seen == header
+    assert books.between.calls[-1].headers["rootbook-seen"] == header
     with Exchange(tmp_path) as restarted:
         restarted.outcome(books.id)
-    assert books.between.calls[-1].seen == header
+    assert books.between.calls[-1].headers["rootbook-seen"] == header
 
 
 def test_a_header_that_cannot_be_kept_is_still_saved(books: Books, tmp_path: Path) -> None:

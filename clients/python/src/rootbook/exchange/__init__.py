@@ -1,18 +1,20 @@
 """The exchange's side: submitting batches, and issuing proof keys (docs/ledger-api.md)."""
 
-from .blocking import Exchange
+from .blocking import Exchange, OpenBatch
 from .issuer import Issuer
 from .outcomes import Outcome, Rejected, Saved, Unknown
 from .rows import Amount, Balances, Changes
-from .submitter import AsyncExchange
+from .submitter import AsyncExchange, AsyncOpenBatch
 
 __all__ = [
     "Amount",
     "AsyncExchange",
+    "AsyncOpenBatch",
     "Balances",
     "Changes",
     "Exchange",
     "Issuer",
+    "OpenBatch",
     "Outcome",
     "Rejected",
     "Saved",

@@ -4,12 +4,13 @@ import asyncio
 import os
 import threading
 from collections.abc import Coroutine
-from datetime import datetime
-from typing import Self, TypeVar
+from contextlib import suppress
+from datetime import UTC, datetime
+from typing import Generic, Self, TypeVar
 
 from .outcomes import Outcome
 from .rows import Balances, Changes
-from .submitter import PATIENCE_SECONDS, AsyncExchange
+from .submitter import PATIENCE_SECONDS, AsyncExchange, AsyncOpenBatch, R
 
 T = TypeVar("T")
 
@@ -47,12 +48,20 @@ class Exchange:
             self._inner.submit(rows, id=id, after=after, closed_at=closed_at, timeout=timeout)
         )
 
+    def open_batch(self, rows: R, *, id: int, after: int | None) -> "OpenBatch[R]":
+        """See `AsyncExchange.open_batch`."""
+
+        async def opening() -> AsyncOpenBatch[R]:
+            return self._inner.open_batch(rows, id=id, after=after)
+
+        return OpenBatch(self, self._run(opening()))
+
     def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """See `AsyncExchange.outcome`."""
         return self._run(self._inner.outcome(id, timeout=timeout))
 
     def close(self) -> None:
-        """Waits for other threads' calls to end."""
+        """Waits for other threads' calls to end. Batches that are still open are never saved."""
         with self._idle:
             if self._is_closed or self._process != os.getpid():
                 return
@@ -78,3 +87,38 @@ class Exchange:
             with self._idle:
                 self._calls -= 1
                 self._idle.notify_all()
+
+
+class OpenBatch(Generic[R]):
+    """`AsyncOpenBatch` for an `Exchange`. Add its last row before any thread closes it."""
+
+    def __init__(self, exchange: Exchange, inner: AsyncOpenBatch[R]) -> None:
+        self.rows: R = inner.rows
+        self._exchange = exchange
+        self._inner: AsyncOpenBatch[R] = inner
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.abort()
+
+    def close(
+        self, *, closed_at: datetime | None = None, timeout: float = PATIENCE_SECONDS
+    ) -> Outcome:
+        """See `AsyncOpenBatch.close`. After Ctrl-C, the outcome is unknown."""
+        closed_at = datetime.now(UTC) if closed_at is None else closed_at
+
+        async def closing() -> Outcome:
+            return await self._inner.close(closed_at=closed_at, timeout=timeout)
+
+        return self._exchange._run(closing())
+
+    def abort(self) -> None:
+        """See `AsyncOpenBatch.abort`."""
+
+        async def aborting() -> None:
+            self._inner.abort()
+
+        with suppress(RuntimeError):  # Closing the Exchange has dropped it already.
+            self._exchange._run(aborting())

@@ -1,39 +1,47 @@
 """Calls to ledger nodes, and finding the one that leads."""
 
 import asyncio
-import io
 import json
-from collections.abc import Callable, Coroutine, Iterator, Mapping
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import repeat
 from typing import Any, TypeVar
 
 import aiohttp
 
 from ..errors import Refused
 from ..headers import SignedHeader
-from ..strict_json import parse, u64
+from ..strict_json import hex_bytes, parse, u64
 from .folder import Folder, Node, later
 
 _TICKET_SECONDS = 2
 _ANSWER_SECONDS = 20
 _HEAD_START_SECONDS = 0.05
-_SUSPECT_SECONDS = 0.15
+_HELD_CALL_SECONDS = 12  # A node holds a call for a later term for 10.
 _MAX_ERROR_BODY = 300
-_SMALL_BODY = 1 << 20  # aiohttp wants a larger one as a stream.
 
 JSON = {"Content-Type": "application/json"}
+FRAMES = {"Content-Type": "application/octet-stream"}
 
 T = TypeVar("T")
+Body = bytes | AsyncIterator[bytes]
 
 
 class Undecided(Exception):
-    """A call settled nothing. `status` is HTTP's, if a node refused it."""
+    """A call settled nothing. `status` is HTTP's, if a node answered."""
 
     def __init__(self, why: str, status: int | None = None) -> None:
         super().__init__(why)
         self.status = status
+
+
+@dataclass(frozen=True, slots=True)
+class Held:
+    """How many rows of which submit the leader has."""
+
+    submit: bytes
+    rows: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +51,9 @@ class Ticket:
     term: int
     max_rows: int
     fenced_ms_ago: int | None
+    held: Held | None
+    asked: float
+    answered: float
 
 
 class Nodes:
@@ -52,10 +63,13 @@ class Nodes:
         self._key = folder.own_key()
         self._session: aiohttp.ClientSession | None = None
         self._leader: Node | None = None
-        self._term: int | None = None
         self._troubles: dict[str, str] = {}
+        self._searches: dict[int, asyncio.Task[Ticket]] = {}
 
     async def close(self) -> None:
+        for search in self._searches.values():
+            search.cancel()
+        await asyncio.gather(*self._searches.values(), return_exceptions=True)
         if self._session is not None:
             await self._session.close()
 
@@ -80,55 +94,67 @@ class Nodes:
             self._seen = later(self._seen, header)
             await asyncio.to_thread(self._folder.keep_seen, header)
 
-    async def find_leader(self, id: int, above_term: int = -1) -> Ticket:
-        """Asks until a node leads in a term above that one, for as long as it takes."""
+    async def find_leader(self, id: int, min_term: int | None = None) -> Ticket:
+        """Asks until a node leads, for as long as it takes."""
         while True:
             with suppress(TimeoutError):
-                async with asyncio.timeout(_TICKET_SECONDS):
-                    ticket = await _first(*(self._poll(n, id, above_term) for n in self._nodes))
-                self._leader, self._term = ticket.leader, max(ticket.term, self._term or 0)
+                async with asyncio.timeout(_HELD_CALL_SECONDS if min_term else _TICKET_SECONDS):
+                    ticket = await _first(*(self._poll(n, id, min_term) for n in self._nodes))
+                self._leader = ticket.leader
                 return ticket
             self._reload()
 
-    async def call_leader(
-        self, ticket: Ticket, id: int, path: str, body: bytes, headers: Mapping[str, str]
-    ) -> dict[str, Any]:
-        """One attempt. A paused leader closes no connection, so this also looks for the next."""
+    async def find_leader_again(self, id: int, last: Ticket, pause: float) -> Ticket:
+        """After a call to `last` has failed. Only a new leader cuts the pause short."""
 
-        async def watch_for_successor() -> dict[str, Any]:
-            await asyncio.sleep(_SUSPECT_SECONDS)
-            await self.find_leader(id, above_term=ticket.term)
+        async def ask_later() -> Ticket:
+            await asyncio.sleep(pause)
+            return await self.find_leader(id)
+
+        return await _first(self._successor(last.term), ask_later())
+
+    async def call_leader(
+        self, ticket: Ticket, path: str, body: Body, headers: Mapping[str, str]
+    ) -> dict[str, Any]:
+        """One attempt. A paused leader closes no connection, so a successor ends it too."""
+
+        async def give_way() -> dict[str, Any]:
+            await self._successor(ticket.term)
             raise Undecided("another node leads now")
 
         try:
-            return await _first(
-                self._post(ticket.leader, path, body, headers), watch_for_successor()
-            )
+            return await _first(self._post(ticket.leader, path, body, headers), give_way())
         except Undecided:
             if self._leader == ticket.leader:
                 self._leader = None
             raise
 
-    async def _poll(self, node: Node, id: int, above_term: int) -> Ticket:
+    async def _successor(self, term: int) -> Ticket:
+        """The next leader's ticket, for no id in particular.
+
+        One search serves all calls of a term, since ending one costs a connection to every node.
+        """
+        if term not in self._searches:
+            self._searches[term] = asyncio.create_task(self.find_leader(0, min_term=term + 1))
+            self._searches[term].add_done_callback(lambda _: self._searches.pop(term))
+        return await asyncio.shield(self._searches[term])
+
+    async def _poll(self, node: Node, id: int, min_term: int | None) -> Ticket:
         # Each node is asked at its own pace, so that a silent one holds up no other.
-        if self._leader not in (None, node):
+        if min_term is None and self._leader not in (None, node):
             await asyncio.sleep(_HEAD_START_SECONDS)
-        # While an attempt is out, the likeliest cause of the wait is a large batch.
-        waits = pauses() if above_term < 0 else repeat(_SUSPECT_SECONDS)
+        headers = JSON if min_term is None else {**JSON, "rootbook-min-term": str(min_term)}
+        waits = pauses()
         while True:
-            body = json.dumps({"id": id, "term": self._term}).encode()
+            body, asked = json.dumps({"id": id}).encode(), time.monotonic()
             with suppress(Undecided, Refused):
-                answer = await self._post(node, "/v1/ticket", body, JSON)
-                number, term, max_rows = (
-                    u64(answer.get(n)) for n in ("ticket", "term", "max_rows")
-                )
-                fenced = answer.get("fenced_ms_ago")
-                if term > above_term:
-                    return Ticket(node, number, term, max_rows, fenced and u64(fenced))
+                answer = await self._post(node, "/v1/ticket", body, headers, min_term is None)
+                if (ticket := _read_ticket(node, answer, asked)).term >= (min_term or 0):
+                    return ticket
             await asyncio.sleep(next(waits))
 
     async def _post(
-        self, node: Node, path: str, body: bytes, headers: Mapping[str, str]
+        self, node: Node, path: str, body: Body, headers: Mapping[str, str], is_awaited: bool = True
     ) -> dict[str, Any]:
         if self._session is None:
             self._session = aiohttp.ClientSession(
@@ -140,7 +166,7 @@ class Nodes:
         try:
             async with self._session.post(
                 f"https://{node.address}{path}",
-                data=io.BytesIO(body) if len(body) > _SMALL_BODY else body,
+                data=body,
                 headers=headers,
                 allow_redirects=False,
                 ssl=self._tls,
@@ -157,7 +183,8 @@ class Nodes:
                 why = "the answer is not a JSON object"
         except (aiohttp.ClientError, OSError, Refused) as error:
             why = f"{type(error).__name__}: {error}"
-        self._troubles[node.name] = why
+        if is_awaited:
+            self._troubles[node.name] = why
         raise Undecided(why, status)
 
     def _reload(self) -> None:
@@ -169,6 +196,16 @@ class Nodes:
                 self._seen = later(self._seen, kept)
         except OSError as error:
             self._troubles["the folder"] = str(error)
+
+
+def _read_ticket(node: Node, answer: dict[str, Any], asked: float) -> Ticket:
+    number, term, max_rows = (u64(answer.get(name)) for name in ("ticket", "term", "max_rows"))
+    fenced, held = answer.get("fenced_ms_ago"), None
+    if isinstance(told := answer.get("held"), dict):
+        held = Held(hex_bytes(told.get("submit")), u64(told.get("rows")))
+    return Ticket(
+        node, number, term, max_rows, fenced and u64(fenced), held, asked, time.monotonic()
+    )
 
 
 def pauses() -> Iterator[float]:

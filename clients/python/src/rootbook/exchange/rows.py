@@ -8,12 +8,10 @@ from typing import ClassVar
 from ..amounts import parse_amount
 from ..entries import parse_account, parse_asset
 from ..errors import Refused, require
-from ..wire import digest
 
 Amount = Decimal | str | int
 """So much of an asset: `1`, `"1.0"` and `Decimal(1)` are each one whole coin."""
 
-_CHUNK_ROWS = 512
 _NEGATIVE = 0x80
 _UNIT = Decimal("1E-18")
 # A u128 has 39 digits. The caller's own context would round to 28 in silence.
@@ -25,19 +23,22 @@ class Rows:
 
     def __init__(self) -> None:
         self._rows: list[bytes] = []
+        self._is_frozen = False
 
     def __len__(self) -> int:
         return len(self._rows)
 
-    def encode(self) -> tuple[bytes, bytes]:
-        """The request's table, and its chunks."""
-        rows = self._rows
-        chunks = [b"".join(rows[at : at + _CHUNK_ROWS]) for at in range(0, len(rows), _CHUNK_ROWS)]
-        listed = b"".join(len(chunk).to_bytes(4) + digest(chunk) for chunk in chunks)
-        return bytes([self.kind]) + len(rows).to_bytes(4) + listed, b"".join(chunks)
+    def encoded(self, start: int, stop: int) -> list[bytes]:
+        return self._rows[start:stop]
+
+    def freeze(self) -> None:
+        """A row that came after its batch's close would be lost in silence."""
+        self._is_frozen = True
 
     def _append(self, account: str, asset: str, amount: Amount, sign: int | None) -> None:
         """With a `sign`, the amount may have none of its own."""
+        if self._is_frozen:
+            raise RuntimeError("the batch of these rows is closed")
         try:
             name, units = parse_account(account), _units(amount)
             if sign is not None:

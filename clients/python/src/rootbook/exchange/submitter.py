@@ -1,48 +1,83 @@
-"""Submitting with safe retries. The steps are those of docs/ledger-api.md."""
+"""Whole and open batches, and the order in which they are closed."""
 
 import asyncio
-import json
 import os
 import time
-from collections.abc import Callable, Coroutine
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Self
+from typing import Generic, Self, TypeVar
 
-from ..errors import Refused
 from ..headers import SignedHeader
-from ..strict_json import hex_bytes
-from ..wire import decode
+from . import attempts
+from .attempts import Answer, Start
 from .folder import Folder
-from .nodes import JSON, Nodes, Ticket, Undecided, pauses
+from .nodes import Nodes
 from .outcomes import Outcome, Rejected, Saved, Unknown
-from .request import Request, check_id, unix_ms
 from .rows import Balances, Changes
+from .upload import Upload, check_id, unix_ms
 
 PATIENCE_SECONDS = 30.0
 
-_TOO_LARGE, _DISK_FULL = 413, 507
-_STOPPED_BY_ANY_FENCE = 0
-
-_Answer = SignedHeader | Rejected
-
-
-@dataclass(frozen=True, slots=True)
-class _Start:
-    """What tells whether `outcome` may have ended a submit since it began."""
-
-    time: float
-    was_restored: Callable[[], bool]
+R = TypeVar("R", Changes, Balances)
 
 
 @dataclass(eq=False, slots=True)
 class _Place:
     """A submit, as the one behind it in the queue sees it."""
 
-    id: int
+    upload: Upload
+    before: "_Place | None"
+    has_queued: asyncio.Event = field(default_factory=asyncio.Event)
+    """Set once it waits for its turn, or never will."""
     ending: type[Outcome] = Unknown
     """`Saved` only if this one and all before it were."""
+
+
+class _Queue:
+    """Lets one batch at a time close, so that none is saved behind one that was not."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self._turn = asyncio.Lock()
+        self._under_way: list[_Place] = []
+
+    def enter(self, upload: Upload) -> _Place:
+        self._under_way.append(place := _Place(upload, self._newest(upload.after)))
+        return place
+
+    def leave(self, place: _Place) -> None:
+        self._under_way.remove(place)
+        place.before = None
+        place.has_queued.set()
+
+    async def close_in_turn(
+        self, place: _Place, send: Callable[[], Awaitable[Answer | Unknown]]
+    ) -> Answer | Unknown:
+        upload, before = place.upload, place.before
+        # The batch that an open one follows may have been submitted again since it was opened.
+        if (newest := self._newest(upload.after)) and newest.has_queued.is_set():
+            before = newest
+        if before is not None:
+            await before.has_queued.wait()
+        place.has_queued.set()
+        async with self._turn:
+            earlier = Saved if before is None else before.ending
+            if earlier is Unknown:
+                return Unknown("an earlier batch in the queue has no outcome")
+            # A saved id can only be a repeat, and its rows are still to be compared.
+            if earlier is Rejected and isinstance(
+                await attempts.outcome(self._nodes, upload.id), Rejected
+            ):
+                answer: Answer | Unknown = Rejected("after_rejected", {"after": upload.after})
+            else:
+                upload.closed.set()
+                answer = await send()
+            place.ending = earlier if isinstance(answer, SignedHeader) else type(answer)
+            return answer
+
+    def _newest(self, id: int | None) -> _Place | None:
+        return next((one for one in reversed(self._under_way) if one.upload.id == id), None)
 
 
 class AsyncExchange:
@@ -50,8 +85,8 @@ class AsyncExchange:
 
     def __init__(self, cluster: str | os.PathLike[str]) -> None:
         self._nodes = Nodes(Folder(cluster))
-        self._turn = asyncio.Lock()
-        self._under_way: list[_Place] = []
+        self._queue = _Queue(self._nodes)
+        self._sending: set[asyncio.Task[Answer | Unknown]] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -60,6 +95,10 @@ class AsyncExchange:
         await self.close()
 
     async def close(self) -> None:
+        """Batches that are still open are never saved."""
+        for task in self._sending:
+            task.cancel()
+        await asyncio.gather(*self._sending, return_exceptions=True)
         await self._nodes.close()
 
     def submit(
@@ -78,114 +117,103 @@ class AsyncExchange:
         only if that one and all before it were. The outcome of one that is cancelled is unknown.
         """
         # Read here: on a busy loop, a whole `outcome` can pass before the coroutine first runs.
-        began = _Start(time.monotonic(), self._nodes.watch_for_restore())
-        closed_ms = unix_ms(closed_at)
+        began, closed_ms = self._start(), unix_ms(closed_at)
 
         async def submitting() -> Outcome:
-            request = Request.of(rows, id, after, closed_ms)
-            before = next((one for one in reversed(self._under_way) if one.id == after), None)
-            self._under_way.append(place := _Place(id))
+            upload = Upload(rows, id, after)
+            upload.end_rows(closed_ms)
+            place = self._queue.enter(upload)
             try:
-                return await self._settle(self._in_turn(request, began, before, place), timeout)
+                closing = self._queue.close_in_turn(
+                    place, lambda: attempts.submit(self._nodes, upload, began)
+                )
+                return await _settle(self._nodes, closing, timeout)
             finally:
-                self._under_way.remove(place)
+                self._queue.leave(place)
 
         return submitting()
 
+    def open_batch(self, rows: R, *, id: int, after: int | None) -> "AsyncOpenBatch[R]":
+        """Begins a submit whose rows are still to come. What is added to `rows` is sent."""
+        upload = Upload(rows, id, after)
+        sending = asyncio.create_task(attempts.submit(self._nodes, upload, self._start()))
+        self._sending.add(sending)
+        sending.add_done_callback(self._sending.discard)
+        return AsyncOpenBatch(rows, self._nodes, self._queue, self._queue.enter(upload), sending)
+
     async def outcome(self, id: int, *, timeout: float = PATIENCE_SECONDS) -> Outcome:
         """Says that the id is saved, with whatever rows, or else ends every submit of it."""
-        return await self._settle(self._outcome(check_id(id)), timeout)
+        return await _settle(self._nodes, attempts.outcome(self._nodes, check_id(id)), timeout)
 
-    async def _settle(
-        self, asking: Coroutine[object, object, _Answer | Unknown], timeout: float
-    ) -> Outcome:
-        try:
-            async with asyncio.timeout(timeout):
-                answer = await asking
-        except TimeoutError:
-            return Unknown(self._nodes.troubles())
-        if isinstance(answer, Unknown):
-            return answer
-        if isinstance(answer, Rejected):
-            await self._nodes.answered(None)
-            return answer
-        await self._nodes.answered(answer)
-        return Saved(answer.batch, answer.post_root)
+    def _start(self) -> Start:
+        return Start(time.monotonic(), self._nodes.watch_for_restore())
 
-    async def _in_turn(
-        self, request: Request, began: _Start, before: _Place | None, place: _Place
-    ) -> _Answer | Unknown:
-        async with self._turn:
-            earlier = Saved if before is None else before.ending
-            if earlier is Unknown:
-                return Unknown("an earlier batch in the queue has no outcome")
-            # A saved id can only be a repeat, and its rows are still to be compared.
-            if earlier is Rejected and isinstance(await self._outcome(request.id), Rejected):
-                answer: _Answer | Unknown = Rejected("after_rejected", {"after": request.after})
-            else:
-                answer = await self._submit(request, began)
-            place.ending = earlier if isinstance(answer, SignedHeader) else type(answer)
-            return answer
 
-    async def _submit(self, request: Request, began: _Start) -> _Answer | Unknown:
-        ticket = await self._nodes.find_leader(request.id)
-        if _fenced_since(ticket, began):
-            ticket = await self._nodes.find_leader(request.id)
-        # Every attempt carries this one number, so that a fence on one stops them all.
-        number = _STOPPED_BY_ANY_FENCE if _fenced_since(ticket, began) else ticket.number
-        waits = pauses()
-        while not began.was_restored():
-            with suppress(Undecided):
-                return await self._attempt(request, number, ticket)
-            await asyncio.sleep(next(waits))
-            ticket = await self._nodes.find_leader(request.id)
-        return Unknown("the exchange's key was replaced meanwhile, as by a restore")
+class AsyncOpenBatch(Generic[R]):
+    """A batch that the ledger works on as its `rows` grow. Only `close` can save it."""
 
-    async def _attempt(self, request: Request, number: int, ticket: Ticket) -> _Answer:
-        # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
-        try:
-            if request.row_count > ticket.max_rows:
-                raise Undecided("too many rows", _TOO_LARGE)
-            body, headers = request.encode(number, ticket.term), request.headers()
-            return _read(
-                await self._nodes.call_leader(ticket, request.id, "/v1/submit", body, headers)
-            )
-        except Undecided as undecided:
-            if undecided.status == _TOO_LARGE:
-                if isinstance(earlier := await self._outcome(request.id), SignedHeader):
-                    return Rejected("saved_with_other_rows", {"batch": earlier.batch})
-                return Rejected("too_many_rows", {"limit": ticket.max_rows})
-            if undecided.status == _DISK_FULL and isinstance(
-                await self._outcome(request.id), Rejected
-            ):
-                return Rejected("disk_full")
-            raise
+    def __init__(
+        self,
+        rows: R,
+        nodes: Nodes,
+        queue: _Queue,
+        place: _Place,
+        sending: asyncio.Task[Answer | Unknown],
+    ) -> None:
+        self.rows: R = rows
+        self._nodes, self._queue, self._place, self._sending = nodes, queue, place, sending
+        self._is_open = True
 
-    async def _outcome(self, id: int) -> _Answer:
-        began, waits = time.monotonic(), pauses()
-        body = json.dumps({"id": id}).encode()
-        while True:
-            ticket = await self._nodes.find_leader(id)
-            with suppress(Undecided):
-                answer = _read(await self._nodes.call_leader(ticket, id, "/v1/outcome", body, JSON))
-                break
-            await asyncio.sleep(next(waits))
-        if isinstance(answer, Rejected):
-            # Otherwise a submit that follows at once may take itself for one that this ended.
-            await asyncio.sleep(min(max(time.monotonic() - began, 0.005), 0.25))
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.abort()
+
+    def close(
+        self, *, closed_at: datetime | None = None, timeout: float = PATIENCE_SECONDS
+    ) -> Coroutine[object, object, Outcome]:
+        """Ends the batch now, as `AsyncExchange.submit` would, and `rows` takes no more.
+
+        After `Unknown`, give `rows` to `submit`. `timeout` counts from here.
+        """
+        closed_ms = unix_ms(closed_at)
+        if not self._is_open or self._sending.cancelled():
+            raise RuntimeError("this batch, or its Exchange, is closed or aborted")
+        self._is_open = False
+        self.rows.freeze()
+        self._place.upload.end_rows(closed_ms)
+
+        async def closing() -> Outcome:
+            try:
+                in_turn = self._queue.close_in_turn(self._place, lambda: self._sending)
+                return await _settle(self._nodes, in_turn, timeout)
+            finally:
+                self._end()
+
+        return closing()
+
+    def abort(self) -> None:
+        """Drops the batch, unless it has been closed. Nothing of it is ever saved."""
+        if self._is_open:
+            self._is_open, self._place.ending = False, Rejected
+            self._end()
+
+    def _end(self) -> None:
+        self._sending.cancel()
+        self._queue.leave(self._place)
+
+
+async def _settle(nodes: Nodes, asking: Awaitable[Answer | Unknown], timeout: float) -> Outcome:
+    try:
+        async with asyncio.timeout(timeout):
+            answer = await asking
+    except TimeoutError:
+        return Unknown(nodes.troubles())
+    if isinstance(answer, Unknown):
         return answer
-
-
-def _fenced_since(ticket: Ticket, began: _Start) -> bool:
-    ago = ticket.fenced_ms_ago
-    return ago is not None and ago < 1000 * (time.monotonic() - began.time)
-
-
-def _read(answer: dict[str, object]) -> _Answer:
-    match answer:
-        case {"outcome": "saved", "header": str(header)}:
-            with suppress(Refused):
-                return decode(SignedHeader.read, hex_bytes(header))
-        case {"outcome": "rejected", "reason": {"code": str(code), **details}}:
-            return Rejected(code, {str(name): value for name, value in details.items()})
-    raise Undecided("the answer is neither saved nor rejected")
+    if isinstance(answer, Rejected):
+        await nodes.answered(None)
+        return answer
+    await nodes.answered(answer)
+    return Saved(answer.batch, answer.post_root)

@@ -1,0 +1,106 @@
+"""One submit, or one `outcome`, with safe retries. The steps are those of docs/ledger-api.md."""
+
+import asyncio
+import json
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, replace
+
+from ..errors import Refused
+from ..headers import SignedHeader
+from ..strict_json import hex_bytes
+from ..wire import decode
+from .nodes import FRAMES, JSON, Nodes, Ticket, Undecided, pauses
+from .outcomes import Rejected, Unknown
+from .upload import Upload
+
+_OK, _ROWS_MISSING, _TOO_LARGE, _DISK_FULL = 200, 409, 413, 507
+_STOPPED_BY_ANY_FENCE = 0
+_TRIES_TO_DATE_A_FENCE = 8
+_LEAST_OUTCOME_WAIT_MS = 5
+
+Answer = SignedHeader | Rejected
+
+
+@dataclass(frozen=True, slots=True)
+class Start:
+    """What tells whether `outcome` may have ended a submit since it began."""
+
+    time: float
+    was_restored: Callable[[], bool]
+
+
+async def submit(nodes: Nodes, upload: Upload, began: Start) -> Answer | Unknown:
+    taken = await _take_ticket(nodes, upload.id, began)
+    if taken is None:
+        return Unknown("the ledger answered too slowly to tell whether `outcome` had ended this")
+    # Every attempt carries this one number, so that a fence on one stops them all.
+    number, ticket = taken
+    waits = pauses()
+    while not began.was_restored():
+        try:
+            return await _attempt(nodes, upload, number, ticket)
+        except Undecided as undecided:
+            ticket = await nodes.find_leader_again(upload.id, ticket, next(waits))
+            if undecided.status in (_OK, _ROWS_MISSING):
+                ticket = replace(ticket, held=None)
+    return Unknown("the exchange's key was replaced meanwhile, as by a restore")
+
+
+async def _take_ticket(nodes: Nodes, id: int, began: Start) -> tuple[int, Ticket] | None:
+    """The submit's number, and the leader. None if it may have begun before a fence, or after."""
+    first = ticket = await nodes.find_leader(id)
+    for _ in range(_TRIES_TO_DATE_A_FENCE):
+        age = ticket.fenced_ms_ago
+        if age is None or age >= 1000 * (ticket.answered - began.time):
+            return first.number, ticket
+        if age + 1 <= 1000 * (ticket.asked - began.time) + _LEAST_OUTCOME_WAIT_MS:
+            return _STOPPED_BY_ANY_FENCE, ticket
+        ticket = await nodes.find_leader(id)
+    return None
+
+
+async def _attempt(nodes: Nodes, upload: Upload, number: int, ticket: Ticket) -> Answer:
+    # A refusal speaks only of this attempt: an earlier one may have saved the id, or may yet.
+    try:
+        if upload.row_count() > ticket.max_rows:
+            raise Undecided("too many rows", _TOO_LARGE)
+        body = upload.body(ticket.term, number, ticket.held)
+        return _read(await nodes.call_leader(ticket, "/v1/batches", body, FRAMES))
+    except Undecided as undecided:
+        # `outcome` ends everybody's submits of the id, so a batch that may yet be aborted waits.
+        if undecided.status == _TOO_LARGE:
+            await upload.closed.wait()
+            if isinstance(earlier := await outcome(nodes, upload.id), SignedHeader):
+                return Rejected("saved_with_other_rows", {"batch": earlier.batch})
+            return Rejected("too_many_rows", {"limit": ticket.max_rows})
+        is_full = undecided.status == _DISK_FULL and upload.closed.is_set()
+        if is_full and isinstance(await outcome(nodes, upload.id), Rejected):
+            return Rejected("disk_full")
+        raise
+
+
+async def outcome(nodes: Nodes, id: int) -> Answer:
+    began, waits = time.monotonic(), pauses()
+    body = json.dumps({"id": id}).encode()
+    ticket = await nodes.find_leader(id)
+    while True:
+        with suppress(Undecided):
+            answer = _read(await nodes.call_leader(ticket, "/v1/outcome", body, JSON))
+            break
+        ticket = await nodes.find_leader_again(id, ticket, next(waits))
+    if isinstance(answer, Rejected):
+        # Otherwise a submit that follows at once may take itself for one that this ended.
+        await asyncio.sleep(min(max(time.monotonic() - began, _LEAST_OUTCOME_WAIT_MS / 1000), 0.25))
+    return answer
+
+
+def _read(answer: dict[str, object]) -> Answer:
+    match answer:
+        case {"outcome": "saved", "header": str(header)}:
+            with suppress(Refused):
+                return decode(SignedHeader.read, hex_bytes(header))
+        case {"outcome": "rejected", "reason": {"code": str(code), **details}}:
+            return Rejected(code, {str(name): value for name, value in details.items()})
+    raise Undecided("the answer is neither saved nor rejected", _OK)

@@ -1,0 +1,77 @@
+"""One submit's rows on their way to the ledger, over any number of attempts."""
+
+import asyncio
+import secrets
+import time
+from bisect import bisect_left
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+
+from . import frames
+from .nodes import Held
+from .rows import Rows
+
+_CHUNK_ROWS = 512
+_GATHER_SECONDS = 0.005
+_KEEP_ALIVE_SECONDS = 2
+
+
+class Upload:
+    def __init__(self, rows: Rows, id: int, after: int | None) -> None:
+        self.id = check_id(id)
+        self.after = None if after is None else check_id(after)
+        self.closed = asyncio.Event()
+        self._rows = rows
+        self._name = secrets.token_bytes(16)
+        self._chunks = frames.Chunks(rows.kind)
+        self._last_count: int | None = None
+        self._closed_ms = 0
+
+    def row_count(self) -> int:
+        return len(self._rows) if self._last_count is None else self._last_count
+
+    def end_rows(self, closed_ms: int) -> None:
+        """Fixes what the batch holds. Its close is sent only once `closed` is set too."""
+        self._last_count, self._closed_ms = len(self._rows), closed_ms
+
+    async def body(self, term: int, ticket: int, held: Held | None) -> AsyncIterator[bytes]:
+        """One attempt: the rows that the leader lacks, then each as it comes, then the close."""
+        chunks = self._chunks
+        is_ours = held is not None and held.submit == self._name
+        sent = bisect_left(chunks.first_rows, held.rows) if held and is_ours else 0
+        yield frames.opening(self.id, term, self._rows.kind, self._name)
+        spoke = time.monotonic()
+        while True:
+            is_closed, count = self.closed.is_set(), self.row_count()
+            while sent < len(chunks.frames) or chunks.rows < count:
+                if sent == len(chunks.frames):
+                    chunks.add(
+                        self._rows.encoded(chunks.rows, min(count, chunks.rows + _CHUNK_ROWS))
+                    )
+                yield chunks.frames[sent]
+                sent, spoke = sent + 1, time.monotonic()
+            if is_closed:
+                yield chunks.closing(ticket, self._closed_ms, self.after)
+                return
+            if time.monotonic() - spoke > _KEEP_ALIVE_SECONDS:
+                yield frames.KEEP_ALIVE
+                spoke = time.monotonic()
+            # Looking for rows costs less than being woken for each, perhaps by another thread.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_GATHER_SECONDS):
+                    await self.closed.wait()
+
+
+def unix_ms(closed_at: datetime | None) -> int:
+    if closed_at is None:
+        return time.time_ns() // 1_000_000
+    if not isinstance(closed_at, datetime) or closed_at.utcoffset() is None:
+        raise ValueError("closed_at is a datetime with a time zone")
+    return max(0, (closed_at - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1))
+
+
+def check_id(id: int) -> int:
+    if type(id) is not int or not 0 <= id < 1 << 64:
+        raise ValueError("a batch's id is an int from 0 to 2^64 - 1")
+    return id

@@ -1,0 +1,167 @@
+"""Batches whose rows go to a real cluster before their close."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+
+import pytest
+from books import Books
+from real_cluster import Call, Reply
+
+from rootbook.exchange import AsyncExchange, Balances, Changes, Exchange, Outcome, Rejected, Saved
+from rootbook.exchange.folder import Folder
+from rootbook.exchange.nodes import Held, Nodes, Ticket
+
+STEP_ROWS = 256
+SEEN_IN: dict[bytes, str] = {}
+"""The test that each submit belongs to. One that an earlier test left may still be held."""
+
+
+@pytest.fixture
+def exchange(books: Books) -> Iterator[Exchange]:
+    """With no go-between, which would hold the rows back."""
+    with Exchange(books.cluster.folder) as direct:
+        yield direct
+
+
+def leader_once_it_holds(books: Books, rows: int) -> str:
+    """It logs no fewer than a step of rows at a time, so up to that many may be waiting."""
+
+    def is_held(held: Held | None) -> bool:
+        return held is not None and held.rows > rows - STEP_ROWS and held.submit not in earlier
+
+    async def ask() -> Ticket:
+        nodes = Nodes(Folder(books.cluster.folder))
+        try:
+            async with asyncio.timeout(30):
+                while not is_held((ticket := await nodes.find_leader(0)).held):
+                    await asyncio.sleep(0.01)
+            return ticket
+        finally:
+            await nodes.close()
+
+    earlier = {name for name, account in SEEN_IN.items() if account != books.account}
+    ticket = asyncio.run(ask())
+    assert ticket.held is not None
+    SEEN_IN[ticket.held.submit] = books.account
+    return ticket.leader.name
+
+
+def test_rows_go_ahead_and_only_their_net_result_counts(books: Books, exchange: Exchange) -> None:
+    with exchange.open_batch(Changes(), id=books.id, after=books.after) as batch:
+        for _ in range(300):
+            batch.rows.debit(books.account, "BTC", 1)
+        leader_once_it_holds(books, 300)
+        assert books.cluster.status()["id"] == books.after
+        batch.rows.credit(books.account, "BTC", 301)
+        saved = batch.close()
+    books.assert_saved_once(saved)
+    assert exchange.submit(batch.rows, id=books.id, after=books.after) == saved
+    with pytest.raises(RuntimeError, match="closed"):
+        batch.rows.credit(books.account, "BTC", 1)
+    with pytest.raises(RuntimeError, match="closed"):
+        batch.close()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_it_carries_on_under_a_new_leader(books: Books, exchange: Exchange, fault: str) -> None:
+    rows = Changes([(books.account, "BTC", 1)] * 700)
+    with exchange.open_batch(rows, id=books.id, after=books.after) as batch:
+        first = leader_once_it_holds(books, 700)
+        getattr(books.cluster, fault)(first)
+        for _ in range(600):
+            rows.credit(books.account, "BTC", 1)
+        assert leader_once_it_holds(books, 1300) != first
+        rows.credit(books.account, "BTC", 1)
+        books.assert_saved_once(batch.close(), "1301")
+
+
+@pytest.mark.parametrize("is_refused", [False, True], ids=["held", "missing"])
+def test_only_rows_that_the_leader_lacks_are_sent_again(books: Books, is_refused: bool) -> None:
+    def lose_the_close(call: Call) -> Reply:
+        with call.without_its_close():
+            leader_once_it_holds(books, 1500)
+        return None
+
+    books.between.faults = [lose_the_close, *[lambda _: (409, b'{"error": "a gap"}')] * is_refused]
+    rows = Changes([(books.account, "BTC", 1)] * 1500)
+    books.assert_saved_once(books.exchange.submit(rows, id=books.id, after=books.after), "1500")
+    first, second, *others = books.between.submits()
+    assert len(second.body) < 200 < len(first.body)
+    assert [call.body for call in others] == [first.body] * is_refused
+
+
+def test_a_batch_that_is_left_is_not_saved_and_holds_nobody_up(books: Books) -> None:
+    with Exchange(books.cluster.folder) as exchange:
+        rows = Balances([(books.account, "BTC", 7)] * 300)
+        with exchange.open_batch(rows, id=books.id, after=books.after) as aborted:
+            leader_once_it_holds(books, 300)
+        forgotten = exchange.open_batch(Changes(), id=books.id, after=books.after)
+        rows = Balances([(books.account, "BTC", 1)])
+        saved = exchange.submit(rows, id=books.id, after=books.after, timeout=9)
+    for batch in (aborted, forgotten):
+        with pytest.raises(RuntimeError, match="closed"):
+            batch.close()
+    books.assert_saved_once(saved)
+
+
+def test_outcome_ends_an_open_batch(books: Books, exchange: Exchange) -> None:
+    rows = Changes([(books.account, "BTC", 7)] * 300)
+    with exchange.open_batch(rows, id=books.id, after=books.after) as batch:
+        leader_once_it_holds(books, 300)
+        assert isinstance(exchange.outcome(books.id), Rejected)
+        assert batch.close() == Rejected("fenced")
+    books.assert_saved_once(books.submit())
+
+
+def test_one_that_outgrows_the_limit_is_rejected(books: Books, exchange: Exchange) -> None:
+    rows = Changes([(books.account, "BTC", 1)] * 1999)
+    with exchange.open_batch(rows, id=books.id, after=books.after) as batch:
+        leader_once_it_holds(books, 1999)
+        rows.credit("a", "BTC", 1)
+        rows.credit("b", "BTC", 1)
+        assert batch.close() == Rejected("too_many_rows", {"limit": 2000})
+    books.assert_saved_once(books.submit())
+
+
+@pytest.mark.parametrize("ending", ["saved", "overdrawn", "aborted"])
+def test_a_batch_closed_early_waits_for_the_one_that_it_follows(books: Books, ending: str) -> None:
+    async def story() -> Outcome:
+        async with AsyncExchange(books.cluster.folder) as exchange:
+            first = exchange.open_batch(Changes(), id=books.id, after=books.after)
+            second = exchange.open_batch(Changes(), id=books.id + 1, after=books.id)
+            closed = asyncio.create_task(second.close())
+            await asyncio.sleep(0.05)
+            first.rows.add(books.account, "BTC", -1 if ending == "overdrawn" else 1)
+            if ending == "aborted":
+                first.abort()
+            else:
+                assert isinstance(await first.close(), Saved) == (ending == "saved")
+            return await closed
+
+    outcome = asyncio.run(story())
+    if ending == "saved":
+        assert isinstance(outcome, Saved)
+        assert outcome.batch == books.batch + 1
+    else:
+        assert outcome == Rejected("after_rejected", {"after": books.id})
+        assert books.cluster.status()["id"] == books.after
+
+
+def test_slow_tickets_never_end_a_submit_that_began_after_outcome(books: Books) -> None:
+    assert isinstance(books.exchange.outcome(books.id), Rejected)
+
+    def answer_late(call: Call) -> Reply:
+        """So late that the fence seems to be younger than the submit."""
+        reply = call.deliver()
+        if reply is not None and reply[0] == 200:
+            late.append(call)
+            time.sleep(0.3)
+        if len(late) < 2:
+            books.between.ticket_faults.append(answer_late)
+        return reply
+
+    late: list[Call] = []
+    books.between.ticket_faults = [answer_late] * 3
+    books.assert_saved_once(books.submit())
+    assert len(late) >= 2
