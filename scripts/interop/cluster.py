@@ -1,6 +1,7 @@
 """Runs a real cluster with every implementation auditing in both forms, side by side.
 
 Small batches take the books up and down, through mass deletes to the empty tree. Large ones follow.
+They are sent in turn by the command, by curl, and by the Python library, whole and open.
 It fails unless every auditor cosigns every batch, and the roots are those of the script's own books.
 """
 
@@ -21,6 +22,8 @@ from collections import deque
 from contextlib import ExitStack
 from pathlib import Path
 
+from rootbook.exchange import Balances, Exchange, Saved
+
 ASSETS = ["BTC", "ETH", "USDT", "X", "USD.E", "1000SATS", "A_VERY-LONG.NAME_020"]
 EMPTY_ROOT = "00" * 32
 MOST_ROWS = 100_000
@@ -39,9 +42,12 @@ def rootbook(*arguments, text=None):
     return json.loads(ran.stdout)
 
 
+def as_rows(balances):
+    return ((str(slot // len(ASSETS)), ASSETS[slot % len(ASSETS)], str(to)) for slot, to in balances)
+
+
 def as_csv(balances):
-    rows = (f"{slot // len(ASSETS)},{ASSETS[slot % len(ASSETS)]},{to}\n" for slot, to in balances)
-    return "account,asset,balance\n" + "".join(rows)
+    return "account,asset,balance\n" + "".join(",".join(row) + "\n" for row in as_rows(balances))
 
 
 class Books:
@@ -107,6 +113,7 @@ class Cluster:
         for implementation, form in kinds:
             self.audit(implementation, form)
         self.settle()
+        self.exchange = stack.enter_context(Exchange(self.path))
 
     def enrol(self, name, form):
         identity = ["--name", name, *(["--open"] if form == "open" else [])]
@@ -137,10 +144,40 @@ class Cluster:
 
     def submit(self, batch):
         self.batch += 1
-        saved = rootbook("submit", "-c", self.path, "-", "--id", self.batch, text=as_csv(batch.items()))
-        self.root = saved["root"]
-        self.unchecked.append((saved["batch"], self.root))
+        ways = [self.by_command, self.by_curl, self.by_python, self.by_open_batch]
+        number, self.root = ways[self.batch % len(ways)](batch.items())
+        self.unchecked.append((number, self.root))
         self.settle(BATCHES_AHEAD)
+
+    def by_command(self, balances):
+        saved = rootbook("submit", "-c", self.path, "-", "--id", self.batch, text=as_csv(balances))
+        return saved["batch"], saved["root"]
+
+    def by_curl(self, balances):
+        own, file = self.path / "exchange", self.folder / "batch.csv"
+        file.write_text(as_csv(balances))
+        members = tomllib.loads((own / "roster.toml").read_text())["members"]
+        address = next(member["address"] for member in members if member["role"] == "ledger")
+        command = ["curl", "-sSL", "--fail", "--retry", "5", "--noproxy", "*", "-T", file]
+        command += ["--cacert", own / "ca.pem", "--cert", own / "cert.pem", "--key", own / "key.pem"]
+        url = f"https://{address}/v1/batches/{self.batch}?after={self.batch - 1}"
+        saved = json.loads(subprocess.check_output([*command, url]))
+        return saved["batch"], saved["root"]
+
+    def by_python(self, balances):
+        rows = Balances(as_rows(balances))
+        return self.require_saved(self.exchange.submit(rows, id=self.batch, after=self.batch - 1))
+
+    def by_open_batch(self, balances):
+        with self.exchange.open_batch(Balances(), id=self.batch, after=self.batch - 1) as batch:
+            for row in as_rows(balances):
+                batch.rows.set(*row)
+            return self.require_saved(batch.close())
+
+    def require_saved(self, outcome):
+        if not isinstance(outcome, Saved):
+            self.fail(f"batch {self.batch} was not saved: {outcome}")
+        return outcome.batch, outcome.root.hex()
 
     def settle(self, leaving=0):
         while len(self.unchecked) > leaving:
