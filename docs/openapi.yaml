@@ -6,7 +6,8 @@ info:
   description: |
     Two kinds of server share this file, and each path names its own.
 
-    `docs/ledger-api.md` gives the order of calls that makes retries safe, and the binary request.
+    `docs/ledger-api.md` gives the order of calls that makes retries safe, and the binary forms. The simplest
+    way to submit is `PUT /v1/batches/{id}`, with a file.
     `docs/spec.md` gives every other encoding, and the checks without which no answer of a proof
     server should be believed.
 
@@ -48,7 +49,12 @@ paths:
       summary: Find the leader, and get leave to submit
       description: Only the leader answers 200. It changes nothing, so it is safe to repeat.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen"]
+      parameters:
+        - $ref: "#/components/parameters/Seen"
+        - name: rootbook-min-term
+          in: header
+          description: Any node holds the call until it leads this term or a later one. After 10 s it answers 503.
+          schema: {type: integer, minimum: 0}
       requestBody:
         required: true
         content:
@@ -61,8 +67,8 @@ paths:
                 term:
                   type: [integer, "null"]
                   minimum: 0
-                  description: The term in which you last saw this node lead. With any other, it first checks with a majority that it leads.
-            example: {id: 42, term: 3}
+                  description: Ignored.
+            example: {id: 42}
       responses:
         "200":
           description: This node leads.
@@ -75,12 +81,114 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/NotTheLeader"}
 
+  /v1/batches/{id}:
+    servers: *ledger
+    put:
+      operationId: putFile
+      tags: [ledger]
+      summary: Submit a file of CSV or JSON Lines
+      description: |
+        One call, which is safe to repeat. The status line comes once the batch is decided, and only 200
+        means saved. A body that is cut short is never saved.
+      security: [exchange: []]
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - name: after
+          in: query
+          required: true
+          description: Save it only if this is the last saved id, or `any`.
+          schema: {type: string, pattern: "^([0-9]+|any)$"}
+        - name: rows
+          in: query
+          description: Save it only if it has this many rows.
+          schema: {type: integer, minimum: 0}
+        - name: ticket
+          in: query
+          description: Needed only for an id that has been called rejected. Give the one that came with the rejection.
+          schema: {type: integer, minimum: 0}
+        - name: decimal-mark
+          in: query
+          description: Settles amounts such as `1,234`.
+          schema: {type: string, enum: [point, comma]}
+        - $ref: "#/components/parameters/Seen"
+        - $ref: "#/components/parameters/Time"
+      requestBody:
+        required: true
+        description: A batch file of `docs/files.md`. Its first bytes tell which format it is in.
+        content:
+          text/csv:
+            schema: {type: string}
+            example: "account,asset,change\n1001,BTC,-0.25\n1002,BTC,0.25\n"
+          application/jsonl:
+            schema: {type: string}
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Saved"}
+        "307":
+          description: Another node leads. Send the same call to `Location`.
+          content: &refusal
+            application/json:
+              schema: {$ref: "#/components/schemas/Refusal"}
+        "400":
+          description: A fault in the file, with its line, or in a parameter. This call saved nothing.
+          content: *refusal
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408": {$ref: "#/components/responses/TooSlow"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422":
+          description: Rejected.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RejectedFile"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "504":
+          description: The node lost the lead, and the batch may be saved yet. Send the same call again.
+          content: *refusal
+        "507": {$ref: "#/components/responses/DiskFull"}
+
+  /v1/batches:
+    servers: *ledger
+    post:
+      operationId: sendBatch
+      tags: [ledger]
+      summary: Submit a batch whose rows are still to come
+      description: |
+        The status line comes once the close is in the log, and the body once it is decided. So 200 does
+        not mean saved: only the body does. A refusal may come while the body is still being sent.
+      security: [exchange: []]
+      parameters: [$ref: "#/components/parameters/Seen"]
+      requestBody:
+        required: true
+        description: The frames of `docs/ledger-api.md`.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        "204":
+          description: The batch was aborted.
+        "400": {$ref: "#/components/responses/Malformed"}
+        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "408":
+          description: Nothing came for 10 s.
+          content: *refusal
+        "409":
+          description: The leader lacks earlier rows. Send them all again.
+          content: *refusal
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/QueueFull"}
+        "503": {$ref: "#/components/responses/NotTheLeader"}
+        "507": {$ref: "#/components/responses/DiskFull"}
+
   /v1/submit:
     servers: *ledger
     post:
       operationId: submit
       tags: [ledger]
-      summary: Submit a batch
+      summary: Submit a whole batch
       description: |
         The status line comes once the request is in the log, and the body once it is decided. So 200
         does not mean saved: only the body does. A refusal says that this attempt is in no log, and
@@ -160,9 +268,7 @@ paths:
         "408": {$ref: "#/components/responses/TooSlow"}
         "409":
           description: A ledger node lacks the key's private half, or the key has been retired.
-          content: &refusal
-            application/json:
-              schema: {$ref: "#/components/schemas/Refusal"}
+          content: *refusal
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/QueueFull"}
         "503": {$ref: "#/components/responses/NotTheLeader"}
@@ -398,7 +504,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Answer"}
     Malformed:
-      description: The same request will never work. From `submit`, also a head or table that fails its checksum, or a ticket that was never issued.
+      description: The same request will never work. From a submit, also a head or table that fails its checksum, or a ticket that was never issued.
       content: *refusal
     NotTheExchange:
       description: The caller's certificate is not the exchange's.
@@ -413,7 +519,7 @@ components:
       description: The batch is older than the latest 100, and not pinned. Ask for another.
       content: *refusal
     TooLarge:
-      description: The body is over 4 KiB of JSON for the ledger, `max_rows` rows for `submit`, or 128 KiB for a proof server.
+      description: The body is over 4 KiB of JSON for the ledger, `max_rows` rows for a batch, 1 MiB and 1 KiB for each of those for a file, or 128 KiB for a proof server.
       content: *refusal
     QueueFull:
       description: The ledger's queue is full. Pause, and send it again.
@@ -468,6 +574,13 @@ components:
           type: [integer, "null"]
           minimum: 0
           description: At least this long has passed since `outcome` last called the id rejected. If your submit began before that, use ticket 0.
+        held:
+          type: [object, "null"]
+          description: The newest batch in the leader's log. If it is yours, those rows need not be sent again.
+          required: [submit, rows]
+          properties:
+            submit: {type: string, pattern: "^[0-9a-f]{32}$"}
+            rows: {$ref: "#/components/schemas/Count"}
 
     Answer:
       oneOf:
@@ -496,6 +609,15 @@ components:
       properties:
         outcome: {type: string, const: rejected}
         reason: {$ref: "#/components/schemas/Reason"}
+    RejectedFile:
+      type: object
+      description: Nothing changed, and neither this call nor any earlier one for the id can ever apply.
+      required: [outcome, reason, message, ticket]
+      properties:
+        outcome: {type: string, const: rejected}
+        reason: {$ref: "#/components/schemas/Reason"}
+        message: {type: string, description: "For people, with the line at fault."}
+        ticket: {$ref: "#/components/schemas/Count", description: For a new call with the same id.}
     Retry:
       type: object
       description: This attempt decided nothing. Find the leader, and send it again with the same ticket. A chunk that fails its hash also gives this.

@@ -1,7 +1,7 @@
 """Calls that fail unless the request and the answer are as the OpenAPI file says."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
@@ -33,7 +33,7 @@ OPERATIONS = {
     operation["operationId"]: (method.upper(), path, operation)
     for path, item in DOCUMENT["paths"].items()
     for method, operation in item.items()
-    if method in ("get", "post")
+    if method in ("get", "post", "put")
 }
 DOCUMENTED = {
     (name, int(status))
@@ -87,11 +87,11 @@ class Call:
 def call(
     server: Server,
     name: str,
-    body: dict[str, Any] | bytes | None = None,
+    body: dict[str, Any] | bytes | Iterator[bytes] | None = None,
     headers: dict[str, str] | None = None,
     **parameters: Any,
 ) -> Call:
-    """A JSON body must fit its schema. Bytes go as they are."""
+    """A JSON body must fit its schema. Bytes go as they are, and an iterator's in chunks."""
     method, path, operation = OPERATIONS[name]
     known = {resolved(parameter)["name"] for parameter in operation.get("parameters", [])}
     assert known >= parameters.keys()

@@ -8,7 +8,9 @@ from hashlib import sha256
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 CHANGES, BALANCES = 1, 2
+PLAIN, PACKED = 0, 1
 ONE = 10**18
+POWERS = [0, 9, 10, 12, 14, 16, 18]
 
 Row = tuple[str, str, int]
 
@@ -37,6 +39,67 @@ def request(
     front = b"RBRQ" + struct.pack(">BQQQ", 1, id, ticket, term)
     front += (struct.pack(">BQQ", 1, *after) if after else bytes(17)) + sha256(table).digest()
     return front + struct.pack(">I", zlib.crc32(front)) + table + b"".join(chunks)
+
+
+def checked(letter: bytes, layout: str = "", *fields: int | bytes) -> bytes:
+    head = letter + struct.pack(f">{layout}", *fields)
+    return head + struct.pack(">I", zlib.crc32(head))
+
+
+def opening(id: int, term: int, submit: bytes, kind: int = CHANGES) -> bytes:
+    return checked(b"O", "BQQB16s", 1, id, term, kind, submit)
+
+
+def chunk_frame(first_row: int, count: int, encoding: int, chunk: bytes) -> bytes:
+    head = checked(b"R", "IIBI32s", first_row, count, encoding, len(chunk), sha256(chunk).digest())
+    return head + chunk
+
+
+def closing(ticket: int, rows: int, chunks: list[bytes], after: int) -> bytes:
+    table = struct.pack(">BI", CHANGES, rows)
+    table += b"".join(struct.pack(">I", len(chunk)) + sha256(chunk).digest() for chunk in chunks)
+    return checked(b"C", "QI32s9xBQQ33x", ticket, rows, sha256(table).digest(), 1, after, ticket)
+
+
+def plain(rows: list[Row]) -> bytes:
+    return b"".join(encode_row(*row) for row in rows)
+
+
+def packed(rows: list[Row]) -> bytes:
+    def index(number: int) -> bytes:
+        return bytes([number]) if number < 128 else (0x8000 + number - 128).to_bytes(2)
+
+    out = b""
+    accounts: list[bytes] = []
+    assets: list[str] = []
+    for account, asset, units in rows:
+        if (name := account.encode()) in accounts:
+            out += index(128 + accounts.index(name))
+        else:
+            out += index(len(name) - 1)
+            accounts.append(name)
+        if asset in assets:
+            out += index(assets.index(asset))
+        else:
+            out += index(len(assets)) + sized(asset)
+            assets.append(asset)
+        scale = max(n for n, power in enumerate(POWERS) if units % 10**power == 0)
+        digits = abs(units) // 10 ** POWERS[scale]
+        length = (digits.bit_length() + 7) // 8
+        out += bytes([0x80 * (units < 0) + 17 * scale + length]) + digits.to_bytes(length)
+    for length in sorted({len(name) for name in accounts}):
+        group = b"".join(name for name in accounts if len(name) == length)
+        out += b"".join(column(group[place::length]) for place in range(length))
+    return out
+
+
+def column(found: bytes) -> bytes:
+    if len(set(found)) == 1:
+        return found[:1]
+    for marker, digits in ((b"\xfe", b"0123456789abcdef"), (b"\xff", b"0123456789ABCDEF")):
+        if set(found) <= set(digits):
+            return marker + bytes.fromhex(found.decode() + "0" * (len(found) % 2))
+    return b"\xfd" + found
 
 
 def credential(ledger: bytes, secret: bytes, key: Ed25519PrivateKey, account: str) -> bytes:

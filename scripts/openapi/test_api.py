@@ -2,44 +2,17 @@
 
 import json
 import re
-from collections.abc import Iterator
 from typing import Any
 
-import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from contract import BINARY, DOCS, DOCUMENTED, JSON, PROVOKED, Server, call
+from contract import BINARY, DOCS, JSON, Server, call
 from manual import BALANCES, ONE, Row, credential, request
 from servers import LEDGERS, MAX_ROWS, SECRET, Cluster, eventually, rootbook
 
 TAG = "8dfe37b64411a025aa92f414b9ba63c275ab9266a74c4f463e13c0382b65f7fe"
 EXCHANGE_CALLS = ["getTicket", "submit", "getOutcome", "changeSigningKey"]
-# These need a disk that is full or stuck, which the ledger's own tests have.
-NEED_A_BAD_DISK = {
-    ("submit", 507),
-    ("getOutcome", 507),
-    ("changeSigningKey", 507),
-    ("changeSigningKey", 429),
-}
-
-
-@pytest.fixture(scope="module")
-def unstarted(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    cluster = Cluster(tmp_path_factory.mktemp("api"))
-    yield cluster
-    cluster.stop()
-
-
-@pytest.fixture
-def cluster(unstarted: Cluster) -> Cluster:
-    unstarted.start_all()
-    return unstarted
-
-
-@pytest.fixture
-def leader(cluster: Cluster) -> Server:
-    return cluster.member(cluster.leader_name())
 
 
 def submit(leader: Server, id: int, rows: list[Row], after: int | None = None, **more: int) -> Any:
@@ -61,8 +34,9 @@ def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
     call(ledger, "getHealth").expect(200)
     call(ledger, "getReadiness").expect(503)
     call(ledger, "getSeal").expect(503)
-    for name in EXCHANGE_CALLS:
-        call(ledger, name, b"").expect(503)
+    for name in [*EXCHANGE_CALLS, "sendBatch"]:
+        call(ledger, name, b'{"id": 1}').expect(503)
+    call(ledger, "putFile", b"", id=1, after=0).expect(503)
 
 
 def test_a_batch_is_saved_once(leader: Server) -> None:
@@ -111,7 +85,7 @@ def test_the_ledger_refuses_what_it_cannot_take(cluster: Cluster, leader: Server
         call(leader, name, b"nonsense").expect(400)
         call(cluster.member(leader_name, caller="relay-1"), name, b"").expect(403)
         call(leader, name, b"", {"Content-Length": str(1 << 30)}).expect(413)
-        call(follower, name, b"").expect(503)
+        call(follower, name, b'{"id": 1}').expect(503)
     leave = call(leader, "getTicket", {"id": 9}).expect(200)
     ticket, term = leave["ticket"], leave["term"]
     call(leader, "submit", request(9, ticket + 1000, term, [])).expect(400)
@@ -120,12 +94,15 @@ def test_the_ledger_refuses_what_it_cannot_take(cluster: Cluster, leader: Server
 
 
 def test_stalled_bodies_fill_the_queue_and_then_time_out(cluster: Cluster, leader: Server) -> None:
-    def stall(server: Server, name: str) -> Any:
-        return call(server, name, b"{", {"Content-Length": "100"})
+    def stall(server: Server, name: str, start: bytes = b"{", **parameters: int) -> Any:
+        return call(server, name, start, {"Content-Length": "100"}, **parameters)
 
     slow = [stall(leader, name) for name in EXCHANGE_CALLS] + [stall(cluster.public, "getProof")]
+    slow += [stall(leader, "sendBatch", b"O"), stall(leader, "putFile", id=9, after=5)]
     crowd = [stall(leader, "submit") for _ in range(40)]
     eventually(lambda: call(leader, "getOutcome", {"id": 5}).finish()[0] == 429)
+    call(leader, "sendBatch", b"").expect(429)
+    call(leader, "putFile", b"", id=9, after=5).expect(429)
     for stalled in slow:
         stalled.expect(408)
     assert {stalled.finish()[0] for stalled in crowd} == {408, 429}
@@ -197,7 +174,3 @@ def test_the_manuals_worked_examples_are_right() -> None:
     assert request(42, 977, 3, rows, (41, 977)).hex() in manual
     key = Ed25519PrivateKey.from_private_bytes(b"\x22" * 32)
     assert credential(b"\x11" * 32, SECRET, key, "1001").hex() in manual
-
-
-def test_every_documented_status_was_provoked() -> None:
-    assert DOCUMENTED - PROVOKED == NEED_A_BAD_DISK

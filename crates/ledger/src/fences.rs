@@ -82,6 +82,11 @@ impl Fences {
             .map_or(Reason::Fenced, |earlier| earlier.reason)
     }
 
+    /// Whether `id` may ever have been called rejected, if it can still be saved.
+    pub fn may_cover(&self, id: u64) -> bool {
+        self.by_id.contains_key(&id) || (self.floor > 0 && id <= self.floor_id)
+    }
+
     pub fn rejection(&self, id: u64) -> Option<Rejection> {
         self.by_id.get(&id)?.rejection
     }

@@ -78,7 +78,7 @@ pub async fn frames(node: &Arc<Node>, call: wire::Request) -> Result<Response, R
             }
             Some(Frame::Rows(chunk)) => upload.push(chunk)?,
             Some(Frame::KeepAlive) => {}
-            Some(Frame::Close(close)) => return upload.close(close, body).await,
+            Some(Frame::Close(close)) => return Ok(upload.close(close).await?.respond(body)),
             Some(Frame::Abort) => {
                 upload.abort();
                 return Ok(reply::empty());
@@ -96,7 +96,9 @@ pub async fn whole(node: &Arc<Node>, call: wire::Request) -> Result<Response, Re
         header(&call, AFTER_ROWS_HEADER, |text| text.parse().ok().map(|Digest(it)| it))?;
     let mut body = BodyReader::new(call, Request::max_bytes(place.max_rows()?))?;
     match read_whole(place, &mut body).await {
-        Ok((upload, close)) => upload.close(Close { closed_ms, after_rows, ..close }, body).await,
+        Ok((upload, close)) => {
+            Ok(upload.close(Close { closed_ms, after_rows, ..close }).await?.respond(body))
+        }
         Err(refusal) => {
             // Such a client reads no answer until it has sent everything.
             body.discard().await;
@@ -143,7 +145,7 @@ pub fn header<T>(
 }
 
 /// Many languages give their clock with a fraction.
-fn whole_milliseconds(text: &str) -> Option<u64> {
+pub fn whole_milliseconds(text: &str) -> Option<u64> {
     let unix_ms: f64 = text.parse().ok()?;
     (unix_ms >= 0.0).then_some(unix_ms as u64)
 }

@@ -37,6 +37,7 @@ mod leadership;
 mod upload;
 
 // The outside.
+mod files;
 mod genesis;
 mod old_log;
 mod revival;

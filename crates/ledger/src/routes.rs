@@ -16,7 +16,7 @@ use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
 use crate::reports::RESULTS_PATH;
 use crate::status::{STATUS_PATH, status};
-use crate::{intake, reports, witness};
+use crate::{files, intake, reports, witness};
 
 const SEAL_PATH: &str = "/v1/seal";
 const MAX_JSON_BYTES: usize = 4096;
@@ -81,6 +81,10 @@ impl Routes {
             (Method::POST, SUBMIT_PATH) => {
                 admit_exchange().await?;
                 intake::whole(node, request).await
+            }
+            (Method::PUT, path) if path.starts_with(files::PATH_PREFIX) => {
+                caller.require(&[Role::Exchange])?;
+                files::put(node, request, admit_exchange().await).await
             }
             (Method::POST, OUTCOME_PATH) => {
                 admit_exchange().await?;

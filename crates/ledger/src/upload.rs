@@ -7,7 +7,7 @@ use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{self, Either};
+use futures::future::{self, BoxFuture, Either};
 use futures::{FutureExt, stream};
 use rootbook_client::submit::api::{Answer, NEXT_TICKET_HEADER};
 use rootbook_client::submit::frames::{self, SubmitName};
@@ -131,13 +131,8 @@ impl Upload {
         self.place.leader.tidy(|sequencer| sequencer.abort(self.received.open));
     }
 
-    /// Sends the status line once the close is in the log, which lets the client send the next batch,
-    /// and the answer once it is sealed. `body` is read to its end, so that the connection lasts.
-    pub async fn close(
-        mut self,
-        close: frames::Close,
-        body: BodyReader,
-    ) -> Result<Response, Refusal> {
+    /// Returns once the close is in the log.
+    pub async fn close(mut self, close: frames::Close) -> Result<Closed, Refusal> {
         let (received, leader) = (Instant::now(), self.place.leader.clone());
         let node = &leader.node;
         let close = self.admit(close).await?;
@@ -157,16 +152,8 @@ impl Upload {
             node.timings.reached_at(position, Stage::Arrived, self.place.arrived);
             node.timings.reached_at(position, Stage::Received, received);
         }
-        let answer = async move {
-            let answer = async { answer(&leader.node, leader.result(position).await).await };
-            let rest = body.discard().then(|()| pending::<Answer>());
-            let (Either::Left((answer, _)) | Either::Right((answer, _))) =
-                future::select(rest.boxed(), answer.boxed()).await;
-            Ok(serde_json::to_vec(&answer)?.into())
-        };
-        let mut response = reply::typed(reply::JSON, Body::stream(stream::once(answer)));
-        response.headers_mut().insert(NEXT_TICKET_HEADER, position.index.into());
-        Ok(response)
+        let answer = async move { answer(&leader.node, leader.result(position).await).await };
+        Ok(Closed { answer: answer.boxed(), next_ticket: Some(position.index) })
     }
 
     async fn admit(&mut self, close: frames::Close) -> Result<Close, Refusal> {
@@ -207,7 +194,7 @@ impl Upload {
     }
 
     /// A saved id sent again changes nothing, so it can be answered when the log has no room.
-    async fn refuse_for_room(&mut self, close: Close, full: Refusal) -> Result<Response, Refusal> {
+    async fn refuse_for_room(&mut self, close: Close, full: Refusal) -> Result<Closed, Refusal> {
         self.abort();
         let (node, open) = (&self.place.leader.node, self.received.open);
         let Ok(Some(saved)) = node.history.archive.header_by_id(open.id).await else {
@@ -221,7 +208,33 @@ impl Upload {
         let (workers, secret) = (node.host.workers.clone(), node.keys.secret);
         let compare = move || repeat(&*workers, &secret, open, &chunks, &saved.header);
         let result = node.host.workers.run(Lane::Compute, compare).await;
-        Ok(reply::json(&answer(node, Some(result)).await))
+        let answer = future::ready(answer(node, Some(result)).await).boxed();
+        Ok(Closed { answer, next_ticket: None })
+    }
+}
+
+pub struct Closed {
+    /// Ready once the batch is decided.
+    pub answer: BoxFuture<'static, Answer>,
+    /// `None` for a repeat that needed no entry in the log.
+    next_ticket: Option<u64>,
+}
+
+impl Closed {
+    /// Sends the status line now, which lets the client send the next batch, and the answer once there
+    /// is one. `body` is read to its end, so that the connection lasts.
+    pub fn respond(self, body: BodyReader) -> Response {
+        let answer = async move {
+            let rest = body.discard().then(|()| pending::<Answer>());
+            let (Either::Left((answer, _)) | Either::Right((answer, _))) =
+                future::select(rest.boxed(), self.answer).await;
+            Ok(serde_json::to_vec(&answer)?.into())
+        };
+        let mut response = reply::typed(reply::JSON, Body::stream(stream::once(answer)));
+        if let Some(ticket) = self.next_ticket {
+            response.headers_mut().insert(NEXT_TICKET_HEADER, ticket.into());
+        }
+        response
     }
 }
 

@@ -1,0 +1,60 @@
+"""Open batches, in frames made as the manual says."""
+
+import re
+import uuid
+from collections.abc import Iterator
+from typing import Any
+
+from contract import DOCS, Server, call
+from manual import ONE, PACKED, PLAIN, Row, checked, chunk_frame, closing, opening, packed, plain
+from servers import MAX_ROWS, Cluster, eventually
+
+ROWS: list[Row] = [
+    (account, f"T{n % 150}", n * 10 ** (n % 25))
+    for n in range(200)
+    for account in (
+        str(uuid.UUID(int=7**n % 2**128)),
+        f"{n * 977:X}",
+        f"é{n % 9}{chr(70 + n % 40)}",
+    )
+]
+
+
+def ticket(leader: Server) -> Any:
+    return call(leader, "getTicket", {"id": 0}).expect(200)
+
+
+def test_packed_rows_go_ahead_and_are_the_same_batch_as_plain_ones(leader: Server) -> None:
+    leave, after = ticket(leader), call(leader, "getStatus").expect(200)["id"]
+
+    def frames() -> Iterator[bytes]:
+        yield opening(200, leave["term"], b"a" * 16) + chunk_frame(0, 599, PACKED, first)
+        eventually(lambda: ticket(leader)["held"] == {"submit": "61" * 16, "rows": 599})
+        yield checked(b"K") + chunk_frame(599, 1, PLAIN, second)
+        yield closing(leave["ticket"], 600, [first, second], after)
+
+    first, second = packed(ROWS[:599]), plain(ROWS[599:])
+    saved = call(leader, "sendBatch", frames()).expect(200)
+    assert saved["outcome"] == "saved"
+    again = opening(200, leave["term"], b"b" * 16) + chunk_frame(0, 600, PLAIN, plain(ROWS))
+    again += closing(leave["ticket"], 600, [plain(ROWS)], after)
+    assert call(leader, "sendBatch", again).expect(200) == saved
+
+
+def test_what_is_not_a_whole_batch_is_not_saved(cluster: Cluster, leader: Server) -> None:
+    leave, row = ticket(leader), plain(ROWS[:1])
+    begin, close = opening(201, leave["term"], b"c" * 16), closing(leave["ticket"], 1, [row], 200)
+    call(leader, "sendBatch", begin + chunk_frame(7, 1, PLAIN, row) + close).expect(409)
+    call(leader, "sendBatch", begin + chunk_frame(MAX_ROWS, 1, PLAIN, row) + close).expect(413)
+    call(leader, "sendBatch", begin + chunk_frame(0, 1, PLAIN, row)).expect(400)
+    call(leader, "sendBatch", begin + checked(b"A")).expect(204)
+    call(cluster.member(cluster.leader_name(), caller="relay-1"), "sendBatch", b"").expect(403)
+    assert call(leader, "getStatus").expect(200)["id"] == 200
+
+
+def test_the_manuals_worked_examples_are_right() -> None:
+    manual = re.sub(r"\s", "", (DOCS / "ledger-api.md").read_text())
+    rows: list[Row] = [("1001", "BTC", -ONE // 4), ("1002", "BTC", ONE // 4)]
+    sent = opening(42, 3, b"\x07" * 16) + chunk_frame(0, 2, PLAIN, plain(rows))
+    assert sent.hex() in manual
+    assert packed([*rows, ("1001", "EUR", 9000 * ONE)]).hex() in manual
