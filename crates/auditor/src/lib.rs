@@ -90,6 +90,7 @@ impl<R: Kept> Auditor<R> {
     ) -> Self {
         // With two, folding stops a batch short, and a restart gets its blinders from that delta.
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
+        settings.replica.store.serves_proofs = false;
         let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
         let follower =
             Follower::new(host.clone(), feed.clone(), settings.replica.clone()).auditing();

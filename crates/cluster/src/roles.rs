@@ -45,6 +45,7 @@ impl Part {
                 let mut settings: rootbook_ledger::Settings = settings(folder, config)?;
                 settings.consensus.absent_voters = absent_voters;
                 size(&mut settings.replica);
+                settings.replica.store.serves_proofs = false;
                 let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
                 Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
             }

@@ -34,6 +34,8 @@ struct Queue {
     loops: Vec<Arc<Loop>>,
     /// The last to sleep is woken first, as its cache is the warmest.
     sleepers: Vec<Thread>,
+    /// How many of them are still to be woken.
+    wanted: usize,
     is_closed: bool,
 }
 
@@ -63,23 +65,25 @@ impl Pool {
     pub fn spawn(&self, job: Job, woken: usize) {
         let mut queue = self.queue.lock();
         queue.jobs.push_back(job);
-        wake(queue, woken);
+        wake(&mut queue, woken);
     }
 
     /// The caller takes turns too, so the loop ends even if no other thread is free. A task's panic
     /// goes on in the caller, once every task has ended.
-    pub fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+    pub fn for_each(&self, count: usize, task: &Turn<'_>) {
         let helpers = count.min(self.threads).saturating_sub(1);
         if helpers == 0 {
             return (0..count).for_each(task);
         }
         // SAFETY: this changes only the pointer's lifetime. `Loop::take_turns` says why that is sound.
-        let task = Task(unsafe { std::mem::transmute(std::ptr::from_ref(task)) });
+        let task =
+            Task(unsafe { std::mem::transmute::<*const Turn<'_>, *const Turn<'static>>(task) });
         let (next, ended, panic) = Default::default();
         let own = Arc::new(Loop { task, count, next, ended, panic, caller: thread::current() });
         let mut queue = self.queue.lock();
         queue.loops.push(own.clone());
-        wake(queue, helpers);
+        wake(&mut queue, helpers);
+        drop(queue);
 
         own.take_turns();
         self.queue.lock().loops.retain(|other| !Arc::ptr_eq(other, &own));
@@ -97,16 +101,21 @@ impl Drop for Pool {
     fn drop(&mut self) {
         let mut queue = self.queue.lock();
         queue.is_closed = true;
-        wake(queue, self.threads);
+        wake(&mut queue, self.threads);
     }
 }
 
-/// Lets go of the queue first, or those that wake would have to wait for it.
-fn wake(mut queue: MutexGuard<'_, Queue>, count: usize) {
-    let staying = queue.sleepers.len().saturating_sub(count);
-    let woken = queue.sleepers.split_off(staying);
-    drop(queue);
-    woken.iter().rev().for_each(Thread::unpark);
+/// Waking a thread takes tens of microseconds in a virtual machine, so each that wakes helps with
+/// the rest.
+fn wake(queue: &mut MutexGuard<'_, Queue>, more: usize) {
+    queue.wanted += more;
+    while queue.wanted > 0
+        && let Some(sleeper) = queue.sleepers.pop()
+    {
+        queue.wanted -= 1;
+        MutexGuard::unlocked(queue, || sleeper.unpark());
+    }
+    queue.wanted = 0;
 }
 
 fn work(queue: &Mutex<Queue>) {
@@ -126,12 +135,15 @@ fn work(queue: &Mutex<Queue>) {
             MutexGuard::unlocked(&mut queue, thread::park);
             // A thread can also wake for no reason.
             queue.sleepers.retain(|sleeper| sleeper.id() != own.id());
+            wake(&mut queue, 0);
         }
     }
 }
 
+type Turn<'a> = dyn Fn(usize) + Sync + 'a;
+
 /// A closure that lives only as long as its call of [`Pool::for_each`].
-struct Task(*const (dyn Fn(usize) + Sync));
+struct Task(*const Turn<'static>);
 
 // SAFETY: it stands for a shared reference to a closure that is `Sync`.
 unsafe impl Send for Task {}

@@ -58,6 +58,17 @@ impl dyn Workers {
         });
         slots.into_iter().map(|slot| slot.into_inner().1.expect("every index was run")).collect()
     }
+
+    /// Calls `task` on up to `threads` threads, which draw from `items` until none is left.
+    pub fn share_out<I, T: Send>(
+        &self,
+        threads: usize,
+        items: impl Iterator<Item = I> + Send,
+        task: impl Fn(&mut dyn Iterator<Item = I>) -> T + Sync,
+    ) -> Vec<T> {
+        let (items, threads) = (Mutex::new(items.fuse()), threads.clamp(1, self.compute_threads()));
+        self.map(0..threads, |_| task(&mut std::iter::from_fn(|| items.lock().next())))
+    }
 }
 
 /// Real threads.

@@ -61,20 +61,22 @@ pub struct Executor<'a> {
     pub workers: &'a (dyn Workers + 'static),
     pub secret: &'a Secret,
     pub replica: &'a mut Replica,
-    /// Called when a closed batch's last rows are in the tree.
+    /// Called when a closed batch's last rows have their tags.
     pub on_applied: &'a dyn Fn(),
 }
 
 impl Executor<'_> {
     /// Adds rows to the tree's open batch, or opens one with them.
     pub fn apply(&mut self, kind: Kind, chunks: &[RowsChunk]) {
+        // The close repeats any error.
+        _ = self.opened(kind).apply(chunks, reader(kind));
+    }
+
+    fn opened(&mut self, kind: Kind) -> &mut Replica {
         if self.replica.open_rows().is_none() {
             self.replica.open(self.secret, kind);
         }
-        if !chunks.is_empty() {
-            // The close repeats any error.
-            _ = self.replica.apply(chunks, reader(kind));
-        }
+        self.replica
     }
 
     /// Leaves the tree with no open batch.
@@ -129,7 +131,7 @@ impl Executor<'_> {
         execution: &Execution,
     ) -> Result<Executed, Failure> {
         let Execution { chunks, applied, state, previous, .. } = execution;
-        self.apply(open.kind, &chunks[*applied..]);
+        _ = self.opened(open.kind).apply_last(&chunks[*applied..], reader(open.kind));
         (self.on_applied)();
         let staged = self.replica.close()?;
         assert_eq!(staged.batch, previous.batch + 1, "the tree is at the previous header");

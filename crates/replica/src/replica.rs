@@ -15,7 +15,7 @@ use crate::books::Kept;
 use crate::edition::Edition;
 use crate::reader::View;
 use crate::slice::Slice;
-use crate::stage::OpenBatch;
+use crate::stage::Open;
 use crate::upkeep::Upkeep;
 use crate::{Pinned, Reader, Settings};
 
@@ -34,7 +34,7 @@ pub struct Replica<R = OpenRecord> {
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
     /// The batch that is taking rows, on top of those.
-    pub(crate) open: Option<OpenBatch>,
+    pub(crate) open: Option<Open>,
     /// After each, pieces are asked of another source first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,

@@ -78,6 +78,11 @@ impl<R: Kept> Slice<R> {
         self.tree.apply_records(self.tree.batch() + 1, assets, &[]).map(drop)
     }
 
+    /// Starts the reads from disk that changing these paths will need, and does not wait for them.
+    pub fn start_reading(&self, paths: &[Path]) {
+        self.tree.start_reading(paths);
+    }
+
     /// Changes the open batch as [`Self::stage`] would. `None` removes an entry.
     pub fn amend(
         &mut self,

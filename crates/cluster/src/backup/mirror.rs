@@ -69,6 +69,7 @@ impl Mirror {
         let mut settings =
             rootbook_replica::Settings { scrub_records_per_s: 0, ..Default::default() };
         settings.store.memory_mib = machine.memory_mib() / 2;
+        settings.store.serves_proofs = false;
         let replica = Replica::new(host.clone(), settings);
         Ok(Self { archive, host, trust: Arc::new(trust), replica, stop, writing })
     }

@@ -13,12 +13,12 @@ use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rootbook_client::submit::Kind;
+use rootbook_client::submit::{Kind, Malformed};
 use rootbook_feed::{Archive, Batch, FeedClient, Sources};
 use rootbook_host::{Host, Lane, Pipes};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET};
 use rootbook_protocol::{Header, SignedHeader, SigningKey};
-use rootbook_replica::{Hashing, Replica, Settings, Staged};
+use rootbook_replica::{Hashing, Replica, Settings, Staged, Tagger};
 use rootbook_wire::{Member, Role, Roster, Transport};
 use tokio::sync::{Mutex, watch};
 use tokio_util::sync::CancellationToken;
@@ -123,10 +123,11 @@ impl Node {
             let mut replica = self.replica.clone().lock_owned().await;
             let job = move || {
                 let chunks = Vec::from_iter(lines[sent..arrived].chunks(CHUNK_ROWS));
-                replica.apply(&chunks, |lines, tagger| {
-                    tagger.push(&Vec::from_iter(lines.iter().map(Line::row)));
-                    Ok(())
-                })?;
+                if is_last {
+                    replica.apply_last(&chunks, read)
+                } else {
+                    replica.apply(&chunks, read)
+                }?;
                 let applied = began.elapsed();
                 let staged = is_last.then(|| replica.close()).transpose()?;
                 anyhow::Ok(staged.map(|it| (header_of(&it, &previous).sign(&key), it, applied)))
@@ -144,6 +145,11 @@ impl Node {
         }
         unreachable!("the last arrival closes the batch")
     }
+}
+
+fn read(lines: &&[Line], tagger: &mut Tagger<'_>) -> Result<(), Malformed> {
+    tagger.push(&Vec::from_iter(lines.iter().map(Line::row)));
+    Ok(())
 }
 
 fn header_of(staged: &Staged, previous: &Header) -> Header {

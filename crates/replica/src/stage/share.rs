@@ -60,6 +60,17 @@ impl Share {
         incoming.for_each(|rows| self.rows.extend(rows));
     }
 
+    /// Gathers, and starts the reads from disk that the rows' step will need.
+    pub fn gather_ahead(&mut self, slice: &Slice<OpenRecord>, runs: &[Run]) {
+        let first = self.rows.len();
+        self.gather(slice, runs);
+        if first < self.rows.len() {
+            slice.start_reading(&Vec::from_iter(
+                self.rows.as_slice()[first..].iter().map(|row| row.path),
+            ));
+        }
+    }
+
     /// Nets the waiting rows, and amends the working version.
     pub fn step(&mut self, slice: &mut Slice<OpenRecord>, assets: &AssetList) -> Result<(), Error> {
         let (first, waiting) = (self.outcomes.len(), self.waiting());

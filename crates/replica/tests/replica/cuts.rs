@@ -159,7 +159,9 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
                 let (early, late) = rows.split_at(rows.len() / 2);
                 apply(replica, random, early, most);
                 unpublished.take().map(|signed| replica.publish(signed));
+                let (late, last) = late.split_at(random.random_range(0..=late.len()));
                 apply(replica, random, late, most);
+                replica.apply_last(&[last], read).unwrap();
                 assert_eq!(replica.open_rows(), Some(rows.len() as u32));
                 match (replica.close(), &expected) {
                     (Ok(staged), Ok(draft)) => {

@@ -1,0 +1,180 @@
+//! The batch that is taking rows, and how its work is shared among threads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_client::submit::{Kind, Malformed, Reason};
+use rootbook_host::Workers;
+use rootbook_protocol::{AssetList, Crown, Digest, OpenRecord, SliceSummary};
+use rootbook_store::Error;
+
+use super::rows::join_digests;
+use super::share::{Encoded, Share};
+use super::tagging::{Run, Tagger, Tagging};
+use super::unlisted::Unlisted;
+use super::{StageError, Staged};
+use crate::Reader;
+use crate::slice::Slice;
+
+/// A slice takes a step once this many rows wait. Smaller steps leave the hashing lanes empty and
+/// rehash the top of the tree more often. Larger ones leave more for the close.
+const STEP_ROWS: usize = 32;
+/// Steps wake one more thread for every so many rows. Until the close nobody is waiting, and waking
+/// a thread costs as much as some tens of rows.
+const ROWS_A_STEPPING_THREAD: usize = 1024;
+const ROWS_A_CLOSING_THREAD: usize = 32;
+/// A thread hashes this many slices' bytes side by side, which nearly fills 32 lanes.
+const HASHED_TOGETHER: usize = 10;
+
+pub struct OpenBatch {
+    pub batch: u64,
+    pub kind: Kind,
+    pub tagging: Tagging,
+    pub assets: Arc<AssetList>,
+    /// One for each slice.
+    pub shares: Vec<Share>,
+    /// Rows that no slice has gathered yet.
+    pub runs: Vec<Run>,
+    pub unlisted: Unlisted,
+    pub workers: Arc<dyn Workers>,
+    /// Hears of damage.
+    pub reader: Reader,
+}
+
+/// One slice of a batch that is closed.
+struct Closed {
+    slice: usize,
+    summary: SliceSummary,
+    open: Bytes,
+    rows_digest: [u8; 32],
+}
+
+impl OpenBatch {
+    pub fn tag<C: Sync>(
+        &mut self,
+        chunks: &[C],
+        read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
+    ) -> Result<(), StageError> {
+        let runs = self.tagging.tag(&*self.workers, Some(&self.assets), chunks, read);
+        let runs = runs.map_err(StageError::Malformed)?;
+        runs.iter().for_each(|run| self.unlisted.take_from(run));
+        self.runs.extend(runs);
+        Ok(())
+    }
+
+    /// Hands each slice its rows. Those that then have enough take a step.
+    pub fn step<'a>(
+        &mut self,
+        slices: impl Iterator<Item = &'a mut Slice<OpenRecord>>,
+    ) -> Result<(), StageError> {
+        let runs = std::mem::take(&mut self.runs);
+        let (mut due, mut due_rows) = (Vec::new(), 0);
+        for (slice, share) in slices.zip(&mut self.shares) {
+            let coming: usize = runs.iter().map(|run| run.in_slice(slice.number()).len()).sum();
+            let waiting = share.waiting() + coming;
+            // A few rows are taken here, so that their reads from disk start at once. Many are
+            // left for the thread that will work on them.
+            let (now, later) = runs.split_at(if coming < STEP_ROWS { runs.len() } else { 0 });
+            share.gather_ahead(slice, now);
+            if waiting >= STEP_ROWS {
+                due.push((slice, share, later));
+                due_rows += waiting;
+            }
+        }
+        let threads = due_rows.div_ceil(ROWS_A_STEPPING_THREAD);
+        let stepped = self.workers.share_out(threads, due.into_iter(), |due| {
+            for (slice, share, runs) in due {
+                share.gather(slice, runs);
+                share.step(slice, &self.assets).map_err(damaged(&self.reader, slice))?;
+            }
+            Ok(())
+        });
+        stepped.into_iter().collect()
+    }
+
+    /// One pass, in which a thread takes each of its slices from the last rows to the digests.
+    pub fn close<'a>(
+        mut self,
+        slices: impl Iterator<Item = &'a mut Slice<OpenRecord>> + Send,
+    ) -> Result<Staged, StageError> {
+        let (slicing, unlisted) = (self.tagging.slicing, std::mem::take(&mut self.unlisted));
+        let listed = unlisted.list(self.kind, slicing, &mut self.assets);
+        self.runs.push(listed.map_err(StageError::Refused)?);
+
+        let threads = (self.tagging.count as usize).div_ceil(ROWS_A_CLOSING_THREAD);
+        let shares = slices.zip(std::mem::take(&mut self.shares));
+        let parts = self.workers.share_out(threads, shares, |shares| self.close_slices(shares));
+        let (mut closed, mut refusals) = (Vec::new(), Vec::new());
+        // Damage comes before any refusal, since a damaged slice may hide an earlier bad row.
+        for part in parts {
+            let (more_closed, more_refusals) = part?;
+            closed.extend(more_closed);
+            refusals.extend(more_refusals);
+        }
+        if let Some(first) = refusals.into_iter().min_by_key(Reason::row) {
+            return Err(StageError::Refused(first));
+        }
+
+        closed.sort_unstable_by_key(|it| it.slice);
+        let table = Vec::from_iter(closed.iter().map(|it| it.summary));
+        let digests = Vec::from_iter(closed.iter().map(|it| it.rows_digest));
+        Ok(Staged {
+            batch: self.batch,
+            root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+            table_digest: SliceSummary::table_digest(&table),
+            table,
+            open: closed.into_iter().map(|it| it.open).collect(),
+            assets: self.assets,
+            rows_digest: join_digests(self.kind, &digests),
+        })
+    }
+
+    /// Gives the slices that closed, and the first bad row of each other.
+    fn close_slices(
+        &self,
+        shares: &mut dyn Iterator<Item = (&mut Slice<OpenRecord>, Share)>,
+    ) -> Result<(Vec<Closed>, Vec<Reason>), StageError> {
+        let (mut closed, mut refusals, mut unhashed) = (Vec::new(), Vec::new(), Vec::new());
+        for (slice, mut share) in shares {
+            share.gather(slice, &self.runs);
+            share.step(slice, &self.assets).map_err(damaged(&self.reader, slice))?;
+            match share.close(slice) {
+                Ok(encoded) => unhashed.push((&*slice, encoded)),
+                Err(refusal) => refusals.push(refusal),
+            }
+            if unhashed.len() == HASHED_TOGETHER {
+                closed.extend(self.hash(std::mem::take(&mut unhashed)));
+            }
+        }
+        closed.extend(self.hash(unhashed));
+        Ok((closed, refusals))
+    }
+
+    fn hash(&self, slices: Vec<(&Slice<OpenRecord>, Encoded)>) -> Vec<Closed> {
+        let messages = slices.iter().flat_map(|(_, it)| [&it.open[..], &it.blind, &it.rows]);
+        let digests = self.tagging.lanes.long_messages(&Vec::from_iter(messages));
+        let sum_up = |((slice, encoded), digests): ((&Slice<_>, Encoded), &[_; 3])| {
+            let [open, blind, rows_digest] = *digests;
+            let summary = SliceSummary {
+                open: Digest(open),
+                blind: Digest(blind),
+                subtree: slice.subtree(),
+                totals: slice.books().commitment().expect("it was closed with a blinder"),
+            };
+            Closed { slice: slice.number(), summary, open: encoded.open.into(), rows_digest }
+        };
+        slices.into_iter().zip(digests.as_chunks().0).map(sum_up).collect()
+    }
+}
+
+/// Has the slice repaired at the next restore.
+pub fn damaged<'a>(
+    reader: &'a Reader,
+    slice: &Slice<OpenRecord>,
+) -> impl FnOnce(Error) -> StageError + use<'a> {
+    let slice = slice.number();
+    move |error| {
+        reader.found_damage(slice, &error);
+        StageError::Damaged { slice }
+    }
+}
