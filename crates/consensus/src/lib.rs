@@ -4,12 +4,16 @@
 //! machine [proposes](Consensus::propose) opaque commands and reads what becomes of them from
 //! [`Events`]. `docs/consensus.md` has the formats, the rules and what each fault costs.
 
+mod cost;
+mod election;
 mod events;
+mod links;
 mod log;
 mod node;
 mod pace;
 mod proposals;
 mod raft;
+mod recent;
 mod rejoin;
 mod rpc;
 mod settings;
@@ -18,6 +22,7 @@ mod types;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use rootbook_host::Damage;
@@ -114,11 +119,27 @@ impl Consensus {
             return node.read_index().await.map_err(|_| NoQuorum);
         }
         let leader = node.transport.peer(&leader.ok_or(NoQuorum)?);
-        rpc::ask(&leader, Barrier, 2 * node.settings.election()).await.map_err(|_| NoQuorum)
+        rpc::ask(&leader, Barrier, 2 * self.patience()).await.map_err(|_| NoQuorum)
     }
 
-    /// Whether a majority has heard this leader so lately that it would elect no other. That rests
-    /// on stopwatches, so it serves only to spare a [`Self::barrier`] where an error is harmless.
+    /// The measured round trip to the farthest voter.
+    pub fn round_trip(&self) -> Duration {
+        self.node.links.longest_round_trip()
+    }
+
+    /// Long enough to dial any voter that is well, and have a quick call answered.
+    pub fn patience(&self) -> Duration {
+        self.node.links.patience()
+    }
+
+    /// How long this node computed for a batch that every node computes. A leader that is much
+    /// slower than a follower hands over.
+    pub fn note_work(&self, time: Duration) {
+        self.node.costs.note_work(time);
+    }
+
+    /// Whether a majority has heard this leader just now. Another may lead all the same, so it
+    /// serves only to spare a [`Self::barrier`] where an error is harmless.
     pub fn is_in_touch(&self) -> bool {
         steering::is_in_touch(&self.node)
     }

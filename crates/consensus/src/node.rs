@@ -3,22 +3,27 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
-use openraft::ReadPolicy;
+use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::Mutex;
-use rootbook_host::{Entropy, Host, reached};
+use rootbook_host::{Counter, Entropy, Host, Labelled, reached};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::cost::Costs;
+use crate::links::{self, Links};
 use crate::log::{Failure, Kind, Log};
 use crate::pace::{self, Pace};
 use crate::proposals::{Proposal, propose_all};
 use crate::raft::{self, Data, Raft};
-use crate::rejoin::rejoin;
+use crate::rejoin::{presence, rejoin};
 use crate::rpc::ahead::Arriving;
+use crate::rpc::messages::Standing;
+use crate::rpc::spares::Spares;
 use crate::{Command, LogId, Phase, Settings, Status, steering};
 
 pub struct Node {
@@ -31,12 +36,16 @@ pub struct Node {
     pub orders: watch::Sender<Orders>,
     pub arriving: watch::Sender<Arriving>,
     pub stopping: CancellationToken,
-    /// The replication stream that each peer has open. Dropping a guard closes it.
-    pub streams: Mutex<BTreeMap<String, DropGuard>>,
+    pub links: Arc<Links>,
+    pub spares: Arc<Spares>,
+    pub costs: Costs,
+    /// What this node tells the other voters.
+    pub standing: watch::Sender<Standing>,
+    /// The streams that peers have open, by name and route. Dropping a guard closes one.
+    pub streams: Mutex<BTreeMap<(String, String), DropGuard>>,
     /// When a leader last sent a heartbeat or entries.
-    pub last_led: Arc<Mutex<Instant>>,
-    /// The term whose leader has chosen an heir, and until when that may still be saving its vote.
-    pub heir_due: Mutex<(u64, Instant)>,
+    pub last_led: Mutex<Instant>,
+    elections: Labelled<Counter, 1>,
     /// Present only between the roll call and the next trouble.
     raft: Mutex<Option<Raft>>,
 }
@@ -59,6 +68,10 @@ impl Node {
         Ok(Self {
             transport: transport.clone(),
             entropy: host.entropy.clone(),
+            links: Arc::new(Links::new(&settings, &host.metrics)),
+            spares: Arc::default(),
+            costs: Costs::new(),
+            standing: watch::Sender::default(),
             settings,
             log,
             pace: Pace::new(),
@@ -67,15 +80,10 @@ impl Node {
             arriving: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
-            last_led: Arc::new(Mutex::new(Instant::now())),
-            heir_due: Mutex::new((0, Instant::now())),
+            last_led: Mutex::new(Instant::now()),
+            elections: host.metrics.counters("elections", "Campaigns of this node", ["cause"]),
             raft: Mutex::default(),
         })
-    }
-
-    pub fn awaits_heir(&self) -> bool {
-        let (term, due) = *self.heir_due.lock();
-        Instant::now() < due && self.log.look(|state| state.term) <= term
     }
 
     pub async fn run(&self, proposals: mpsc::UnboundedReceiver<Proposal>) {
@@ -117,6 +125,15 @@ impl Node {
     async fn take_part(&self, excused: &mut Vec<String>) -> io::Result<Infallible> {
         rejoin(self, excused).await?;
         excused.clear();
+        let voters = self.log.look(presence).voters;
+        tokio::select! {
+            biased;
+            never = links::keep(self, &voters) => match never {},
+            failed = self.run_raft() => failed,
+        }
+    }
+
+    async fn run_raft(&self) -> io::Result<Infallible> {
         loop {
             let manifest = self.log.look(|state| state.manifest.clone());
             let manifest = manifest.expect("a log that reached its floor has a checkpoint");
@@ -157,11 +174,20 @@ impl Node {
 
     async fn stop_raft(&self) {
         self.publish(|status| (status.leading, status.leader) = (false, None));
+        self.stand(Standing::default());
         if let Ok(raft) = self.raft() {
             let _may_have_died = raft.shutdown().await;
         }
         *self.raft.lock() = None;
-        self.streams.lock().clear();
+    }
+
+    pub fn stand(&self, standing: Standing) {
+        self.standing.send_if_modified(|it| mem::replace(it, standing) != standing);
+    }
+
+    pub fn count_election(&self, cause: &str) {
+        tracing::info!(cause, "campaigning");
+        self.elections.of([cause]).inc();
     }
 
     pub fn name(&self) -> &str {
@@ -180,12 +206,15 @@ impl Node {
         self.orders.send_if_modified(|it| mem::replace(&mut it.may_lead, may_lead) != may_lead);
     }
 
-    /// Always a round of heartbeats, never a lease: a restarted voter forgets the one it granted.
+    /// Always a round of heartbeats, never a lease: voters keep none.
     pub async fn read_index(&self) -> Result<LogId, Refusal> {
         let (raft, mut status) = (self.raft()?, self.status.subscribe());
+        // A heartbeat may be under way, and the one that counts goes out only after its answer.
+        let fresh = LinearizerOption::new(Some(Duration::ZERO), true);
+        let fresh = fresh.with_wait_timeout(self.links.patience());
         let confirmed = tokio::select! {
             biased;
-            confirmed = raft.get_read_linearizer(ReadPolicy::ReadIndex) => confirmed,
+            confirmed = raft.get_read_linearizer(fresh) => confirmed,
             // A deposed leader's Raft answers nothing until its disk holds the new term.
             _ = status.wait_for(|status| !status.leading) => {
                 return Err(Refusal::unavailable("this node does not lead"));

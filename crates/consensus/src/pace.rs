@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
 use crate::raft::Raft;
+use crate::recent::RecentMax;
 use crate::rpc::ask;
 use crate::rpc::messages::{HowSlow, Slowness};
 
@@ -35,9 +36,7 @@ struct Waits {
     /// By serial number, so the oldest is first.
     ongoing: BTreeMap<u64, (&'static str, Instant)>,
     begun: u64,
-    /// The longest that ended in this period of [`MEMORY`], and in the one before.
-    longest: [Duration; 2],
-    period_began: Instant,
+    ended: RecentMax,
 }
 
 /// Counts against the node's disk until it is dropped.
@@ -51,24 +50,17 @@ impl Drop for DiskWait<'_> {
     fn drop(&mut self) {
         let mut waits = self.pace.0.lock();
         let (_, began) = waits.ongoing.remove(&self.serial).expect("only this removes it");
-        waits.forget_the_old();
-        waits.longest[0] = waits.longest[0].max(began.elapsed());
-    }
-}
-
-impl Waits {
-    fn forget_the_old(&mut self) {
-        if self.period_began.elapsed() >= MEMORY {
-            self.longest = [Duration::ZERO, self.longest[0]];
-            self.period_began = Instant::now();
-        }
+        waits.ended.note(began.elapsed());
     }
 }
 
 impl Pace {
     pub fn new() -> Self {
-        let (ongoing, longest) = Default::default();
-        Self(Mutex::new(Waits { ongoing, begun: 0, longest, period_began: Instant::now() }))
+        Self(Mutex::new(Waits {
+            ongoing: BTreeMap::new(),
+            begun: 0,
+            ended: RecentMax::new(MEMORY),
+        }))
     }
 
     pub fn waiting_for(&self, what: &'static str) -> DiskWait<'_> {
@@ -80,8 +72,8 @@ impl Pace {
     }
 
     pub fn longest_of_late(&self) -> Duration {
-        let [newer, older] = self.0.lock().longest;
-        self.oldest().map_or(Duration::ZERO, |(_, waited)| waited).max(newer).max(older)
+        let ended = self.0.lock().ended.get();
+        self.oldest().map_or(Duration::ZERO, |(_, waited)| waited).max(ended)
     }
 
     fn oldest(&self) -> Option<(&'static str, Duration)> {
@@ -146,7 +138,7 @@ pub async fn until_outpaced(node: &Node, raft: &Raft, voters: &[String]) -> u64 
 /// that a hung disk gives way to slow ones, up to the longest that a vote may take.
 pub fn patience(node: &Node) -> Duration {
     let waited = node.pace.oldest().map_or(Duration::ZERO, |(_, waited)| waited);
-    (waited / SYNCS_TO_HAND_OVER).min(node.settings.stall()).max(node.settings.election())
+    (waited / SYNCS_TO_HAND_OVER).min(node.settings.stall()).max(node.links.patience())
 }
 
 async fn find_heir(node: &Node, raft: &Raft, voters: &[String]) -> Option<u64> {

@@ -60,7 +60,7 @@ async fn admit(node: &Node, Command { head, body, flagged }: &Command) -> Result
     if node.log.has_room(body.len() as u64).await { Ok(()) } else { Err(Refused::DiskFull) }
 }
 
-/// openraft also refuses while a leader has not heard from a majority lately. Passing that on would
+/// openraft also refuses until a new leader has heard from a majority. Passing that on would
 /// let a later command overtake this one, so it is tried again for as long as the term is ours.
 async fn propose(node: &Node, Proposal { term, command, outcome }: Proposal) {
     let Ok(raft) = node.raft() else { return };

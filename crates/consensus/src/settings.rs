@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// How often followers ping their leader.
     pub heartbeat_ms: u64,
-    /// A follower campaigns after silence of `election_max_ms` plus a random min..max.
+    /// The shortest silence that counts as the leader's loss. Distance and noise lengthen it.
     pub election_min_ms: u64,
+    /// The longest silence that is taken for noise. Twice as much is then put up with.
     pub election_max_ms: u64,
     /// How long a peer may make no progress on a call before its connection is dropped.
     pub stall_ms: u64,
@@ -36,8 +38,8 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            heartbeat_ms: 40,
-            election_min_ms: 180,
+            heartbeat_ms: 20,
+            election_min_ms: 120,
             election_max_ms: 320,
             stall_ms: 3000,
             slow_disk_ms: 1000,
@@ -55,6 +57,10 @@ impl Default for Settings {
 impl Settings {
     pub(crate) fn heartbeat(&self) -> Duration {
         Duration::from_millis(self.heartbeat_ms)
+    }
+
+    pub(crate) fn least_silence(&self) -> Duration {
+        Duration::from_millis(self.election_min_ms).max(2 * self.heartbeat())
     }
 
     pub(crate) fn election(&self) -> Duration {

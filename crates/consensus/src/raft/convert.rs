@@ -134,22 +134,19 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-pub fn canvass(request: VoteRequest<Types>, trial: bool) -> Canvass {
-    Canvass {
-        trial,
-        candidate: request.vote.into(),
-        last: request.last_log_id.map(Into::into),
-        handed_over_by: request.leadership_transfer_from.map(Into::into),
+impl From<VoteRequest<Types>> for Canvass {
+    fn from(request: VoteRequest<Types>) -> Self {
+        Self { candidate: request.vote.into(), last: request.last_log_id.map(Into::into) }
     }
 }
 
-impl From<Canvass> for VoteRequest<Types> {
-    fn from(canvass: Canvass) -> Self {
-        Self {
-            vote: canvass.candidate.into(),
-            last_log_id: canvass.last.map(Into::into),
-            leadership_transfer_from: canvass.handed_over_by.map(Into::into),
-        }
+/// openraft refuses votes while the leader of `current` has a lease, unless that leader has handed
+/// over. So every candidate is passed off as its choice.
+pub fn vote_request(canvass: Canvass, current: Vote) -> VoteRequest<Types> {
+    VoteRequest {
+        vote: canvass.candidate.into(),
+        last_log_id: canvass.last.map(Into::into),
+        leadership_transfer_from: Some(current),
     }
 }
 

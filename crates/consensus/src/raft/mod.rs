@@ -38,6 +38,9 @@ pub type Vote = openraft::Vote<LeaderId<u64, u64>>;
 
 /// A vote for this id lets a node follow the term's leader, and grant nothing in the term.
 const NOBODY: u64 = u64::MAX;
+/// A leader refuses writes once its lease has run out, which on a long link would be always. So the
+/// lease never does. Votes go round it, and nothing is read under it.
+const LEASE_MS: u64 = 1 << 32;
 /// Messages are limited in bytes, by the log's reader. This only bounds a run of tiny entries.
 const ENTRIES_PER_MESSAGE: u64 = 1024;
 
@@ -68,15 +71,17 @@ impl fmt::Display for Data {
 }
 
 pub fn config(settings: &Settings) -> io::Result<Arc<Config>> {
+    // Its heartbeats tell a leader that it still leads. Followers go by their own pings.
+    let heartbeat_ms = 2 * settings.heartbeat_ms;
     let config = Config {
-        heartbeat_interval: settings.heartbeat_ms,
-        election_timeout_min: settings.election_min_ms,
-        election_timeout_max: settings.election_max_ms,
-        backoff: Some(format!("{}ms", settings.heartbeat_ms)),
+        heartbeat_interval: heartbeat_ms,
+        // With its timer off, this is only how long an heir waits for the leader's last entries.
+        election_timeout_min: settings.stall_ms.max(heartbeat_ms + 1),
+        election_timeout_max: LEASE_MS,
+        backoff: Some(format!("{heartbeat_ms}ms")),
         max_payload_entries: ENTRIES_PER_MESSAGE,
         broadcast_submitted_on_append: Some(true),
-        enable_pre_vote: Some(true),
-        // A node campaigns only once its state machine says that it may.
+        // `election.rs` says when to campaign.
         enable_elect: false,
         enable_leader_restore: Some(false),
         // Not a safety measure: without it, a leader never catches up a disk that lost entries.

@@ -23,10 +23,12 @@ use tokio::sync::watch;
 use super::convert::{self, RaftSnapshot};
 use super::{Types, Vote};
 use crate::Settings;
+use crate::links::Links;
 use crate::log::Manifest;
 use crate::node::Node;
 use crate::rpc::ahead::{Arriving, Sent as SentAhead};
-use crate::rpc::messages::{HandOver, Question, Snapshot};
+use crate::rpc::messages::{Canvass, HandOver, Question, Snapshot};
+use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
 
 type Sent<T> = Result<T, RPCError<Types>>;
@@ -35,22 +37,31 @@ pub struct Network {
     /// By voter id. Each looks up its address in the live roster whenever it dials.
     peers: Vec<Peer>,
     settings: Arc<Settings>,
+    links: Arc<Links>,
+    spares: Arc<Spares>,
     arriving: watch::Receiver<Arriving>,
 }
 
 impl Network {
     pub fn new(node: &Node, voters: &[String]) -> Self {
-        let peers = voters.iter().map(|name| node.transport.peer(name)).collect();
         Self {
-            peers,
+            peers: voters.iter().map(|name| node.transport.peer(name)).collect(),
             settings: Arc::new(node.settings.clone()),
+            links: node.links.clone(),
+            spares: node.spares.clone(),
             arriving: node.arriving.subscribe(),
         }
     }
 
     fn link(&self, target: u64, heartbeats: bool) -> Link {
-        let peer = self.peers[target as usize].clone();
-        Link { peer, settings: self.settings.clone(), arriving: self.arriving.clone(), heartbeats }
+        Link {
+            peer: self.peers[target as usize].clone(),
+            settings: self.settings.clone(),
+            links: self.links.clone(),
+            spares: self.spares.clone(),
+            arriving: self.arriving.clone(),
+            heartbeats,
+        }
     }
 }
 
@@ -69,6 +80,8 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Link {
     peer: Peer,
     settings: Arc<Settings>,
+    links: Arc<Links>,
+    spares: Arc<Spares>,
     arriving: watch::Receiver<Arriving>,
     heartbeats: bool,
 }
@@ -92,15 +105,19 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { peer, settings, arriving, heartbeats } = &*self;
+        let Self { peer, settings, links, spares, arriving, heartbeats } = &*self;
         let requests = requests.map(convert::append_message);
         let answers = match heartbeats {
             // No other heartbeat goes out while one is under way, so a lost one must fail soon.
-            true => requests.then(|(append, _)| ask(peer, append, 2 * settings.election())).boxed(),
-            false => {
-                pipeline::replicate(peer, settings, SentAhead::new(arriving.clone()), requests)
-                    .boxed()
-            }
+            true => requests.then(|(append, _)| ask(peer, append, 2 * links.patience())).boxed(),
+            false => pipeline::replicate(
+                peer,
+                settings,
+                spares,
+                SentAhead::new(arriving.clone()),
+                requests,
+            )
+            .boxed(),
         };
         let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));
         future::ok(results.boxed()).boxed()
@@ -113,15 +130,7 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _hint: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        Ok(self.ask(convert::canvass(request, false)).await?.into())
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _hint: RPCOption,
-    ) -> Sent<VoteResponse<Types>> {
-        Ok(self.ask(convert::canvass(request, true)).await?.into())
+        Ok(self.ask(Canvass::from(request)).await?.into())
     }
 }
 

@@ -1,6 +1,8 @@
 //! Asking every other voter how far it has come.
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use rootbook_host::reached;
 use rootbook_wire::Role;
 use tokio::time::sleep;
@@ -32,9 +34,13 @@ pub async fn find_voters(node: &Node) -> Vec<String> {
         node.note_waiting("a ledger node that has a log: this one has none".into());
         sleep(node.settings.heartbeat()).await;
         let peers = node.transport.peers(Role::Ledger);
-        let answers = join_all(peers.iter().map(|it| ask(it, RollCall, node.settings.election())));
-        let mut lists = answers.await.into_iter().flatten().map(|presence| presence.voters);
-        voters = lists.find(|list| !list.is_empty()).unwrap_or_default();
+        let answers = peers.iter().map(|it| ask(it, RollCall, node.settings.stall()));
+        let mut answers = FuturesUnordered::from_iter(answers);
+        while voters.is_empty()
+            && let Some(answer) = answers.next().await
+        {
+            voters = answer.map(|presence| presence.voters).unwrap_or_default();
+        }
     }
     voters
 }

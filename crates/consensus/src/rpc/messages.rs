@@ -41,6 +41,55 @@ routes! {
 /// The route that is upgraded to a stream of [`Streamed`] messages.
 pub const REPLICATE_ROUTE: &str = "replicate";
 
+/// The route that is upgraded to a stream of pings, one byte each, and [`Report`]s.
+pub const PING_ROUTE: &str = "ping";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Report {
+    /// Otherwise it is sent because `standing` has changed.
+    pub answers_ping: bool,
+    pub standing: Standing,
+    pub cost: Cost,
+}
+
+/// A voter's part in elections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub term: u64,
+    pub role: Role,
+    pub may_lead: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It does not vote.
+    #[default]
+    Absent,
+    /// It can give no vote until its disk holds its term.
+    Saving,
+    Leader,
+    /// It hears a leader.
+    Follower,
+    Leaderless {
+        last: Option<LogId>,
+        /// Whether it has heard a leader of its term.
+        was_led: bool,
+        /// Among equal logs, the voter with the least leads.
+        election_min_ms: u64,
+    },
+}
+
+/// What a voter would add to each batch as leader.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Cost {
+    /// To a majority, if it hears one.
+    pub round_trip: Option<Duration>,
+    /// The median over recent batches, if there were enough.
+    pub work: Option<Duration>,
+    /// The sum of the two when it lately gave up the lead for being slow.
+    pub at_least: Duration,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Streamed {
     /// Each is answered, in order.
@@ -78,11 +127,8 @@ pub enum Appended {
 
 #[derive(Serialize, Deserialize)]
 pub struct Canvass {
-    /// A pre-vote, which changes nothing.
-    pub trial: bool,
     pub candidate: Vote,
     pub last: Option<LogId>,
-    pub handed_over_by: Option<Vote>,
 }
 
 #[derive(Serialize, Deserialize)]

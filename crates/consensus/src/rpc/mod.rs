@@ -1,7 +1,7 @@
 //! Calls between voters, on the node's one port.
 //!
-//! Entries flow over a pipelined stream. Everything else is a plain request, which has a
-//! connection to itself, so a heartbeat never waits behind a batch.
+//! Entries flow over one pipelined stream, and pings over another. Everything else is a plain
+//! request, which has a connection to itself. So nothing waits behind a batch.
 
 mod admit;
 pub mod ahead;
@@ -9,6 +9,7 @@ pub mod frame;
 pub mod messages;
 pub mod pipeline;
 mod server;
+pub mod spares;
 
 use std::io;
 use std::time::Duration;

@@ -11,8 +11,9 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 use super::ahead::Sent;
-use super::messages::{Append, Appended, REPLICATE_ROUTE, Streamed};
-use super::{ROUTE_PREFIX, frame};
+use super::frame;
+use super::messages::{Append, Appended, Streamed};
+use super::spares::Spares;
 use crate::Settings;
 use crate::log::Logged;
 
@@ -27,16 +28,18 @@ struct Outstanding<'window> {
     _room: SemaphorePermit<'window>,
 }
 
-/// One answer for each of `requests`, or an error and no more. Dropping it closes the connection.
+/// One answer for each of `requests`, or an error and no more. Dropping it midway closes the
+/// connection.
 pub fn replicate(
     peer: &Peer,
     settings: &Settings,
+    spares: &Spares,
     ahead: Sent,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Send + Unpin,
 ) -> impl Stream<Item = io::Result<Appended>> + Send {
     let (answers, received) = channel::mpsc::unbounded();
     let pump = async move {
-        if let Err(error) = pump(peer, settings, ahead, requests, &answers).await {
+        if let Err(error) = pump(peer, settings, spares, ahead, requests, &answers).await {
             let _reader_may_be_gone = answers.unbounded_send(Err(error));
         }
     };
@@ -46,17 +49,19 @@ pub fn replicate(
 async fn pump(
     peer: &Peer,
     settings: &Settings,
+    spares: &Spares,
     ahead: Sent,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Unpin,
     answers: &Answers,
 ) -> io::Result<()> {
-    let path = format!("{ROUTE_PREFIX}/{REPLICATE_ROUTE}");
-    let connection = peer.upgrade(&path, settings.stall()).await.map_err(io::Error::other)?;
-    let (reader, writer) = tokio::io::split(connection);
+    let mut connection = spares.borrow(peer, settings).await?;
+    let (reader, writer) = tokio::io::split(&mut connection.stream);
     let window = Semaphore::new(window_bytes(settings) as usize);
     let (sent, outstanding) = mpsc::unbounded_channel();
     let sending = send(writer, settings, ahead, requests, &window, sent);
-    future::try_join(sending, receive(reader, outstanding, answers)).await.map(drop)
+    future::try_join(sending, receive(reader, outstanding, answers)).await?;
+    connection.give_back().await;
+    Ok(())
 }
 
 fn window_bytes(settings: &Settings) -> u64 {

@@ -1,7 +1,6 @@
 //! Answers other voters. Until the roll call is over there is no Raft to pass anything to, so a
 //! joining node cannot vote, acknowledge or be handed the lead, whatever it is sent.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,21 +12,24 @@ use rootbook_wire::{
 };
 use serde::Serialize;
 use tokio::io::{AsyncRead, BufReader};
+use tokio::task::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::ahead::Received;
 use super::messages::{
-    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowSlow, MayLead, Question,
-    REPLICATE_ROUTE, RollCall, Snapshot, Streamed, Vote, Vouch,
+    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowSlow, MayLead, PING_ROUTE,
+    Question, REPLICATE_ROUTE, RollCall, Snapshot, Streamed, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
 use crate::log::Logged;
 use crate::node::Node;
-use crate::raft::{Raft, convert};
-use crate::{Checkpoint, pace, rejoin};
+use crate::raft::convert;
+use crate::{Checkpoint, links, pace, rejoin};
 
 const MAX_QUESTION_BYTES: usize = Checkpoint::MAX_STATE_BYTES + (64 << 10);
+/// How many of a stream's messages may wait for one sync. The leader's window bounds their bytes.
+const MESSAGES_AT_ONCE: usize = 1024;
 
 impl Node {
     pub async fn handle(
@@ -39,14 +41,22 @@ impl Node {
         let route = request.uri().path().strip_prefix(ROUTE_PREFIX);
         let route = route.and_then(|rest| rest.strip_prefix('/')).unwrap_or_default().to_owned();
         if route == REPLICATE_ROUTE {
-            return self.accept_stream(caller, request).await;
+            // Raft only queues messages while it saves a term. If the disk hangs then, the leader
+            // would time out, dial again and add the same entries to that queue, again and again.
+            self.raft()?.with_raft_state(|_| ()).await.map_err(Refusal::unavailable)?;
+            return self.accept_stream(caller, route, request, follow);
+        }
+        if route == PING_ROUTE {
+            return self.accept_stream(caller, route, request, async |node, connection| {
+                let _closed = links::answer(&node, connection).await;
+            });
         }
         if request.method() != Method::POST {
             return Err(Refusal::no_route());
         }
         let body = read_body(request, MAX_QUESTION_BYTES).await?;
         match route.as_str() {
-            Append::ROUTE => answer(body, |it| self.heartbeat(it)).await,
+            Append::ROUTE => answer(body, |it| self.append(it, Vec::new())).await,
             Canvass::ROUTE => answer(body, |it| self.vote(it)).await,
             Snapshot::ROUTE => answer(body, |it| self.install(it)).await,
             HandOver::ROUTE => answer(body, |it| self.take_over(it)).await,
@@ -68,19 +78,11 @@ impl Node {
         }
     }
 
-    async fn heartbeat(&self, append: Append) -> Result<Appended, Refusal> {
-        *self.last_led.lock() = Instant::now();
-        let request = self.admit(append, Vec::new())?;
-        let result = self.raft()?.append_entries(request).await.map_err(Refusal::unavailable)?;
-        Ok(result.into())
-    }
-
     async fn vote(&self, canvass: Canvass) -> Result<Ballot, Refusal> {
         let raft = self.raft()?;
-        let response = match canvass.trial {
-            true => raft.pre_vote(canvass.into()).await,
-            false => raft.vote(canvass.into()).await,
-        };
+        let current = raft.with_raft_state(|state| *state.vote_ref()).await;
+        let request = convert::vote_request(canvass, current.map_err(Refusal::unavailable)?);
+        let response = raft.vote(request).await;
         Ok(response.map_err(Refusal::unavailable)?.into())
     }
 
@@ -91,56 +93,61 @@ impl Node {
         Ok(installed.map_err(Refusal::unavailable)?.vote.into())
     }
 
-    /// A hand-over makes its target campaign even when elections are switched off.
+    /// A hand-over makes its target campaign, once it has the leader's last entry.
     async fn take_over(&self, HandOver { leader, to, last }: HandOver) -> Result<(), Refusal> {
         let raft = self.raft()?;
         if to != *raft.node_id() {
-            // The heir asks for votes only after a sync, and a rival who began meanwhile would split
-            // them. This node's own syncs are the best guess at how long that takes.
-            let sync = self.pace.longest_of_late().min(self.settings.stall());
-            *self.heir_due.lock() = (leader.term, Instant::now() + 2 * sync);
-        } else if !self.may_lead() {
+            return Ok(());
+        }
+        if !self.may_lead() {
             return Err(Refusal::unavailable("this node is not ready to lead"));
         }
+        self.count_election("hand-over");
         let request = TransferLeaderRequest::new(leader.into(), to, last.map(Into::into));
         let handled = raft.handle_transfer_leader(request).await.map_err(Refusal::unavailable)?;
         handled.map_err(Refusal::unavailable)
     }
 
-    async fn accept_stream(
+    fn accept_stream<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         caller: &Caller,
+        route: String,
         request: Request,
+        talk: impl FnOnce(Arc<Self>, Box<dyn Stream>) -> F + Send + 'static,
     ) -> Result<Response, Refusal> {
-        let raft = self.raft()?;
-        // Raft only queues messages while it saves a term. If the disk hangs then, the leader would
-        // time out, dial again and add the same entries to that queue, for as long as it lasts.
-        raft.with_raft_state(|_| ()).await.map_err(Refusal::unavailable)?;
         // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
         let replaced = CancellationToken::new();
-        self.streams.lock().insert(caller.name.clone(), replaced.clone().drop_guard());
+        self.streams.lock().insert((caller.name.clone(), route), replaced.clone().drop_guard());
         let node = self.clone();
         upgrade(request, |connection| async move {
-            replaced.run_until_cancelled(follow(&node, raft, connection)).await;
+            replaced.run_until_cancelled(talk(node, connection)).await;
         })
+    }
+
+    async fn append(&self, append: Append, entries: Vec<Logged>) -> Result<Appended, Refusal> {
+        *self.last_led.lock() = Instant::now();
+        let request = self.admit(append, entries)?;
+        let result = self.raft()?.append_entries(request).await.map_err(Refusal::unavailable)?;
+        Ok(result.into())
     }
 }
 
 /// Passes entries on as they arrive, and answers each message once it is synced.
-async fn follow(node: &Arc<Node>, raft: Raft, connection: Box<dyn Stream>) {
+async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
     let (reader, mut writer) = tokio::io::split(connection);
-    let source = (BufReader::new(reader), Received::new(node.arriving.clone()), node.clone());
-    let requests = stream::unfold(source, |(mut reader, mut ahead, node)| async move {
+    let source = (BufReader::new(reader), Received::new(node.arriving.clone()));
+    let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
         let (append, entries) = next_append(&mut reader, &mut ahead).await?;
-        if !Logged::follow(append.previous, &entries) {
-            return None;
-        }
-        Some((node.admit(append, entries).ok()?, (reader, ahead, node)))
+        Logged::follow(append.previous, &entries).then_some(((append, entries), (reader, ahead)))
     });
-    let mut results = pin!(raft.stream_append(requests));
+    let results = requests.map(|(append, entries)| {
+        node.links.note_heard(append.leader.voter);
+        // Each must reach Raft when it is first polled, or a later one could overtake it.
+        unconstrained(node.append(append, entries))
+    });
+    let mut results = results.buffered(MESSAGES_AT_ONCE).boxed();
     while let Some(Ok(result)) = results.next().await {
-        *node.last_led.lock() = Instant::now();
-        if frame::write(&mut writer, frame::encode(&Appended::from(result), &[])).await.is_err() {
+        if frame::write(&mut writer, frame::encode(&result, &[])).await.is_err() {
             break;
         }
     }

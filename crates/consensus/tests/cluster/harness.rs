@@ -53,6 +53,14 @@ pub struct Process {
     dead: CancellationToken,
 }
 
+/// Or the nodes of a finished cluster would run on beside the test's next one.
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.dead.cancel();
+        self.machine.abort();
+    }
+}
+
 pub struct Node {
     pub disk: MemoryDisk,
     pub disk_delay_ms: Arc<AtomicU64>,
@@ -198,10 +206,7 @@ impl Cluster {
     fn end(&mut self, node: usize, disk: impl FnOnce(&MemoryDisk) -> MemoryDisk) {
         self.check_machines();
         let node = &mut self.nodes[node];
-        if let Some(process) = node.process.take() {
-            process.dead.cancel();
-            process.machine.abort();
-        }
+        node.process = None;
         node.disk = disk(&node.disk);
     }
 
@@ -232,6 +237,11 @@ impl Cluster {
             self.switch.cut(node, other);
             self.switch.cut(other, node);
         }
+    }
+
+    pub fn stop_and_move_away(&mut self, node: usize, round_trip: Duration) {
+        self.kill(node);
+        self.all().for_each(|other| self.switch.set_round_trip(node, other, round_trip));
     }
 
     pub fn set_every_disk_delay(&self, delay_ms: u64) {

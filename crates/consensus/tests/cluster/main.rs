@@ -3,6 +3,7 @@
 mod bad_sectors;
 mod chaos;
 mod disks;
+mod failover;
 mod harness;
 mod healing;
 mod leading;

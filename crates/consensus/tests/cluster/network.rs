@@ -1,4 +1,4 @@
-//! An in-memory network whose links can be cut, one way or both.
+//! An in-memory network whose links can be long, or cut one way or both.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rootbook_host::{Listener, Network, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split};
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -24,7 +25,9 @@ pub struct Switch {
     listeners: Arc<Mutex<BTreeMap<String, Bound>>>,
     /// Bytes from the first machine to the second are held back.
     cuts: watch::Sender<BTreeSet<(usize, usize)>>,
-    /// By the machine that they went to.
+    /// Beyond [`DELAY`], from the first machine to the second.
+    distances: Arc<Mutex<BTreeMap<(usize, usize), Duration>>>,
+    /// On connections that asked for a stream of entries, by the machine that they went to.
     delivered_bytes: Arc<Mutex<BTreeMap<usize, usize>>>,
 }
 
@@ -45,11 +48,20 @@ impl Switch {
         self.cuts.send_modify(|cuts| cuts.extend([(from, to)]));
     }
 
+    pub fn set_round_trip(&self, one: usize, other: usize, round_trip: Duration) {
+        let distance = round_trip / 2 - DELAY;
+        self.distances.lock().extend([((one, other), distance), ((other, one), distance)]);
+    }
+
+    fn distance(&self, link: (usize, usize)) -> Duration {
+        self.distances.lock().get(&link).copied().unwrap_or_default()
+    }
+
     pub fn heal(&self) {
         self.cuts.send_replace(BTreeSet::new());
     }
 
-    pub fn bytes_delivered_to(&self, machine: usize) -> usize {
+    pub fn entry_bytes_delivered_to(&self, machine: usize) -> usize {
         self.delivered_bytes.lock()[&machine]
     }
 
@@ -60,18 +72,40 @@ impl Switch {
         mut to: WriteHalf<DuplexStream>,
     ) -> io::Result<()> {
         let mut cuts = self.cuts.subscribe();
-        let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-        loop {
-            buffer.clear();
-            from.read_buf(&mut buffer).await?;
-            tokio::time::sleep(DELAY).await;
-            cuts.wait_for(|cuts| !cuts.contains(&link)).await.map_err(io::Error::other)?;
-            if buffer.is_empty() {
-                return to.shutdown().await;
+        // Room for what is on its way over a long link.
+        let room = 1 + self.distance(link).as_millis() as usize;
+        let (sent, mut on_the_way) = mpsc::channel(room);
+        let send = async {
+            loop {
+                let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+                from.read_buf(&mut buffer).await?;
+                sleep(DELAY).await;
+                cuts.wait_for(|cuts| !cuts.contains(&link)).await.map_err(io::Error::other)?;
+                let is_end = buffer.is_empty();
+                let due = Instant::now() + self.distance(link);
+                sent.send((due, buffer)).await.map_err(io::Error::other)?;
+                if is_end {
+                    return Ok(());
+                }
             }
-            to.write_all(&buffer).await?;
-            *self.delivered_bytes.lock().entry(link.1).or_default() += buffer.len();
-        }
+        };
+        let deliver = async {
+            let mut is_for_entries = false;
+            loop {
+                let (due, bytes) = on_the_way.recv().await.expect("the sender lives as long");
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                if bytes.is_empty() {
+                    return to.shutdown().await;
+                }
+                to.write_all(&bytes).await?;
+                is_for_entries |= bytes.windows(10).take(100).any(|path| path == b"/replicate");
+                let counted = if is_for_entries { bytes.len() } else { 0 };
+                *self.delivered_bytes.lock().entry(link.1).or_default() += counted;
+            }
+        };
+        futures::future::try_join(send, deliver).await.map(drop)
     }
 }
 
@@ -81,6 +115,11 @@ impl Network for Port {
         let near = self.clone();
         Box::pin(async move {
             let (far, accepted) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
+            let distance = near.switch.distance((near.machine, far.machine));
+            if !distance.is_zero() {
+                // A round trip for TCP's handshake, and one for that of TLS.
+                sleep(4 * distance).await;
+            }
             let ((ours, near_end), (theirs, far_end)) =
                 (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
             accepted.send(theirs).map_err(|_| io::ErrorKind::ConnectionRefused)?;

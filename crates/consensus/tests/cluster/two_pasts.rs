@@ -24,6 +24,8 @@ async fn a_commit_that_the_leader_only_heard_of_commits_nothing() {
     cluster.assert_nothing_lost().await;
     let (leader, old) = (cluster.leader().await, images(&cluster));
     let [behind, other] = cluster.after(leader);
+    // Until the leader has heard how far this follower has come.
+    pause(100).await;
     cluster.kill(behind);
     cluster.nodes[behind].refuses_streams.store(true, Relaxed);
     cluster.start(behind).await;

@@ -1,0 +1,194 @@
+//! Decides when this node campaigns. openraft's own timer and trial votes are switched off.
+//!
+//! Each voter tells the others at once when it hears no leader. A node campaigns only while a
+//! majority says so and could vote for it, so one broken link deposes nobody. All rank the
+//! candidates alike, and the first goes at once while the rest wait their turns, so votes are seldom
+//! split. None of this bears on safety: Raft is safe whoever campaigns, and whenever.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::pending;
+use std::io;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::raft::{Raft, Vote};
+use crate::rpc::messages::{Role, Standing};
+
+/// An election takes two syncs and a round trip, so it is over within this many [`turn`]s.
+const TURNS_TO_ELECT: u64 = 2;
+/// Between one candidate and the next: an election, and the spread that parts two rivals.
+const TURNS_APART: u64 = 2 * TURNS_TO_ELECT;
+
+/// By voter id, with this node and without those that it does not hear.
+type Standings = BTreeMap<u64, Standing>;
+
+/// How many turns `own` lets pass before it campaigns. `None` if it should not.
+fn turns_to_wait(own: u64, standings: &Standings, voters: usize, is_unlucky: bool) -> Option<u64> {
+    let term = standings.values().map(|it| it.term).max()?;
+    // Ties go round the voters, so that none which cannot lead is chosen every time.
+    let place = |id: u64| (id + voters as u64 - term % voters as u64) % voters as u64;
+    let rank = |id: u64| match standings[&id].role {
+        Role::Leaderless { last, election_min_ms, .. } => {
+            Some((last, Reverse(election_min_ms), Reverse(place(id))))
+        }
+        _ => None,
+    };
+    let own_rank = rank(own).filter(|_| standings[&own].may_lead)?;
+    let ranks = || standings.keys().filter_map(|&id| Some((rank(id)?, standings[&id].may_lead)));
+    if ranks().filter(|(theirs, _)| theirs.0 <= own_rank.0).count() <= voters / 2 {
+        return None;
+    }
+    if voters == 1 {
+        return Some(0);
+    }
+    let ahead = ranks().filter(|&(theirs, may_lead)| may_lead && theirs > own_rank).count() as u64;
+    // One that has yet to notice the loss may turn out to rank first.
+    let is_undecided =
+        |it: &Standing| it.may_lead && matches!(it.role, Role::Follower | Role::Saving);
+    let undecided = u64::from(standings.values().any(is_undecided));
+    // In a term that nobody has been seen to lead, an election may still be under way.
+    let was_led = standings
+        .values()
+        .any(|it| it.term == term && matches!(it.role, Role::Leaderless { was_led: true, .. }));
+    let under_way = if was_led { 0 } else { TURNS_TO_ELECT + u64::from(is_unlucky) };
+    Some(ahead * TURNS_APART + undecided + under_way)
+}
+
+/// A real sync and a round trip. Being no guess from earlier syncs, it stretches with a slow disk,
+/// and shrinks again as soon as that recovers.
+async fn turn(node: &Node) {
+    let _a_failure_is_handled_elsewhere = node.log.try_the_disk().await;
+    let round_trip = node.links.majority_round_trip().unwrap_or_default();
+    sleep(node.settings.heartbeat() + 2 * round_trip).await;
+}
+
+fn role(node: &Node, own: u64, vote: Option<Vote>, others: &Standings, was_led: bool) -> Role {
+    let (term, last) = node.log.look(|state| (state.term, state.chain.last()));
+    if vote.is_some_and(|synced| synced.leader_id.term < term) {
+        Role::Saving
+    } else if vote == Some(Vote::new_committed(term, own)) {
+        Role::Leader
+    } else if others.values().any(|it| it.role == Role::Leader && it.term >= term) {
+        Role::Follower
+    } else {
+        Role::Leaderless { last, was_led, election_min_ms: node.settings.election_min_ms }
+    }
+}
+
+/// Publishes where this node stands, and campaigns in its turn. Ends only if Raft has.
+pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<Infallible> {
+    let own = *raft.node_id();
+    let (mut votes, mut orders) = (raft.watch_vote_progress(), node.orders.subscribe());
+    let (mut links, mut log) = (node.links.changes(), node.log.changes());
+    // Long enough to hear of a leader, or of a better candidate.
+    let mut starting = Box::pin(sleep(node.settings.least_silence()).fuse());
+    let mut this_turn = Box::pin(Fuse::terminated());
+    let (mut newest_term, mut turns, mut is_unlucky) = (None, 0, false);
+    // The newest leader that this node has heard say so, with its term.
+    let mut led: Option<(u64, u64)> = None;
+    loop {
+        let heard = node.links.heard();
+        let mut standings: Standings = heard.iter().map(|(&id, it)| (id, it.standing)).collect();
+        let leaders = standings.iter().filter(|(_, it)| it.role == Role::Leader);
+        led = led.max(leaders.map(|(&id, it)| (it.term, id)).max());
+
+        let term = node.log.look(|state| state.term);
+        let lost = led.filter(|(led, _)| *led == term).map(|(_, leader)| leader);
+        let role = role(node, own, votes.get(), &standings, lost.is_some());
+        let may_lead = orders.borrow_and_update().may_lead;
+        let may_lead = may_lead && (lost.is_some() || starting.is_terminated());
+        node.stand(Standing { term, role, may_lead });
+        standings.insert(own, Standing { term, role, may_lead });
+
+        let newest = standings.values().map(|it| it.term).max();
+        if newest > newest_term {
+            (newest_term, turns, is_unlucky) = (newest, 0, node.entropy.next_u64() % 2 == 1);
+            this_turn.set(Fuse::terminated());
+        }
+        match turns_to_wait(own, &standings, voters.len(), is_unlucky) {
+            None => {
+                turns = 0;
+                this_turn.set(Fuse::terminated());
+            }
+            Some(wait) if turns >= wait => {
+                let cause = match lost {
+                    None => "no-leader",
+                    Some(leader) if heard.contains_key(&leader) => "stepped-down",
+                    Some(leader) if node.links.is_connected(leader) => "silence",
+                    Some(_) => "closed",
+                };
+                node.count_election(cause);
+                raft.trigger().elect(false).await.map_err(io::Error::other)?;
+                let begun = node.log.until(|state| (state.term > term).then_some(()));
+                let _may_have_won_just_before = timeout(node.settings.election(), begun).await;
+                turns = 0;
+                continue;
+            }
+            Some(_) if this_turn.is_terminated() => this_turn.set(turn(node).fuse()),
+            Some(_) => {}
+        }
+
+        let log_changed = async {
+            match role {
+                // These say nothing of the log, and must not be woken by each entry.
+                Role::Leader | Role::Follower => pending().await,
+                _ => log.changed().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            changed = votes.next() => changed.map(drop).map_err(io::Error::other)?,
+            _ = links.changed() => {}
+            _ = orders.changed() => {}
+            () = &mut starting => {}
+            () = &mut this_turn => turns += 1,
+            _ = log_changed => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LogId;
+
+    fn choices() -> Vec<Option<Standing>> {
+        let leaderless = |index| Role::Leaderless {
+            last: Some(LogId { term: 1, index }),
+            was_led: true,
+            election_min_ms: 1,
+        };
+        let roles = [Role::Absent, Role::Follower, Role::Saving, leaderless(1), leaderless(2)];
+        let both = |role| [false, true].map(|may_lead| Some(Standing { term: 1, role, may_lead }));
+        roles.into_iter().flat_map(both).chain([None]).collect()
+    }
+
+    #[test]
+    fn candidates_have_a_majority_without_a_leader_and_never_share_a_turn() {
+        let choices = choices();
+        for voters in [3, 5] {
+            for case in 0..choices.len().pow(voters) {
+                let choice = |id| choices[case / choices.len().pow(id) % choices.len()];
+                let all: Standings =
+                    (0..voters).filter_map(|id| Some((id.into(), choice(id)?))).collect();
+                let wait = |&id| turns_to_wait(id, &all, voters as usize, false);
+                let mut waits: Vec<_> = all.keys().filter_map(wait).collect();
+                waits.sort();
+                assert!(waits.windows(2).all(|pair| pair[1] - pair[0] >= TURNS_APART), "{all:?}");
+
+                let leaderless = |it: &&Standing| matches!(it.role, Role::Leaderless { .. });
+                let leaderless: Vec<_> = all.values().filter(leaderless).collect();
+                if leaderless.len() <= voters as usize / 2 {
+                    assert!(waits.is_empty(), "{all:?}");
+                } else if leaderless.iter().all(|it| it.may_lead) {
+                    assert!(waits[0] <= u64::from(leaderless.len() < all.len()), "{all:?}");
+                }
+            }
+        }
+    }
+}

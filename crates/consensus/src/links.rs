@@ -1,0 +1,272 @@
+//! What this node hears of each other voter: whether it is there, how far, and where it stands.
+//!
+//! Every voter keeps a connection to every other, and pings over it without waiting for answers.
+//! So a silence shows as soon on a long link as on a short one, and no ping queues behind entries.
+//! The other end answers each ping, and also speaks unasked when its [`Standing`] changes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rootbook_host::{Gauge, Labelled, Metrics, Stream};
+use rootbook_wire::Peer;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::Settings;
+use crate::node::Node;
+use crate::recent::RecentMax;
+use crate::rpc::messages::{Cost, MayLead, PING_ROUTE, Report, Role, Standing};
+use crate::rpc::{ROUTE_PREFIX, ask, frame};
+
+/// Only the leader's silence is urgent. Other voters are pinged once in this many heartbeats.
+const QUIET_HEARTBEATS: u32 = 12;
+/// The round trip is the least of this many, since a stall lengthens some and says nothing of it.
+const ROUND_TRIPS_KEPT: usize = 4;
+const NOISE_MEMORY: Duration = Duration::from_secs(300);
+/// Well within the time for which an idle connection is kept.
+const WARM_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Links {
+    settings: Settings,
+    /// By voter id.
+    links: Mutex<BTreeMap<u64, Link>>,
+    /// Fires when [`Self::heard`] changes.
+    changed: watch::Sender<()>,
+    round_trip_seconds: Labelled<Gauge, 1>,
+    timeout_seconds: Labelled<Gauge, 1>,
+}
+
+struct Link {
+    /// `None` without a connection.
+    report: Option<Report>,
+    round_trips: VecDeque<Duration>,
+    /// How long a ping has waited. It is counted in this node's own ticks, so a stall of this node
+    /// adds only one, and is not blamed on the other.
+    silence: Duration,
+    /// Silences that ended soon enough to be a busy machine or network, and no outage.
+    noise: RecentMax,
+}
+
+impl Link {
+    fn new() -> Self {
+        let (report, round_trips, silence) = Default::default();
+        Self { report, round_trips, silence, noise: RecentMax::new(NOISE_MEMORY) }
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.round_trips.iter().min().copied().unwrap_or_default()
+    }
+
+    /// A lost packet holds up those behind it for a round trip or two.
+    fn timeout(&self, settings: &Settings) -> Duration {
+        (2 * (self.noise.get() + self.round_trip())).max(settings.least_silence())
+    }
+
+    fn heard(&self, settings: &Settings) -> Option<Report> {
+        self.report.filter(|_| self.silence < self.timeout(settings))
+    }
+
+    fn end_silence(&mut self, settings: &Settings) {
+        let noise = std::mem::take(&mut self.silence).saturating_sub(self.round_trip());
+        if noise <= settings.election() && !self.round_trips.is_empty() {
+            self.noise.note(noise);
+        }
+    }
+}
+
+impl Links {
+    pub fn new(settings: &Settings, metrics: &Metrics) -> Self {
+        let gauges = |name, help| metrics.gauges(name, help, ["peer"]);
+        Self {
+            settings: settings.clone(),
+            links: Mutex::default(),
+            changed: watch::Sender::new(()),
+            round_trip_seconds: gauges("peer_round_trip_seconds", "To another ledger node"),
+            timeout_seconds: gauges("peer_timeout_seconds", "The silence that counts as its loss"),
+        }
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
+    }
+
+    /// The newest report of each voter that is connected, and not silent.
+    pub fn heard(&self) -> BTreeMap<u64, Report> {
+        let links = self.links.lock();
+        links.iter().filter_map(|(&id, link)| Some((id, link.heard(&self.settings)?))).collect()
+    }
+
+    /// Whether `voter` has a connection open, silent or not.
+    pub fn is_connected(&self, voter: u64) -> bool {
+        self.links.lock().get(&voter).is_some_and(|link| link.report.is_some())
+    }
+
+    /// To the farthest voter.
+    pub fn longest_round_trip(&self) -> Duration {
+        self.links.lock().values().map(Link::round_trip).max().unwrap_or_default()
+    }
+
+    /// Long enough to dial any voter that is well, and have a quick call answered.
+    pub fn patience(&self) -> Duration {
+        self.settings.election() + 4 * self.longest_round_trip()
+    }
+
+    /// To the nearest voters that make a majority with this one. `None` if too few are heard.
+    pub fn majority_round_trip(&self) -> Option<Duration> {
+        let links = self.links.lock();
+        let heard = links.values().filter(|link| link.heard(&self.settings).is_some());
+        let mut round_trips = Vec::from_iter(heard.map(Link::round_trip).chain([Duration::ZERO]));
+        round_trips.sort();
+        round_trips.get(links.len().div_ceil(2)).copied()
+    }
+
+    /// Entries from a leader show that it is there, even if they fill the network and delay pings.
+    pub fn note_heard(&self, voter: u64) {
+        self.update(voter, |link| link.end_silence(&self.settings));
+    }
+
+    fn update(&self, voter: u64, change: impl FnOnce(&mut Link)) {
+        let mut links = self.links.lock();
+        let Some(link) = links.get_mut(&voter) else { return };
+        let standing = |link: &Link| link.heard(&self.settings).map(|report| report.standing);
+        let before = standing(link);
+        change(link);
+        if standing(link) != before {
+            self.changed.send_replace(());
+        }
+    }
+}
+
+/// Keeps a link to each other voter.
+pub async fn keep(node: &Node, voters: &[String]) -> Infallible {
+    let others = || (0..).zip(voters).filter(|(_, name)| *name != node.name());
+    *node.links.links.lock() = others().map(|(id, _)| (id, Link::new())).collect();
+    let mut links = FuturesUnordered::from_iter(others().map(async |(id, name)| {
+        let peer = node.transport.peer(name);
+        loop {
+            let Err(error) = ping(node, id, &peer).await;
+            tracing::trace!(%error, peer = name, "no link");
+            node.links.update(id, |link| link.report = None);
+            node.spares.forget(name);
+            sleep(2 * node.settings.heartbeat()).await;
+        }
+    }));
+    match links.next().await {
+        Some(never) => never,
+        None => std::future::pending().await,
+    }
+}
+
+async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
+    let (links, settings) = (&node.links, &node.settings);
+    let path = format!("{ROUTE_PREFIX}/{PING_ROUTE}");
+    let connection = peer.upgrade(&path, settings.stall()).await.map_err(io::Error::other)?;
+    let (reader, mut writer) = tokio::io::split(connection);
+    let unanswered = Mutex::new(VecDeque::new());
+    links.update(id, |link| link.silence = Duration::ZERO);
+
+    let send = async {
+        let mut ticks = interval(settings.heartbeat());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for tick in (0..QUIET_HEARTBEATS).cycle() {
+            ticks.tick().await;
+            let is_awaited = !unanswered.lock().is_empty();
+            let (mut silence, mut leads) = Default::default();
+            links.update(id, |link| {
+                link.silence += settings.heartbeat() * u32::from(is_awaited);
+                silence = link.silence;
+                leads = link.report.is_some_and(|it| it.standing.role == Role::Leader);
+                if tick == 0 {
+                    let gauge = |gauges: &Labelled<Gauge, 1>| gauges.of([peer.name()]);
+                    gauge(&links.round_trip_seconds).set(link.round_trip().as_secs_f64());
+                    gauge(&links.timeout_seconds).set(link.timeout(settings).as_secs_f64());
+                }
+            });
+            // TCP waits longer after each loss, so a new connection notices sooner that all is well.
+            if silence > settings.stall().max(2 * settings.least_silence()) {
+                break;
+            }
+            if tick == 0 || leads {
+                unanswered.lock().push_back(Instant::now());
+                writer.write_u8(0).await?;
+                writer.flush().await?;
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    };
+    let receive = async {
+        let mut reader = BufReader::new(reader);
+        loop {
+            let (report, _): (Report, _) = frame::read(&mut reader).await?;
+            let sent = report.answers_ping.then(|| unanswered.lock().pop_front()).flatten();
+            links.update(id, |link| {
+                link.round_trips.extend(sent.map(|sent| sent.elapsed()));
+                if link.round_trips.len() > ROUND_TRIPS_KEPT {
+                    link.round_trips.pop_front();
+                }
+                link.report = Some(report);
+                link.end_silence(settings);
+            });
+        }
+    };
+    tokio::select! {
+        biased;
+        failed = receive => failed,
+        failed = send => failed,
+        never = keep_warm(node, peer) => match never {},
+    }
+}
+
+/// Dialling takes three round trips, which a vote or a new leader's first entry must not wait for.
+async fn keep_warm(node: &Node, peer: &Peer) -> Infallible {
+    loop {
+        let asked = ask(peer, MayLead, node.settings.stall());
+        let (asked, dialled) = tokio::join!(asked, node.spares.fill(peer, &node.settings));
+        let is_warm = asked.is_ok() && dialled.is_ok();
+        sleep(if is_warm { WARM_EVERY } else { node.settings.election() }).await;
+    }
+}
+
+/// The other end of [`ping`].
+pub async fn answer(node: &Node, mut connection: Box<dyn Stream>) -> io::Result<Infallible> {
+    let mut standing = node.standing.subscribe();
+    loop {
+        let answers_ping = tokio::select! {
+            biased;
+            ping = connection.read_u8() => ping.map(|_| true)?,
+            _ = standing.changed() => false,
+        };
+        let (standing, cost): (Standing, Cost) = (*standing.borrow_and_update(), node.cost());
+        let report = Report { answers_ping, standing, cost };
+        frame::write(&mut connection, frame::encode(&report, &[])).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_out_follows_distance_and_noise_but_not_outages() {
+        let (settings, mut link) = (Settings::default(), Link::new());
+        let mut after = |round_trip_ms: u32, silence_ms: u32| {
+            (link.round_trips, link.silence) = ([round_trip_ms * MS].into(), silence_ms * MS);
+            link.end_silence(&settings);
+            link.timeout(&settings).as_millis()
+        };
+        assert_eq!(after(3, 20), 120);
+        assert_eq!(after(400, 20), 834);
+        assert_eq!(after(3, 103), 206);
+        assert_eq!(after(3, 5000), 206);
+        sleep(2 * NOISE_MEMORY).await;
+        assert_eq!(after(3, 20), 120);
+    }
+}
