@@ -155,16 +155,18 @@ pub const RAFT_FRAMES: Target = Target {
         let (head, body) = (Bytes::from("head"), Bytes::from("body"));
         let entry = Logged { id: POSITION, kind: log::Kind::Command, head, body };
         let voters = manifest().voters;
+        let role = Role::Leaderless { last, was_led: true };
+        let standing = Standing { term: 2, role, may_lead: true };
+        let time = std::time::Duration::from_millis(3);
+        let cost = Cost { round_trip: Some(time), work: Some(time), at_least: time };
         let frames = [
             frame::encode(&Append { leader: vote, previous: last, committed: last }, &[entry]),
             frame::encode(
                 &Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) },
                 &[],
             ),
-            frame::encode(
-                &Canvass { trial: true, candidate: vote, last, handed_over_by: None },
-                &[],
-            ),
+            frame::encode(&Canvass { candidate: vote, last }, &[]),
+            frame::encode(&Report { answers_ping: true, standing, cost }, &[]),
             frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
             frame::encode(&Presence { boot: 1, term: 2, voters, last, lost_up_to: last }, &[]),
             frame::encode(&Piece::Checkpoint(manifest()), &[]),
@@ -179,6 +181,7 @@ pub const RAFT_FRAMES: Target = Target {
             message::<Appended>,
             message::<Canvass>,
             message::<Ballot>,
+            message::<Report>,
             message::<Snapshot>,
             message::<Vote>,
             message::<HandOver>,

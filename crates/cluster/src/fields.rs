@@ -76,16 +76,12 @@ fn check_ranges(path: &str, table: &Table) -> Result<()> {
             _ => {}
         }
     }
-    for pair in ["heartbeat_ms", "election_min_ms", "election_max_ms"].windows(2) {
-        let number = |key| table.get(key).and_then(Value::as_integer);
-        if let (Some(low), Some(high)) = (number(pair[0]), number(pair[1])) {
-            ensure!(
-                low < high,
-                "`{path}.{}` must be below `{}`, which is {high}",
-                pair[0],
-                pair[1]
-            );
-        }
+    let number = |key| table.get(key).and_then(Value::as_integer);
+    if let (Some(min), Some(max)) = (number("election_min_ms"), number("election_max_ms")) {
+        ensure!(
+            min < max,
+            "`{path}.election_min_ms` must be below `election_max_ms`, which is {max}"
+        );
     }
     Ok(())
 }

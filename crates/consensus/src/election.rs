@@ -33,9 +33,7 @@ fn turns_to_wait(own: u64, standings: &Standings, voters: usize, is_unlucky: boo
     // Ties go round the voters, so that none which cannot lead is chosen every time.
     let place = |id: u64| (id + voters as u64 - term % voters as u64) % voters as u64;
     let rank = |id: u64| match standings[&id].role {
-        Role::Leaderless { last, election_min_ms, .. } => {
-            Some((last, Reverse(election_min_ms), Reverse(place(id))))
-        }
+        Role::Leaderless { last, .. } => Some((last, Reverse(place(id)))),
         _ => None,
     };
     let own_rank = rank(own).filter(|_| standings[&own].may_lead)?;
@@ -76,7 +74,7 @@ fn role(node: &Node, own: u64, vote: Option<Vote>, others: &Standings, was_led: 
     } else if others.values().any(|it| it.role == Role::Leader && it.term >= term) {
         Role::Follower
     } else {
-        Role::Leaderless { last, was_led, election_min_ms: node.settings.election_min_ms }
+        Role::Leaderless { last, was_led }
     }
 }
 
@@ -85,8 +83,8 @@ pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Resul
     let own = *raft.node_id();
     let (mut votes, mut orders) = (raft.watch_vote_progress(), node.orders.subscribe());
     let (mut links, mut log) = (node.links.changes(), node.log.changes());
-    // Long enough to hear of a leader, or of a better candidate.
-    let mut starting = Box::pin(sleep(node.settings.least_silence()).fuse());
+    // At first, long enough to hear of a leader, or of a better candidate.
+    let mut hesitation = Box::pin(sleep(node.settings.least_silence()).fuse());
     let mut this_turn = Box::pin(Fuse::terminated());
     let (mut newest_term, mut turns, mut is_unlucky) = (None, 0, false);
     // The newest leader that this node has heard say so, with its term.
@@ -100,8 +98,13 @@ pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Resul
         let term = node.log.look(|state| state.term);
         let lost = led.filter(|(led, _)| *led == term).map(|(_, leader)| leader);
         let role = role(node, own, votes.get(), &standings, lost.is_some());
-        let may_lead = orders.borrow_and_update().may_lead;
-        let may_lead = may_lead && (lost.is_some() || starting.is_terminated());
+        if matches!(role, Role::Leader | Role::Follower) {
+            hesitation.set(Fuse::terminated());
+        } else if matches!(node.standing.borrow().role, Role::Leader | Role::Follower) {
+            let left = node.settings.reluctance().saturating_sub(node.last_led.lock().elapsed());
+            hesitation.set(if left.is_zero() { Fuse::terminated() } else { sleep(left).fuse() });
+        }
+        let may_lead = orders.borrow_and_update().may_lead && hesitation.is_terminated();
         node.stand(Standing { term, role, may_lead });
         standings.insert(own, Standing { term, role, may_lead });
 
@@ -145,7 +148,7 @@ pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Resul
             changed = votes.next() => changed.map(drop).map_err(io::Error::other)?,
             _ = links.changed() => {}
             _ = orders.changed() => {}
-            () = &mut starting => {}
+            () = &mut hesitation => {}
             () = &mut this_turn => turns += 1,
             _ = log_changed => {}
         }
@@ -158,11 +161,8 @@ mod tests {
     use crate::LogId;
 
     fn choices() -> Vec<Option<Standing>> {
-        let leaderless = |index| Role::Leaderless {
-            last: Some(LogId { term: 1, index }),
-            was_led: true,
-            election_min_ms: 1,
-        };
+        let leaderless =
+            |index| Role::Leaderless { last: Some(LogId { term: 1, index }), was_led: true };
         let roles = [Role::Absent, Role::Follower, Role::Saving, leaderless(1), leaderless(2)];
         let both = |role| [false, true].map(|may_lead| Some(Standing { term: 1, role, may_lead }));
         roles.into_iter().flat_map(both).chain([None]).collect()

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+const ELECTION_MIN_MS: u64 = 120;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -39,7 +41,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             heartbeat_ms: 20,
-            election_min_ms: 120,
+            election_min_ms: ELECTION_MIN_MS,
             election_max_ms: 320,
             stall_ms: 3000,
             slow_disk_ms: 1000,
@@ -61,6 +63,12 @@ impl Settings {
 
     pub(crate) fn least_silence(&self) -> Duration {
         Duration::from_millis(self.election_min_ms).max(2 * self.heartbeat())
+    }
+
+    /// A node that is set to wait longer than usual also does so after a closed connection, so that
+    /// the others lead if they can.
+    pub(crate) fn reluctance(&self) -> Duration {
+        Duration::from_millis(self.election_min_ms.saturating_sub(ELECTION_MIN_MS))
     }
 
     pub(crate) fn election(&self) -> Duration {

@@ -74,8 +74,6 @@ pub enum Role {
         last: Option<LogId>,
         /// Whether it has heard a leader of its term.
         was_led: bool,
-        /// Among equal logs, the voter with the least leads.
-        election_min_ms: u64,
     },
 }
 
