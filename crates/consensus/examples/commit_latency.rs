@@ -75,7 +75,11 @@ fn start(folder: &Path, threads: usize) -> Outcome<Vec<Voter>> {
     Ok(voters)
 }
 
-async fn lead(log: Consensus, mut committed: watch::Receiver<LogId>, all: Vec<Consensus>) -> Outcome<()> {
+async fn lead(
+    log: Consensus,
+    mut committed: watch::Receiver<LogId>,
+    all: Vec<Consensus>,
+) -> Outcome<()> {
     let term = log.status().borrow().term;
     let chunk = Command { body: Bytes::from(vec![7; CHUNK_BYTES]), ..Command::default() };
     let mut times = SHAPES.map(|_| Vec::new());

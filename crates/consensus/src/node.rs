@@ -161,7 +161,7 @@ impl Node {
             if failure == Failure::Full {
                 // Room is awaited after loading, so that roll calls are answered meanwhile.
                 sleep(self.settings.election()).await;
-                while !self.log.has_room(self.settings.message_bytes).await {
+                while self.log.room().await < self.settings.message_bytes {
                     sleep(self.settings.election()).await;
                 }
             }

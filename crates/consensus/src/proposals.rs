@@ -1,10 +1,15 @@
 //! Puts a leader's commands in its log, in the order in which they were proposed.
 
+use std::convert::Infallible;
+use std::mem;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::log::Kind;
 use crate::node::Node;
@@ -24,7 +29,7 @@ pub struct Proposal {
 pub struct Receipt {
     outcome: Arc<Mutex<Option<Outcome>>>,
     /// Dropped when Raft has logged or refused the command.
-    _settled: oneshot::Sender<()>,
+    _unsettled: mpsc::Sender<Infallible>,
 }
 
 impl Receipt {
@@ -35,16 +40,19 @@ impl Receipt {
     }
 }
 
+/// Commands that are waiting go in together, and so share one message and one sync.
 pub async fn propose_all(node: &Node, mut proposals: mpsc::UnboundedReceiver<Proposal>) {
-    while let Some(proposal) = proposals.recv().await {
-        match admit(node, &proposal.command).await {
-            Ok(()) => propose(node, proposal).await,
+    let (mut group, mut room) = (Group::default(), Room::default());
+    while let Some(proposal) = group.write_before(node, proposals.recv()).await {
+        match group.write_before(node, admit(node, &proposal.command, &mut room)).await {
+            Ok(()) => group.add(node, proposal).await,
             Err(refused) => drop(proposal.outcome.send(Err(refused))),
         }
     }
 }
 
-async fn admit(node: &Node, Command { head, body, flagged }: &Command) -> Result<(), Refused> {
+async fn admit(node: &Node, command: &Command, room: &mut Room) -> Result<(), Refused> {
+    let Command { head, body, flagged } = command;
     if head.len() > Command::MAX_HEAD_BYTES || body.len() > Command::MAX_BODY_BYTES {
         return Err(Refused::TooLarge);
     }
@@ -56,31 +64,84 @@ async fn admit(node: &Node, Command { head, body, flagged }: &Command) -> Result
     node.log
         .until(|it| (it.unsynced_bytes() <= window || it.failure.is_some()).then_some(()))
         .await;
-    let _waiting = node.pace.waiting_for("a count of its free bytes");
-    if node.log.has_room(body.len() as u64).await { Ok(()) } else { Err(Refused::DiskFull) }
+    room.take(node, body.len() as u64).await
 }
 
-/// openraft also refuses until a new leader has heard from a majority. Passing that on would
-/// let a later command overtake this one, so it is tried again for as long as the term is ours.
-async fn propose(node: &Node, Proposal { term, command, outcome }: Proposal) {
-    let Ok(raft) = node.raft() else { return };
-    let leading = Vote::new_committed(term, *raft.node_id());
-    let kind = if command.flagged { Kind::Flagged } else { Kind::Command };
-    let outcome = Arc::new(Mutex::new(Some(outcome)));
-    loop {
-        let (_settled, settled) = oneshot::channel();
-        let receipt = Some(Receipt { outcome: outcome.clone(), _settled });
-        let data = Data::Whole { kind, command: command.clone(), receipt };
-        if raft.write(data).with_leader(term).await.is_err() {
-            return;
+/// Free disk that was counted just now. Counting takes another thread, and longer than all else
+/// that a leader does for a command.
+#[derive(Default)]
+struct Room {
+    bytes: u64,
+    counted: Option<Instant>,
+}
+
+impl Room {
+    /// Whatever else fills the disk meanwhile comes out of the reserve.
+    const LASTS: Duration = Duration::from_millis(50);
+
+    async fn take(&mut self, node: &Node, bytes: u64) -> Result<(), Refused> {
+        if self.bytes < bytes || self.counted.is_none_or(|at| at.elapsed() >= Self::LASTS) {
+            let _waiting = node.pace.waiting_for("a count of its free bytes");
+            *self = Self { bytes: node.log.room().await, counted: Some(Instant::now()) };
         }
-        let _dropped = settled.await;
-        if outcome.lock().is_none() {
-            return;
+        self.bytes = self.bytes.checked_sub(bytes).ok_or(Refused::DiskFull)?;
+        Ok(())
+    }
+}
+
+/// Admitted commands of one term.
+#[derive(Default)]
+struct Group {
+    term: u64,
+    bytes: u64,
+    commands: Vec<(Command, Arc<Mutex<Option<Outcome>>>)>,
+}
+
+impl Group {
+    /// Writes the commands first if `future` would make them wait.
+    async fn write_before<T>(&mut self, node: &Node, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        if let Some(ready) = future.as_mut().now_or_never() {
+            return ready;
         }
-        if raft.with_raft_state(move |state| *state.vote_ref() == leading).await != Ok(true) {
-            return;
+        mem::take(self).write(node).await;
+        future.await
+    }
+
+    async fn add(&mut self, node: &Node, Proposal { term, command, outcome }: Proposal) {
+        if term != self.term || self.bytes >= node.settings.message_bytes {
+            mem::take(self).write(node).await;
         }
-        sleep(node.settings.heartbeat() / 4).await;
+        self.term = term;
+        self.bytes += (command.head.len() + command.body.len()) as u64;
+        self.commands.push((command, Arc::new(Mutex::new(Some(outcome)))));
+    }
+
+    /// openraft takes all or none. It also refuses until a new leader has heard from a majority.
+    /// Passing that on would let a later command overtake these, so they are tried again for as
+    /// long as the term is ours.
+    async fn write(self, node: &Node) {
+        let Self { term, commands, .. } = self;
+        let (Some((_, first)), Ok(raft)) = (commands.first(), node.raft()) else { return };
+        let leading = Vote::new_committed(term, *raft.node_id());
+        loop {
+            let (unsettled, mut settled) = mpsc::channel(1);
+            let writes = commands.iter().map(move |(command, outcome)| {
+                let kind = if command.flagged { Kind::Flagged } else { Kind::Command };
+                let receipt = Receipt { outcome: outcome.clone(), _unsettled: unsettled.clone() };
+                (Data::Whole { kind, command: command.clone(), receipt: Some(receipt) }, None)
+            });
+            if raft.write_many(Vec::from_iter(writes)).with_leader(term).await.is_err() {
+                return;
+            }
+            settled.recv().await;
+            if first.lock().is_none() {
+                return;
+            }
+            if raft.with_raft_state(move |state| *state.vote_ref() == leading).await != Ok(true) {
+                return;
+            }
+            sleep(node.settings.heartbeat() / 4).await;
+        }
     }
 }

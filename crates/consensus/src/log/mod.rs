@@ -369,11 +369,12 @@ impl Log {
         }
     }
 
-    pub async fn has_room(&self, bytes: u64) -> bool {
+    /// Free bytes beyond the reserve.
+    pub async fn room(&self) -> u64 {
         let disk = self.disk.clone();
         let free = self.workers.run(Lane::Disk, move || disk.free_bytes()).await;
         // If the disk will not say, the write will.
-        free.map_or(true, |free| free >= bytes.saturating_add(self.settings.reserve_bytes))
+        free.map_or(u64::MAX, |free| free.saturating_sub(self.settings.reserve_bytes))
     }
 
     fn fail(&self, failure: Failure) {

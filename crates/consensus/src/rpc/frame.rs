@@ -1,6 +1,6 @@
 //! One message as bytes: its length, its fields in postcard, and then its entries' bodies.
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::Serialize;
@@ -45,9 +45,15 @@ pub fn decode<T: DeserializeOwned>(mut frame: Bytes) -> io::Result<(T, Vec<Logge
     if bodies.is_empty() { Ok((fields, entries)) } else { Err(malformed()) }
 }
 
+/// All at once, since under TLS each write is a record, a system call and a packet of its own.
 pub async fn write(stream: &mut (impl AsyncWrite + Unpin), parts: Vec<Bytes>) -> io::Result<()> {
-    for part in parts {
-        stream.write_all(&part).await?;
+    let mut slices = Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)));
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        match stream.write_vectored(rest).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
     }
     stream.flush().await
 }

@@ -145,9 +145,11 @@ async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
         // Each must reach Raft when it is first polled, or a later one could overtake it.
         unconstrained(node.append(append, entries))
     });
-    let mut results = results.buffered(MESSAGES_AT_ONCE).boxed();
-    while let Some(Ok(result)) = results.next().await {
-        if frame::write(&mut writer, frame::encode(&result, &[])).await.is_err() {
+    let mut synced = results.buffered(MESSAGES_AT_ONCE).ready_chunks(MESSAGES_AT_ONCE).boxed();
+    while let Some(results) = synced.next().await {
+        let answers = results.iter().map_while(|result| result.as_ref().ok());
+        let frames = answers.flat_map(|answer| frame::encode(answer, &[])).collect();
+        if frame::write(&mut writer, frames).await.is_err() || results.iter().any(Result::is_err) {
             break;
         }
     }
