@@ -8,10 +8,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::node::Node;
 use crate::recent::RecentMax;
-use crate::rpc::messages::{Cost, Role};
+use crate::rpc::messages::{Cost, Report, Role};
 
 const BATCHES_KEPT: usize = 16;
-/// A leader is much slower if it costs this many times another's, and [`LEAST_GAIN`] more.
+/// One time is much longer than another if it is this many times that, and [`LEAST_GAIN`] more.
 const MARGIN: u32 = 2;
 const LEAST_GAIN: Duration = Duration::from_millis(5);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -23,12 +23,13 @@ const MEMORY: Duration = Duration::from_secs(600);
 
 pub struct Costs {
     work: Mutex<VecDeque<Duration>>,
-    when_it_gave_way: Mutex<RecentMax>,
+    /// The round trip and the work when this node gave way.
+    remembered: Mutex<[RecentMax; 2]>,
 }
 
 impl Costs {
     pub fn new() -> Self {
-        Self { work: Mutex::default(), when_it_gave_way: RecentMax::new(MEMORY).into() }
+        Self { work: Mutex::default(), remembered: [MEMORY; 2].map(RecentMax::new).into() }
     }
 
     pub fn note_work(&self, time: Duration) {
@@ -44,29 +45,33 @@ impl Costs {
     }
 }
 
-impl Node {
-    pub fn cost(&self) -> Cost {
-        Cost {
-            round_trip: self.links.majority_round_trip(),
-            work: self.costs.median_work(),
-            at_least: self.costs.when_it_gave_way.lock().get(),
-        }
+fn measured(node: &Node) -> Cost {
+    Cost { round_trip: node.links.majority_round_trip(), work: node.costs.median_work() }
+}
+
+/// What this node tells the others.
+pub fn reported(node: &Node) -> Cost {
+    let (now, [round_trip, work]) = (measured(node), &*node.costs.remembered.lock());
+    Cost {
+        round_trip: now.round_trip.map(|now| now.max(round_trip.get())),
+        work: now.work.map(|now| now.max(work.get())),
     }
 }
 
-/// The follower that would be much quicker, and what this node costs.
-fn quicker_follower(node: &Node) -> Option<(u64, Duration)> {
-    let (own, standing) = (node.cost(), *node.standing.borrow());
-    let own_work = own.work.unwrap_or_default();
-    let own_cost = own.round_trip.filter(|_| standing.role == Role::Leader)? + own_work;
-    let costs = node.links.heard().into_iter().filter_map(|(id, report)| {
-        let (theirs, Cost { round_trip, work, at_least }) = (report.standing, report.cost);
-        let is_fit = theirs.may_lead && theirs.role == Role::Follower;
-        // A processor that has not been timed is taken to be no quicker.
-        is_fit.then_some(((round_trip? + work.unwrap_or(own_work)).max(at_least), id))
-    });
-    let (cost, id) = costs.min()?;
-    (own_cost > cost * MARGIN + LEAST_GAIN).then_some((id, own_cost))
+/// In link or in processor. What has not been measured on both sides shows nothing.
+fn is_much_slower(one: Cost, other: Cost) -> bool {
+    let pairs = [one.round_trip.zip(other.round_trip), one.work.zip(other.work)];
+    pairs.into_iter().flatten().any(|(one, other)| one > other * MARGIN + LEAST_GAIN)
+}
+
+fn quicker_follower(node: &Node, own: Cost) -> Option<u64> {
+    let is_quicker = |(_, Report { standing, cost, .. }): &(u64, Report)| {
+        (standing.may_lead && standing.role == Role::Follower && cost.round_trip.is_some())
+            && (is_much_slower(own, *cost) && !is_much_slower(*cost, own))
+    };
+    let quicker = node.links.heard().into_iter().filter(is_quicker);
+    let sum = |cost: Cost| cost.round_trip.into_iter().chain(cost.work).sum::<Duration>();
+    quicker.min_by_key(|(_, report)| sum(report.cost)).map(|(id, _)| id)
 }
 
 /// Ends, with the node to hand over to, once this one has led much slower than that for a while.
@@ -74,12 +79,16 @@ pub async fn until_much_slower(node: &Node, voters: &[String]) -> u64 {
     let mut since = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
-        match quicker_follower(node) {
+        let own = measured(node);
+        match quicker_follower(node, own).filter(|_| node.status.borrow().leading) {
             None => since = Instant::now(),
-            Some((id, cost)) if since.elapsed() >= PERSISTENCE => {
-                let (cost_ms, to) = (cost.as_millis(), &voters[id as usize]);
-                tracing::warn!(cost_ms, to, "the leader's link or processor is slow: handing over");
-                node.costs.when_it_gave_way.lock().note(cost);
+            Some(id) if since.elapsed() >= PERSISTENCE => {
+                let [round_trip, work] = [own.round_trip, own.work].map(Option::unwrap_or_default);
+                let to = &voters[id as usize];
+                tracing::warn!(?round_trip, ?work, to, "the leader is much slower: handing over");
+                let mut remembered = node.costs.remembered.lock();
+                remembered[0].note(round_trip);
+                remembered[1].note(work);
                 return id;
             }
             Some(_) => {}

@@ -39,7 +39,6 @@ use self::node::Node;
 pub use self::pace::DiskWait;
 use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;
-pub use self::rpc::ahead::{Arrivals, Forwarder, Part};
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
 pub use self::types::{Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status};
@@ -99,18 +98,6 @@ impl Consensus {
         async { decided.await.unwrap_or(Err(Refused::NotLeader)) }
     }
 
-    /// Starts to replicate a body before it is whole. That only saves time: it promises nothing,
-    /// and what is proposed afterwards may be anything.
-    pub fn forwarder(&self) -> Forwarder {
-        Forwarder::new(self.node.arriving.clone(), self.node.settings.ahead_bytes)
-    }
-
-    /// The bodies that are on their way to this node's log, on a leader or a follower. They too
-    /// promise nothing: only [`Events`] says what the log holds.
-    pub fn arrivals(&self) -> Arrivals {
-        Arrivals::new(self.node.arriving.subscribe())
-    }
-
     /// An entry at or after everything committed before the call. Works on any voter.
     pub async fn barrier(&self) -> Result<LogId, NoQuorum> {
         let node = &self.node;
@@ -132,16 +119,10 @@ impl Consensus {
         self.node.links.patience()
     }
 
-    /// How long this node computed for a batch that every node computes. A leader that is much
+    /// How long this node computed for a command that every node computes. A leader that is much
     /// slower than a follower hands over.
     pub fn note_work(&self, time: Duration) {
         self.node.costs.note_work(time);
-    }
-
-    /// Whether a majority has heard this leader just now. Another may lead all the same, so it
-    /// serves only to spare a [`Self::barrier`] where an error is harmless.
-    pub fn is_in_touch(&self) -> bool {
-        steering::is_in_touch(&self.node)
     }
 
     /// The head of the newest flagged command after the checkpoint, synced or not, and the

@@ -2,7 +2,7 @@
 //!
 //! Every voter keeps a connection to every other, and pings over it without waiting for answers.
 //! So a silence shows as soon on a long link as on a short one, and no ping queues behind entries.
-//! The other end answers each ping, and also speaks unasked when its [`Standing`] changes.
+//! The other end answers each ping, and also speaks unasked when its standing changes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -18,11 +18,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use crate::Settings;
 use crate::node::Node;
 use crate::recent::RecentMax;
-use crate::rpc::messages::{Cost, MayLead, PING_ROUTE, Report, Role, Standing};
+use crate::rpc::messages::{MayLead, PING_ROUTE, Report, Role};
 use crate::rpc::{ROUTE_PREFIX, ask, frame};
+use crate::{Settings, cost};
 
 /// Only the leader's silence is urgent. Other voters are pinged once in this many heartbeats.
 const QUIET_HEARTBEATS: u32 = 12;
@@ -242,8 +242,8 @@ pub async fn answer(node: &Node, mut connection: Box<dyn Stream>) -> io::Result<
             ping = connection.read_u8() => ping.map(|_| true)?,
             _ = standing.changed() => false,
         };
-        let (standing, cost): (Standing, Cost) = (*standing.borrow_and_update(), node.cost());
-        let report = Report { answers_ping, standing, cost };
+        let standing = *standing.borrow_and_update();
+        let report = Report { answers_ping, standing, cost: cost::reported(node) };
         frame::write(&mut connection, frame::encode(&report, &[])).await?;
     }
 }

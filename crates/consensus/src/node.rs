@@ -21,7 +21,6 @@ use crate::pace::{self, Pace};
 use crate::proposals::{Proposal, propose_all};
 use crate::raft::{self, Data, Raft};
 use crate::rejoin::{presence, rejoin};
-use crate::rpc::ahead::Arriving;
 use crate::rpc::messages::Standing;
 use crate::rpc::spares::Spares;
 use crate::{Command, LogId, Phase, Settings, Status, steering};
@@ -34,7 +33,6 @@ pub struct Node {
     pub pace: Pace,
     pub status: watch::Sender<Status>,
     pub orders: watch::Sender<Orders>,
-    pub arriving: watch::Sender<Arriving>,
     pub stopping: CancellationToken,
     pub links: Arc<Links>,
     pub spares: Arc<Spares>,
@@ -77,7 +75,6 @@ impl Node {
             pace: Pace::new(),
             status: watch::Sender::new(status),
             orders: watch::Sender::default(),
-            arriving: watch::Sender::default(),
             stopping: CancellationToken::new(),
             streams: Mutex::default(),
             last_led: Mutex::new(Instant::now()),

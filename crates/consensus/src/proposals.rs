@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
@@ -68,21 +69,31 @@ async fn admit(node: &Node, command: &Command, room: &mut Room) -> Result<(), Re
 }
 
 /// Free disk that was counted just now. Counting takes another thread, and longer than all else
-/// that a leader does for a command.
+/// that a leader does for a command, so while commands keep coming it is done ahead of them.
 #[derive(Default)]
 struct Room {
     bytes: u64,
     counted: Option<Instant>,
+    recount: Option<(Instant, BoxFuture<'static, u64>)>,
 }
 
 impl Room {
-    /// Whatever else fills the disk meanwhile comes out of the reserve.
-    const LASTS: Duration = Duration::from_millis(50);
+    /// Whatever fills the disk meanwhile comes out of the reserve.
+    const LASTS: Duration = Duration::from_millis(100);
 
     async fn take(&mut self, node: &Node, bytes: u64) -> Result<(), Refused> {
-        if self.bytes < bytes || self.counted.is_none_or(|at| at.elapsed() >= Self::LASTS) {
+        if let Some((began, recount)) = &mut self.recount
+            && let Some(bytes) = recount.now_or_never()
+        {
+            *self = Self { bytes, counted: Some(*began), recount: None };
+        }
+        let age = self.counted.map_or(Duration::MAX, |counted| counted.elapsed());
+        if self.bytes < bytes || age >= Self::LASTS {
             let _waiting = node.pace.waiting_for("a count of its free bytes");
-            *self = Self { bytes: node.log.room().await, counted: Some(Instant::now()) };
+            let bytes = node.log.room().await;
+            *self = Self { bytes, counted: Some(Instant::now()), recount: None };
+        } else if age >= Self::LASTS / 2 {
+            self.recount.get_or_insert_with(|| (Instant::now(), node.log.room().boxed()));
         }
         self.bytes = self.bytes.checked_sub(bytes).ok_or(Refused::DiskFull)?;
         Ok(())

@@ -27,8 +27,9 @@ pub struct Settings {
     pub message_bytes: u64,
     /// The most that is sent to one follower and not yet synced by it.
     pub window_bytes: u64,
-    /// A body that is still arriving is passed on to followers in parts of at least this size.
-    pub ahead_bytes: usize,
+    /// Without effect. Files written for 0.3.0 may set it.
+    #[serde(skip_serializing)]
+    pub ahead_bytes: u64,
     /// With less free disk than this, a leader refuses commands that have a body and no flag.
     pub reserve_bytes: u64,
     /// The operator's override, for one start: these voters are gone, so finish the roll call
@@ -49,7 +50,7 @@ impl Default for Settings {
             cache_bytes: 64 << 20,
             message_bytes: 4 << 20,
             window_bytes: 32 << 20,
-            ahead_bytes: 64 << 10,
+            ahead_bytes: 0,
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),
         }

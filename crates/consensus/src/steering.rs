@@ -5,7 +5,6 @@ use std::io;
 use std::pin::pin;
 
 use futures::future::join_all;
-use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -72,11 +71,6 @@ fn publish_status(node: &Node, vote: Option<Vote>, voters: &[String]) -> bool {
     }
     node.publish(|status| *status = Status { phase: Phase::Voting, term, leading, leader });
     leading
-}
-
-pub fn is_in_touch(node: &Node) -> bool {
-    let heard = node.raft().ok().and_then(|raft| raft.metrics().borrow_watched().last_quorum_acked);
-    heard.is_some_and(|heard| heard.into_inner().elapsed() < node.settings.least_silence())
 }
 
 /// How long a leader has gone without hearing from a majority. Left alone it would lead for ever,

@@ -47,6 +47,9 @@ struct Driver {
     /// When each pending command was read, since it may raise a fence.
     read_at: BTreeMap<LogId, Instant>,
     may_lead: bool,
+    job_began: Instant,
+    /// How long jobs have taken since the last report.
+    worked: Duration,
 }
 
 /// Runs until the node must halt.
@@ -84,6 +87,8 @@ impl Driver {
             unshown: Vec::new(),
             read_at: BTreeMap::new(),
             may_lead: false,
+            job_began: Instant::now(),
+            worked: Duration::ZERO,
         };
         driver.show();
         Ok(driver)
@@ -176,11 +181,13 @@ impl Driver {
                     it.apply(kind, &chunks);
                     Ok(None)
                 };
+                self.job_began = Instant::now();
                 self.job = Some(compute(node, replica, None, apply).boxed());
             }
             Action::Execute { position, execution, look_up } => {
                 node.timings.reach(position, Stage::Started);
                 let (node, replica) = (node.clone(), self.take_replica().await);
+                self.job_began = Instant::now();
                 self.job = Some(execute(node, replica, position, execution, look_up));
             }
             Action::Discard { after } => {
@@ -191,6 +198,7 @@ impl Driver {
             Action::Report(report) => {
                 reached!("batch: a result is reported");
                 node.reports.push(report);
+                node.log.note_work(std::mem::take(&mut self.worked));
                 node.timings.reach(report.position, Stage::Computed);
             }
             Action::Seal { term, seal } => {
@@ -277,6 +285,7 @@ impl Driver {
 
     async fn finish_job(&mut self, replica: Box<Replica>, worked: Worked) -> Result<(), Halt> {
         (self.job, self.replica) = (None, Some(replica));
+        self.worked += self.job_began.elapsed();
         match worked {
             Ok(executed) => self.machine.handle(Event::Worked(executed)),
             Err(Damaged { slice }) => {

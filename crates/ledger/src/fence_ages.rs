@@ -20,7 +20,7 @@ use crate::node::Node;
 
 /// Gives another ledger node [`tell`].
 pub const FENCE_AGE_PATH: &str = "/v1/fence-age";
-/// A ticket waits this long for a silent peer, and clients wait two seconds for a ticket.
+/// Beyond the time to dial it, a ticket waits no longer than this for a silent peer.
 const MOST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// By the index of a committed entry.
@@ -87,6 +87,7 @@ pub async fn tell(node: &Node, index: u64) -> Duration {
 
 fn patience(node: &Node) -> Duration {
     Duration::from_millis(node.settings.consensus.election_max_ms).min(MOST_PATIENCE)
+        + 3 * node.log.round_trip()
 }
 
 #[cfg(test)]

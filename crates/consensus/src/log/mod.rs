@@ -369,12 +369,12 @@ impl Log {
         }
     }
 
-    /// Free bytes beyond the reserve.
-    pub async fn room(&self) -> u64 {
-        let disk = self.disk.clone();
-        let free = self.workers.run(Lane::Disk, move || disk.free_bytes()).await;
+    /// Starts to count the free bytes beyond the reserve.
+    pub fn room(&self) -> impl Future<Output = u64> + Send + use<> {
+        let (disk, reserve) = (self.disk.clone(), self.settings.reserve_bytes);
         // If the disk will not say, the write will.
-        free.map_or(u64::MAX, |free| free.saturating_sub(self.settings.reserve_bytes))
+        let count = move || disk.free_bytes().map_or(u64::MAX, |free| free.saturating_sub(reserve));
+        self.workers.run(Lane::Disk, count)
     }
 
     fn fail(&self, failure: Failure) {

@@ -18,7 +18,6 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, RaftNetworkFactory};
 use rootbook_wire::Peer;
-use tokio::sync::watch;
 
 use super::convert::{self, RaftSnapshot};
 use super::{Types, Vote};
@@ -26,7 +25,6 @@ use crate::Settings;
 use crate::links::Links;
 use crate::log::Manifest;
 use crate::node::Node;
-use crate::rpc::ahead::{Arriving, Sent as SentAhead};
 use crate::rpc::messages::{Canvass, HandOver, Question, Snapshot};
 use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
@@ -39,7 +37,6 @@ pub struct Network {
     settings: Arc<Settings>,
     links: Arc<Links>,
     spares: Arc<Spares>,
-    arriving: watch::Receiver<Arriving>,
 }
 
 impl Network {
@@ -49,7 +46,6 @@ impl Network {
             settings: Arc::new(node.settings.clone()),
             links: node.links.clone(),
             spares: node.spares.clone(),
-            arriving: node.arriving.subscribe(),
         }
     }
 
@@ -59,7 +55,6 @@ impl Network {
             settings: self.settings.clone(),
             links: self.links.clone(),
             spares: self.spares.clone(),
-            arriving: self.arriving.clone(),
             heartbeats,
         }
     }
@@ -82,7 +77,6 @@ pub struct Link {
     settings: Arc<Settings>,
     links: Arc<Links>,
     spares: Arc<Spares>,
-    arriving: watch::Receiver<Arriving>,
     heartbeats: bool,
 }
 
@@ -105,19 +99,12 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { peer, settings, links, spares, arriving, heartbeats } = &*self;
+        let Self { peer, settings, links, spares, heartbeats } = &*self;
         let requests = requests.map(convert::append_message);
         let answers = match heartbeats {
             // No other heartbeat goes out while one is under way, so a lost one must fail soon.
             true => requests.then(|(append, _)| ask(peer, append, 2 * links.patience())).boxed(),
-            false => pipeline::replicate(
-                peer,
-                settings,
-                spares,
-                SentAhead::new(arriving.clone()),
-                requests,
-            )
-            .boxed(),
+            false => pipeline::replicate(peer, settings, spares, requests).boxed(),
         };
         let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));
         future::ok(results.boxed()).boxed()

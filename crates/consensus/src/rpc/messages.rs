@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +37,7 @@ routes! {
     "fetch": Fetch => Piece,
 }
 
-/// The route that is upgraded to a stream of [`Streamed`] messages.
+/// The route that is upgraded to a stream of [`Append`]s, each answered in its turn.
 pub const REPLICATE_ROUTE: &str = "replicate";
 
 /// The route that is upgraded to a stream of pings, one byte each, and [`Report`]s.
@@ -77,27 +76,13 @@ pub enum Role {
     },
 }
 
-/// What a voter would add to each batch as leader.
+/// How slow a voter would be as leader.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Cost {
     /// To a majority, if it hears one.
     pub round_trip: Option<Duration>,
     /// The median over recent batches, if there were enough.
     pub work: Option<Duration>,
-    /// The sum of the two when it lately gave up the lead for being slow.
-    pub at_least: Duration,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Streamed {
-    /// Each is answered, in order.
-    Append {
-        append: Append,
-        /// The entry whose body lacks the bytes that were sent ahead.
-        continued: Option<usize>,
-    },
-    /// Part of a body that may soon be appended. It gets no answer.
-    Ahead { is_first: bool, part: Bytes },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

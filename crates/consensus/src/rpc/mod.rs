@@ -4,7 +4,6 @@
 //! request, which has a connection to itself. So nothing waits behind a batch.
 
 mod admit;
-pub mod ahead;
 pub mod frame;
 pub mod messages;
 pub mod pipeline;

@@ -10,9 +10,8 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
 
-use super::ahead::Sent;
 use super::frame;
-use super::messages::{Append, Appended, Streamed};
+use super::messages::{Append, Appended};
 use super::spares::Spares;
 use crate::Settings;
 use crate::log::Logged;
@@ -34,12 +33,11 @@ pub fn replicate(
     peer: &Peer,
     settings: &Settings,
     spares: &Spares,
-    ahead: Sent,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Send + Unpin,
 ) -> impl Stream<Item = io::Result<Appended>> + Send {
     let (answers, received) = channel::mpsc::unbounded();
     let pump = async move {
-        if let Err(error) = pump(peer, settings, spares, ahead, requests, &answers).await {
+        if let Err(error) = pump(peer, settings, spares, requests, &answers).await {
             let _reader_may_be_gone = answers.unbounded_send(Err(error));
         }
     };
@@ -50,7 +48,6 @@ async fn pump(
     peer: &Peer,
     settings: &Settings,
     spares: &Spares,
-    ahead: Sent,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Unpin,
     answers: &Answers,
 ) -> io::Result<()> {
@@ -58,7 +55,7 @@ async fn pump(
     let (reader, writer) = tokio::io::split(&mut connection.stream);
     let window = Semaphore::new(window_bytes(settings) as usize);
     let (sent, outstanding) = mpsc::unbounded_channel();
-    let sending = send(writer, settings, ahead, requests, &window, sent);
+    let sending = send(writer, settings, requests, &window, sent);
     future::try_join(sending, receive(reader, outstanding, answers)).await?;
     connection.give_back().await;
     Ok(())
@@ -71,30 +68,19 @@ fn window_bytes(settings: &Settings) -> u64 {
 async fn send<'window>(
     mut writer: impl AsyncWrite + Unpin,
     settings: &Settings,
-    mut ahead: Sent,
     mut requests: impl Stream<Item = (Append, Vec<Logged>)> + Unpin,
     window: &'window Semaphore,
     sent: mpsc::UnboundedSender<Outstanding<'window>>,
 ) -> io::Result<()> {
-    loop {
-        // Entries come first, so a follower that is catching up is sent little or nothing ahead.
-        let request = tokio::select! {
-            biased;
-            request = requests.next() => request,
-            part = ahead.next() => {
-                timeout(settings.stall(), frame::write(&mut writer, frame::encode(&part, &[]))).await??;
-                continue;
-            }
-        };
-        let Some((append, mut entries)) = request else { return Ok(()) };
+    while let Some((append, entries)) = requests.next().await {
         let bytes: u64 = entries.iter().map(Logged::size).sum();
         let room = window.acquire_many(bytes.min(window_bytes(settings)) as u32).await;
         let _room = room.expect("the window is never closed");
         let patience = settings.stall() * (1 + bytes / BYTES_PER_STALL) as u32;
-        let message = Streamed::Append { append, continued: ahead.claim(&mut entries) };
-        timeout(patience, frame::write(&mut writer, frame::encode(&message, &entries))).await??;
+        timeout(patience, frame::write(&mut writer, frame::encode(&append, &entries))).await??;
         sent.send(Outstanding { patience, _room }).map_err(|_| io::ErrorKind::BrokenPipe)?;
     }
+    Ok(())
 }
 
 async fn receive(

@@ -11,15 +11,14 @@ use rootbook_wire::{
     Body, Caller, Method, Refusal, Request, Response, Role, read_body, reply, upgrade,
 };
 use serde::Serialize;
-use tokio::io::{AsyncRead, BufReader};
+use tokio::io::BufReader;
 use tokio::task::unconstrained;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::ahead::Received;
 use super::messages::{
     Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowSlow, MayLead, PING_ROUTE,
-    Question, REPLICATE_ROUTE, RollCall, Snapshot, Streamed, Vote, Vouch,
+    Question, REPLICATE_ROUTE, RollCall, Snapshot, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
 use crate::log::Logged;
@@ -135,10 +134,9 @@ impl Node {
 /// Passes entries on as they arrive, and answers each message once it is synced.
 async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
     let (reader, mut writer) = tokio::io::split(connection);
-    let source = (BufReader::new(reader), Received::new(node.arriving.clone()));
-    let requests = stream::unfold(source, |(mut reader, mut ahead)| async move {
-        let (append, entries) = next_append(&mut reader, &mut ahead).await?;
-        Logged::follow(append.previous, &entries).then_some(((append, entries), (reader, ahead)))
+    let requests = stream::unfold(BufReader::new(reader), |mut reader| async move {
+        let (append, entries): (Append, _) = frame::read(&mut reader).await.ok()?;
+        Logged::follow(append.previous, &entries).then_some(((append, entries), reader))
     });
     let results = requests.map(|(append, entries)| {
         node.links.note_heard(append.leader.voter);
@@ -151,24 +149,6 @@ async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
         let frames = answers.flat_map(|answer| frame::encode(answer, &[])).collect();
         if frame::write(&mut writer, frames).await.is_err() || results.iter().any(Result::is_err) {
             break;
-        }
-    }
-}
-
-/// `None` once the stream has ended or makes no sense.
-async fn next_append(
-    reader: &mut (impl AsyncRead + Unpin),
-    ahead: &mut Received,
-) -> Option<(Append, Vec<Logged>)> {
-    loop {
-        match frame::read(reader).await.ok()? {
-            (Streamed::Ahead { is_first, part }, _) => ahead.add(is_first, part)?,
-            (Streamed::Append { append, continued }, mut entries) => {
-                if let Some(place) = continued {
-                    ahead.restore(entries.get_mut(place)?)?;
-                }
-                return Some((append, entries));
-            }
         }
     }
 }
