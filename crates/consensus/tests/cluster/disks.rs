@@ -128,6 +128,8 @@ async fn a_full_disk_is_a_clear_refusal_and_recovers_with_room() {
     let [leaders, followers] = [leader, follower].map(|node| cluster.nodes[node].disk.clone());
 
     leaders.set_capacity(Some(leaders.used_bytes() + 1000));
+    // A count of the free bytes is good for this long.
+    pause(100).await;
     let proposed = cluster.process(leader).log.propose(cluster.status(leader).term, command(1));
     assert_eq!(proposed.await, Err(Refused::DiskFull));
     leaders.set_capacity(None);

@@ -37,7 +37,7 @@ async fn trade_within(cluster: &mut Cluster, count: usize, limit: Duration) -> V
 async fn roots_go_on_when_the_leaders_disk_crawls_or_hangs() {
     for (voters, disk_time) in [(3, Duration::from_secs(3)), (3, FOR_EVER), (5, FOR_EVER)] {
         let mut cluster = Cluster::start(voters).await;
-        cluster.trade(3).await;
+        trade_within(&mut cluster, 3, LONGEST_GAP).await;
         let slow = cluster.leader().await;
         set_disk_time(&cluster, slow, disk_time);
         let leaders = trade_within(&mut cluster, 80, LONGEST_GAP).await;
@@ -56,7 +56,7 @@ async fn roots_go_on_when_the_leaders_disk_crawls_or_hangs() {
 async fn the_lead_goes_to_a_follower_whose_disk_is_quick() {
     for sick_follower in 0..4 {
         let mut cluster = Cluster::start(5).await;
-        cluster.trade(3).await;
+        trade_within(&mut cluster, 3, LONGEST_GAP).await;
         let slow = cluster.leader().await;
         let sick = cluster.others(slow)[sick_follower];
         [slow, sick].into_iter().for_each(|node| set_disk_time(&cluster, node, FOR_EVER));
@@ -71,13 +71,24 @@ async fn the_lead_goes_to_a_follower_whose_disk_is_quick() {
 async fn a_hung_disk_gives_way_to_slow_ones() {
     for (voters, disk_time_ms) in [(3, 400), (3, 900), (5, 900), (3, 2500)] {
         let mut cluster = Cluster::start(voters).await;
-        cluster.trade(3).await;
+        trade_within(&mut cluster, 3, LONGEST_GAP).await;
         let (hung, disk_time) = (cluster.leader().await, Duration::from_millis(disk_time_ms));
         cluster.nodes().for_each(|node| set_disk_time(&cluster, node, disk_time));
         set_disk_time(&cluster, hung, FOR_EVER);
         let leaders = trade_within(&mut cluster, 3, LONGEST_GAP + 9 * disk_time).await;
         assert!(leaders.iter().all(|&leader| leader == leaders[0] && leader != hung));
     }
+}
+
+/// Just after a batch the leader needs nothing from its disk, so it commits a few more first.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_hangs_in_a_run_of_batches_still_costs_the_lead() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(3).await;
+    let hung = cluster.leader().await;
+    set_disk_time(&cluster, hung, FOR_EVER);
+    let leaders = trade_within(&mut cluster, 20, LONGEST_GAP).await;
+    assert!(leaders[1..].iter().all(|&leader| leader == leaders[1] && leader != hung));
 }
 
 /// The time that followers leave an heir must end with its election.
