@@ -12,9 +12,14 @@ const CORRECTED: &str = "a wrong leader can be overruled";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Rule {
-    /// Six trips: the leader logs the result that a majority reports. A new leader voids a close
-    /// that has no seal.
+    /// Six trips: a leader of any term logs the result that a majority reports.
     Seal,
+    /// Four trips, and then a seal: the close carries the leader's result as a claim. That leader
+    /// alone acts on it, once it is committed and a majority has reported the same. A seal may
+    /// differ from the claim only if that leader has withdrawn it.
+    Claim,
+    /// `Claim`, but a later leader seals whatever a majority reports.
+    OverruleAnyClaim,
     /// Four trips: the close carries the leader's result, and a majority confirms it. To correct it,
     /// the leader logs a doubt, and a majority that has the doubt promises never to confirm.
     Confirm,
@@ -72,7 +77,19 @@ struct World {
     nodes: Vec<Node>,
     /// Indexed by `Outcome`: somebody has signed it, or told the exchange.
     acted_on: [bool; 3],
+    claimant: Claimant,
     spent: Faults,
+}
+
+/// The leader that logged the close.
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
+enum Claimant {
+    /// Deposed or not, it may yet act on its claim.
+    Undecided,
+    HasActed,
+    HasWithdrawn,
+    /// It has restarted, so nobody knows.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
@@ -90,6 +107,9 @@ enum Step {
     Report(usize),
     Promise(usize),
     Act(Outcome),
+    ActOnClaim,
+    Withdraw,
+    RestartClaimant,
     GoWrong(usize),
     Restart {
         node: usize,
@@ -138,6 +158,14 @@ impl World {
 }
 
 impl Agreement {
+    fn has_claims(&self) -> bool {
+        matches!(self.rule, Rule::Claim | Rule::OverruleAnyClaim)
+    }
+
+    fn has_seals(&self) -> bool {
+        self.rule == Rule::Seal || self.has_claims()
+    }
+
     /// All that may happen without a fault. Any node may be the leader.
     fn progress(&self, world: &World) -> Vec<Step> {
         let mut steps = Vec::from_iter(self.to_log(world).into_iter().map(Step::Log));
@@ -152,6 +180,14 @@ impl Agreement {
             }
         }
         steps.extend(self.to_act_on(world).into_iter().map(Step::Act));
+        if self.has_claims()
+            && world.claimant == Claimant::Undecided
+            && let Some(claim) = world.close()
+        {
+            let is_confirmed = world.committed > 0 && world.most(|node| node.said(claim));
+            steps.extend(is_confirmed.then_some(Step::ActOnClaim));
+            steps.push(Step::Withdraw);
+        }
         steps
     }
 
@@ -165,7 +201,10 @@ impl Agreement {
         let has_doubt = world.log.contains(&Entry::Doubt);
         match self.rule {
             _ if world.has_decision() => Vec::new(),
-            Rule::Seal => world.agreed().map(Entry::Decision).collect(),
+            Rule::Claim if world.claimant != Claimant::HasWithdrawn => {
+                world.agreed().filter(|agreed| *agreed == close).map(Entry::Decision).collect()
+            }
+            _ if self.has_seals() => world.agreed().map(Entry::Decision).collect(),
             Rule::CorrectWithoutPromises => others.collect(),
             _ if world.most(|node| node.has_promised) => others.collect(),
             Rule::PromiseWithoutDoubt => Vec::new(),
@@ -176,7 +215,8 @@ impl Agreement {
     fn may_promise(&self, world: &World, node: &Node) -> bool {
         let doubted_within = |length: usize| world.log[..length].contains(&Entry::Doubt);
         let is_asked = match self.rule {
-            Rule::Seal | Rule::CorrectWithoutPromises => false,
+            _ if self.has_seals() => false,
+            Rule::CorrectWithoutPromises => false,
             Rule::PromiseWithoutDoubt => world.close() != Some(node.computes()),
             Rule::PromiseBeforeDoubtCommits => doubted_within(node.holds),
             _ => doubted_within(node.holds.min(world.committed)),
@@ -201,7 +241,7 @@ impl Agreement {
         };
         let is_confirmed = world.most(|node| node.has_confirmed);
         let close_stands = match self.rule {
-            Rule::Seal => false,
+            _ if self.has_seals() => false,
             Rule::LeadersWord => world.committed > 0,
             Rule::ActBeforeCommit => is_confirmed,
             _ => world.committed > 0 && is_confirmed,
@@ -216,8 +256,10 @@ impl Agreement {
             let unsaid = Node { is_wrong: node.is_wrong, ..Node::default() };
             *node = if kept == 0 { unsaid } else { Node { holds: node.holds.min(kept), ..*node } };
         }
-        let voids = matches!(self.rule, Rule::Seal | Rule::NewLeaderVoids);
-        if voids && kept > 0 && !world.has_decision() {
+        if kept == 0 {
+            world.claimant = Claimant::Undecided;
+        }
+        if self.rule == Rule::NewLeaderVoids && kept > 0 && !world.has_decision() {
             world.log.push(Entry::Decision(Outcome::Void));
         }
     }
@@ -229,7 +271,14 @@ impl Model for Agreement {
 
     fn init_states(&self) -> Vec<World> {
         let (nodes, spent) = (vec![Node::default(); self.nodes], Faults::default());
-        vec![World { log: Vec::new(), committed: 0, nodes, acted_on: [false; 3], spent }]
+        vec![World {
+            log: Vec::new(),
+            committed: 0,
+            nodes,
+            acted_on: [false; 3],
+            claimant: Claimant::Undecided,
+            spent,
+        }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
@@ -242,6 +291,12 @@ impl Model for Agreement {
                 steps
                     .extend([false, true].map(|has_old_disk| Step::Restart { node, has_old_disk }));
             }
+        }
+        if self.has_claims()
+            && world.close().is_some()
+            && world.spent.restarts < self.faults.restarts
+        {
+            steps.push(Step::RestartClaimant);
         }
         if world.spent.elections < self.faults.elections {
             steps.extend((world.committed..=world.log.len()).map(|kept| Step::Elect { kept }));
@@ -257,7 +312,7 @@ impl Model for Agreement {
             Step::Report(node) => {
                 let node = &mut world.nodes[node];
                 *(if node.is_wrong { &mut node.said_wrong } else { &mut node.said_right }) = true;
-                if self.rule != Rule::Seal && self.may_confirm(before, node) {
+                if !self.has_seals() && self.may_confirm(before, node) {
                     (node.has_confirmed, node.knows_it_confirmed) = (true, true);
                 }
             }
@@ -266,6 +321,15 @@ impl Model for Agreement {
                 (node.has_promised, node.knows_it_promised) = (true, true);
             }
             Step::Act(outcome) => world.acted_on[outcome as usize] = true,
+            Step::ActOnClaim => {
+                world.acted_on[before.close()? as usize] = true;
+                world.claimant = Claimant::HasActed;
+            }
+            Step::Withdraw => world.claimant = Claimant::HasWithdrawn,
+            Step::RestartClaimant => {
+                world.claimant = Claimant::Gone;
+                world.spent.restarts += 1;
+            }
             Step::GoWrong(node) => {
                 world.nodes[node].is_wrong = true;
                 world.spent.wrong += 1;
@@ -323,8 +387,8 @@ fn three_nodes(rule: Rule) -> Agreement {
 }
 
 #[test]
-fn a_seal_and_a_confirmed_close_both_keep_every_promise() {
-    for rule in [Rule::Seal, Rule::Confirm] {
+fn a_seal_a_claim_and_a_confirmed_close_all_keep_every_promise() {
+    for rule in [Rule::Seal, Rule::Claim, Rule::Confirm] {
         assert_keeps_every_promise(three_nodes(rule));
         let faults = Faults { wrong: 3, restarts: 1, elections: 1 };
         assert_keeps_every_promise(Agreement { rule, nodes: 5, faults });
@@ -335,6 +399,7 @@ fn a_seal_and_a_confirmed_close_both_keep_every_promise() {
 fn each_weaker_rule_breaks_one_within_the_same_bounds() {
     assert_breaks(three_nodes(Rule::LeadersWord), RIGHT_RESULT);
     for rule in [
+        Rule::OverruleAnyClaim,
         Rule::ActBeforeCommit,
         Rule::NewLeaderVoids,
         Rule::CorrectWithoutPromises,
