@@ -20,6 +20,8 @@ use bench_harness::traffic::{Key, Mix, Traffic, Update, genesis};
 use clap::{Parser, ValueEnum};
 use serde_json::json;
 
+use crate::qmdb::Variant;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -32,8 +34,8 @@ struct Args {
     /// Changes in a batch.
     #[arg(long, default_value_t = 50_000)]
     changes: u64,
-    /// The systems to run. By default all.
-    #[arg(long, value_delimiter = ',')]
+    /// The systems to run.
+    #[arg(long, value_delimiter = ',', default_value = "rootbook,nomt,firewood,jmt,qmdb")]
     systems: Vec<Name>,
     /// Untimed batches. By default as many as each system needs to reach its steady state.
     #[arg(long)]
@@ -61,6 +63,10 @@ enum Name {
     Firewood,
     Jmt,
     Qmdb,
+    /// QMDB through its slower interface, which only writes.
+    QmdbPlain,
+    /// The form of QMDB that cannot prove a value to be current.
+    QmdbAny,
 }
 
 impl std::fmt::Display for Name {
@@ -103,6 +109,10 @@ trait System {
         Ok(())
     }
 
+    fn proves(&self) -> bool {
+        true
+    }
+
     /// Proves each key under the newest root, on the calling thread.
     fn prove(&mut self, keys: &[Key]) -> Result<()>;
 }
@@ -131,9 +141,8 @@ fn by_path(updates: &[Update]) -> Vec<(Key, Option<[u8; 24]>)> {
 fn main() -> Result<()> {
     let args = Args::parse();
     let Some(name) = args.child else {
-        let systems = if args.systems.is_empty() { Name::value_variants() } else { &args.systems };
         let mut failed = Vec::new();
-        for name in systems.iter().map(Name::to_string) {
+        for name in args.systems.iter().map(Name::to_string) {
             let mut child = Command::new(std::env::current_exe()?);
             if !child.args(std::env::args_os().skip(1)).args(["--child", &name]).status()?.success()
             {
@@ -153,7 +162,9 @@ fn main() -> Result<()> {
         Name::Nomt => run(&mut nomt::open(&setup)?),
         Name::Firewood => run(&mut firewood::open(&setup)?),
         Name::Jmt => run(&mut jmt::open(&setup)?),
-        Name::Qmdb => qmdb::with(&setup, run),
+        Name::Qmdb => qmdb::with(&setup, Variant::Staged, run),
+        Name::QmdbPlain => qmdb::with(&setup, Variant::Plain, run),
+        Name::QmdbAny => qmdb::with(&setup, Variant::Any, run),
     }
 }
 
@@ -178,7 +189,7 @@ fn run(args: &Args, name: Name, system: &mut dyn System) -> Result<()> {
     }
 
     let (mut spent, mut proofs) = (Duration::ZERO, 0);
-    while spent.as_secs() < 2 {
+    while system.proves() && spent.as_secs() < 2 {
         let keys: Vec<_> = (0..1000).map(|_| traffic.any_key()).collect();
         let start = Instant::now();
         system.prove(&keys)?;
@@ -193,7 +204,7 @@ fn run(args: &Args, name: Name, system: &mut dyn System) -> Result<()> {
         "durable_p99_ms": durable(99),
         "cpu_ms": milliseconds(cost.cpu / batches as u32),
         "written_mb": megabytes(cost.written_bytes / batches),
-        "proofs_per_s": (proofs as f64 / spent.as_secs_f64()) as u64,
+        "proofs_per_s": (proofs > 0).then(|| (proofs as f64 / spent.as_secs_f64()) as u64),
         "memory_mb": memory_mb(),
         "load_s": loading.as_secs(),
         "batches": batches,
@@ -203,7 +214,7 @@ fn run(args: &Args, name: Name, system: &mut dyn System) -> Result<()> {
     } else {
         let fields = report.as_object().into_iter().flatten().skip(1);
         let fields: Vec<_> = fields.map(|(field, value)| format!("{field} {value}")).collect();
-        println!("{name:9} {}", fields.join("  "));
+        println!("{name:10} {}", fields.join("  "));
     }
     Ok(())
 }

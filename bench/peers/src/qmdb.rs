@@ -1,11 +1,13 @@
-//! Commonware's QMDB: the `current`, unordered, fixed-size variant, which is the fastest that can
-//! prove a value current. It cannot prove absence or an old root, and its root depends on history.
+//! Commonware's QMDB, unordered and with values of one size, which are its fastest forms. None can
+//! prove absence or an old value, and its root depends on history.
+//!
+//! `current` proves that a value is the newest. `any` proves only that it was once written.
 
 use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use bench_harness::measure::Timing;
 use bench_harness::traffic::{Key, Update};
 use commonware_cryptography::Sha256;
@@ -15,108 +17,167 @@ use commonware_runtime::tokio::{Config, Context, Runner};
 use commonware_runtime::{BLOB_PAGE_SIZE, Runner as _, Strategizer, Supervisor};
 use commonware_storage::journal::contiguous::fixed;
 use commonware_storage::merkle::{full, mmb};
-use commonware_storage::qmdb::current::{self, FixedConfig};
+use commonware_storage::qmdb::any::batch::Slot;
 use commonware_storage::qmdb::floor::Proportional;
+use commonware_storage::qmdb::{any, current};
 use commonware_storage::translator::EightCap;
 use commonware_utils::sequence::FixedBytes;
 use commonware_utils::{NZU64, NZUsize};
 
 use crate::{Setup, System, value};
 
-type Db = current::unordered::fixed::Db<
-    mmb::Family,
-    Context,
-    FixedBytes<32>,
-    FixedBytes<24>,
-    Sha256,
-    EightCap,
-    32,
-    Rayon,
->;
+type Name = FixedBytes<32>;
+type Value = FixedBytes<24>;
+type Current =
+    current::unordered::fixed::Db<mmb::Family, Context, Name, Value, Sha256, EightCap, 32, Rayon>;
+type Any = any::unordered::fixed::Db<mmb::Family, Context, Name, Value, Sha256, EightCap, Rayon>;
 
 const BATCHES_BETWEEN_PRUNES: u64 = 50;
 
-struct Qmdb {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Variant {
+    /// `current`, reading all of a batch's keys together before it writes them.
+    Staged,
+    /// `current`, through the interface that only writes.
+    Plain,
+    /// `any`, staged.
+    Any,
+}
+
+struct Qmdb<Db> {
     /// Each of its calls that writes takes the store and gives it back.
     db: Option<Db>,
+    is_staged: bool,
     runtime: tokio::runtime::Handle,
     batches: u64,
 }
 
+impl<Db> Qmdb<Db> {
+    fn new(db: Db, variant: Variant) -> Self {
+        let runtime = tokio::runtime::Handle::current();
+        Self { db: Some(db), is_staged: variant != Variant::Plain, runtime, batches: 0 }
+    }
+}
+
 /// Runs `job` inside the library's runtime, which owns its files.
-pub fn with(setup: &Setup, job: impl FnOnce(&mut dyn System) -> Result<()>) -> Result<()> {
+pub fn with(
+    setup: &Setup,
+    variant: Variant,
+    job: impl FnOnce(&mut dyn System) -> Result<()>,
+) -> Result<()> {
     let config = Config::default().with_storage_directory(setup.folder);
     Runner::new(config).start(|context| async move {
         let pages = (setup.entries as usize / 12 + (1 << 17)).try_into()?;
         let page_cache = CacheRef::new(page_size(BLOB_PAGE_SIZE), pages);
         let (items_per_blob, buffer) = (NZU64!(4_000_000), NZUsize!(2 << 20));
-        let config = FixedConfig {
-            merkle_config: full::Config {
-                journal_partition: "nodes".into(),
-                metadata_partition: "tree-metadata".into(),
-                items_per_blob,
-                write_buffer: buffer,
-                replay_buffer: buffer,
-                strategy: context.strategy(setup.threads.try_into()?),
-                page_cache: page_cache.clone(),
-            },
-            journal_config: fixed::Config {
-                partition: "log".into(),
-                items_per_blob,
-                page_cache,
-                write_buffer: buffer,
-                replay_buffer: buffer,
-            },
-            grafted_metadata_partition: "grafted-metadata".into(),
-            translator: EightCap,
-            init_cache: None,
-            init_buffer: buffer,
-            init_concurrency: (),
+        let merkle_config = full::Config {
+            journal_partition: "nodes".into(),
+            metadata_partition: "tree-metadata".into(),
+            items_per_blob,
+            write_buffer: buffer,
+            replay_buffer: buffer,
+            strategy: context.strategy(setup.threads.try_into()?),
+            page_cache: page_cache.clone(),
         };
-        let db = Some(Db::init(context.child("db"), config, None).await?);
-        let mut qmdb = Qmdb { db, runtime: tokio::runtime::Handle::current(), batches: 0 };
-        tokio::task::block_in_place(|| job(&mut qmdb))
+        let journal_config = fixed::Config {
+            partition: "log".into(),
+            items_per_blob,
+            page_cache,
+            write_buffer: buffer,
+            replay_buffer: buffer,
+        };
+        let mut system: Box<dyn System> = if variant == Variant::Any {
+            let config = any::FixedConfig {
+                merkle_config,
+                journal_config,
+                translator: EightCap,
+                init_cache: None,
+                init_buffer: buffer,
+                init_concurrency: (),
+            };
+            Box::new(Qmdb::new(Any::init(context.child("db"), config, None).await?, variant))
+        } else {
+            let config = current::FixedConfig {
+                merkle_config,
+                journal_config,
+                grafted_metadata_partition: "grafted-metadata".into(),
+                translator: EightCap,
+                init_cache: None,
+                init_buffer: buffer,
+                init_concurrency: (),
+            };
+            Box::new(Qmdb::new(Current::init(context.child("db"), config, None).await?, variant))
+        };
+        tokio::task::block_in_place(|| job(&mut *system))
     })
 }
 
-impl System for Qmdb {
-    /// Its log grows until compaction keeps pace.
-    fn batches(&self) -> (u64, u64) {
-        (700, 300)
-    }
-
-    fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {
-        let db = self.db.take().context("an earlier call failed")?;
-        self.runtime.clone().block_on(async {
-            let start = Instant::now();
-            let batch = updates.iter().fold(db.new_batch(), |batch, update| {
-                batch.write(FixedBytes::new(update.key), value(update).map(FixedBytes::new))
-            });
-            let hashed = batch.merkleize(&db, None, &mut Proportional).await?;
-            black_box(hashed.root());
-            let root = start.elapsed();
-            self.db = Some(db.apply_batch(hashed).await?.commit().await?);
-            Ok(Timing { root: Some(root), durable: start.elapsed() })
-        })
-    }
-
-    fn tidy(&mut self) -> Result<()> {
-        self.batches += 1;
-        if self.batches.is_multiple_of(BATCHES_BETWEEN_PRUNES) {
-            let db = self.db.take().context("an earlier call failed")?;
-            let boundary = db.sync_boundary();
-            self.db = Some(self.runtime.block_on(db.prune(boundary))?);
+/// The two stores have the same calls, but share no trait.
+macro_rules! writes {
+    () => {
+        /// Its log grows until compaction keeps pace.
+        fn batches(&self) -> (u64, u64) {
+            (700, 300)
         }
-        Ok(())
-    }
+
+        fn commit(&mut self, updates: &Arc<[Update]>) -> Result<Timing> {
+            let db = self.db.take().context("an earlier call failed")?;
+            self.runtime.clone().block_on(async {
+                let start = Instant::now();
+                let names = Vec::from_iter(updates.iter().map(|update| Name::new(update.key)));
+                let values = updates.iter().map(|update| value(update).map(Value::new));
+                let hashed = if self.is_staged {
+                    let (_old, staged) = db.new_batch().stage(&Vec::from_iter(&names), &db).await?;
+                    let slots = values.map(|value| value.map_or(Slot::Delete, Slot::Put)).collect();
+                    staged.merkleize(slots, Vec::new(), None, &db, &mut Proportional).await?
+                } else {
+                    let mut batch = db.new_batch();
+                    for (name, value) in names.into_iter().zip(values) {
+                        batch = batch.write(name, value);
+                    }
+                    batch.merkleize(&db, None, &mut Proportional).await?
+                };
+                black_box(hashed.root());
+                let root = start.elapsed();
+                self.db = Some(db.apply_batch(hashed).await?.commit().await?);
+                Ok(Timing { root: Some(root), durable: start.elapsed() })
+            })
+        }
+
+        fn tidy(&mut self) -> Result<()> {
+            self.batches += 1;
+            if self.batches.is_multiple_of(BATCHES_BETWEEN_PRUNES) {
+                let db = self.db.take().context("an earlier call failed")?;
+                let boundary = db.sync_boundary();
+                self.db = Some(self.runtime.block_on(db.prune(boundary))?);
+            }
+            Ok(())
+        }
+    };
+}
+
+impl System for Qmdb<Current> {
+    writes!();
 
     fn prove(&mut self, keys: &[Key]) -> Result<()> {
         let db = self.db.as_ref().context("an earlier call failed")?;
         self.runtime.block_on(async {
             for key in keys {
-                black_box(db.key_value_proof(FixedBytes::new(*key)).await?);
+                black_box(db.key_value_proof(Name::new(*key)).await?);
             }
             Ok(())
         })
+    }
+}
+
+impl System for Qmdb<Any> {
+    writes!();
+
+    fn proves(&self) -> bool {
+        false
+    }
+
+    fn prove(&mut self, _: &[Key]) -> Result<()> {
+        bail!("this variant cannot prove a key's value")
     }
 }
