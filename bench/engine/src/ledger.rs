@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use rootbook_client::submit::{Kind, RowsChunk};
+use rootbook_client::submit::{Kind, Malformed, RowsChunk};
 use rootbook_feed::{Archive, ArchiveSettings, FeedClient, Sources};
 use rootbook_host::{Host, Lane, Pipes, Threads, Workers};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET};
 use rootbook_protocol::{Header, SignedHeader, SigningKey};
-use rootbook_replica::{Reader, Replica, SEGMENTS_FOLDER, Settings, Staged};
+use rootbook_replica::{Reader, Replica, SEGMENTS_FOLDER, Settings, Staged, Tagger};
 use rootbook_wire::{Member, Role, Roster, Transport};
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, watch};
@@ -119,9 +119,10 @@ impl Subject for Ledger {
                 if !was_open {
                     replica.open(&SECRET, Kind::Changes);
                 }
-                replica.apply(&chunks, |chunk, tagger| {
-                    chunk.read(Kind::Changes, &mut Vec::new()).map(|rows| tagger.push(&rows))
-                })?;
+                match is_last {
+                    true => replica.apply_last(&chunks, read_chunk)?,
+                    false => replica.apply(&chunks, read_chunk)?,
+                }
                 let applied = close.elapsed();
                 let staged = is_last.then(|| replica.close()).transpose()?;
                 anyhow::Ok(staged.map(|staged| {
@@ -217,6 +218,10 @@ impl Node {
             newest.published().signed,
         ))
     }
+}
+
+fn read_chunk(chunk: &RowsChunk, tagger: &mut Tagger<'_>) -> Result<(), Malformed> {
+    chunk.read(Kind::Changes, &mut Vec::new()).map(|rows| tagger.push(&rows))
 }
 
 fn header_after(previous: &Header, staged: &Staged) -> Header {

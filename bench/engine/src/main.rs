@@ -69,6 +69,9 @@ struct Args {
     /// The memory that the store is told it has.
     #[arg(long, default_value_t = 0)]
     memory_mib: u64,
+    /// Keep the hashes that batches replace, as a proof server does. Other nodes keep none.
+    #[arg(long)]
+    serves_proofs: bool,
     /// Other settings of the store, as JSON: {"retained_versions":1}.
     #[arg(long, default_value = "{}")]
     store: String,
@@ -97,7 +100,7 @@ impl Args {
 
     fn store(&self) -> Result<Settings> {
         let mut settings: Settings = serde_json::from_str(&self.store).context("in --store")?;
-        settings.memory_mib = self.memory_mib;
+        (settings.memory_mib, settings.serves_proofs) = (self.memory_mib, self.serves_proofs);
         settings.largest_batch = settings.largest_batch.max(self.changes);
         Ok(settings)
     }
