@@ -150,7 +150,8 @@ impl Cluster {
         transport: Transport,
         settings: SubmitterSettings,
     ) -> Result<Submitter> {
-        let submitter = Submitter::with_clock(transport, settings, self.platform.clock());
+        let (clock, entropy) = (self.platform.clock(), self.platform.entropy());
+        let submitter = Submitter::with_sources(transport, settings, clock, entropy);
         if let Some(seen) = self.seen()? {
             submitter.remember(seen);
         }

@@ -46,6 +46,11 @@ impl Exchange {
         Ok(Self { cluster, transport, submitter, watcher: Arc::default() })
     }
 
+    /// Connects to the ledger now, so that the first batch need not.
+    pub fn warm_up(&self) {
+        self.submitter().warm_up();
+    }
+
     /// Starts to submit `batch` now, and rides through changes of leader. Calling this again before
     /// the first's outcome is taken pipelines the two, and the second is saved only behind the first.
     ///

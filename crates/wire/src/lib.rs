@@ -47,9 +47,7 @@ pub use http::{Method, StatusCode, header};
 pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
-pub use request::{
-    BodyReader, declared_bytes, parse, query, read_body, read_body_watching, read_json, segments,
-};
+pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
 pub use rights::{BACKUP, MONITOR};
 pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use server::{Caller, Server};

@@ -23,19 +23,9 @@ pub fn declared_bytes(request: &Request) -> Option<u64> {
 
 /// The whole body, or 413 if it is over `limit` bytes, or 408 if it trickles.
 pub async fn read_body(request: Request, limit: usize) -> Result<Bytes, Refusal> {
-    read_body_watching(request, limit, |_| {}).await
-}
-
-/// [`read_body`], which also shows `watch` the bytes as they arrive.
-pub async fn read_body_watching(
-    request: Request,
-    limit: usize,
-    mut watch: impl FnMut(&[u8]),
-) -> Result<Bytes, Refusal> {
     let mut whole = BytesMut::new();
     let mut reader = BodyReader::new(request, limit)?;
     while let Some(bytes) = reader.next().await? {
-        watch(&bytes);
         whole.reserve(bytes.len() + reader.body.size_hint().lower() as usize);
         whole.extend_from_slice(&bytes);
     }

@@ -25,12 +25,12 @@ pub struct Dated {
 impl Batch {
     /// `time` goes in the batch's header, unless it is before the previous header's or in the future.
     pub fn closed_at(self, time: SystemTime) -> Dated {
-        let since_1970 = time.duration_since(UNIX_EPOCH).unwrap_or_default();
-        Dated {
-            batch: self,
-            closed_ms: Some(since_1970.as_millis().try_into().unwrap_or(u64::MAX)),
-        }
+        Dated { batch: self, closed_ms: Some(unix_ms(time)) }
     }
+}
+
+pub(super) fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 impl From<Batch> for Dated {

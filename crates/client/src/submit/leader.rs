@@ -1,32 +1,50 @@
-//! Finds the leader, and notices when it has been replaced.
+//! Finds the leader, and hears at once when it has been replaced.
 
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{CallError, Peer, Role, Transport};
-use tokio::time::{Instant, sleep};
+use rootbook_wire::{Call, CallError, Peer, Role, Transport};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::SubmitterSettings;
-use super::api::{SEEN_HEADER, TICKET_PATH, Ticket, TicketQuery};
+use super::api::{LONGEST_WAIT, MIN_TERM_HEADER, SEEN_HEADER, TICKET_PATH, Ticket, TicketQuery};
 
 /// Each round of asking waits this share of the outage so far, so a long one draws few calls.
 const PAUSE_DIVISOR: u32 = 30;
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A first call to a far node takes five round trips, before any has been measured.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// An answer takes a few round trips, and is not late before then.
+const ROUND_TRIPS_FOR_ANSWER: u32 = 4;
+/// For a call that only looks for the leader. No fence on it has to be dated.
+pub(super) const NO_ID: u64 = u64::MAX;
 
 #[derive(Clone)]
 pub(super) struct Leader {
     pub peer: Peer,
     pub ticket: Ticket,
+    /// When the call that gave the ticket was sent, and how long it took.
+    pub asked_at: Instant,
+    pub took: Duration,
+}
+
+impl Leader {
+    pub fn term(&self) -> u64 {
+        self.ticket.term
+    }
 }
 
 pub(super) struct Finder {
     transport: Transport,
     settings: SubmitterSettings,
-    last_seen: Mutex<Option<Leader>>,
-    /// Shown to the ledger with each call, so that one which has lost its history halts.
+    /// Forgotten when it fails to give a ticket.
+    known: watch::Sender<Option<Leader>>,
+    /// Shown to the ledger before it can save anything, so that one which has lost its history halts.
     newest_header: Mutex<Option<SignedHeader>>,
     /// The newest failure, for the caller who gives up.
     trouble: Mutex<Option<String>>,
@@ -34,31 +52,98 @@ pub(super) struct Finder {
 
 impl Finder {
     pub fn new(transport: Transport, settings: SubmitterSettings) -> Self {
-        let (last_seen, newest_header, trouble) = Default::default();
-        Self { transport, settings, last_seen, newest_header, trouble }
+        let (known, newest_header, trouble) = Default::default();
+        Self { transport, settings, known, newest_header, trouble }
     }
 
     /// A leader, with a ticket for `id` that it issued during this call. Tries for ever.
     pub async fn find(&self, id: u64) -> Leader {
-        let Some(known) = self.last_seen.lock().clone() else { return self.search(id, 0).await };
-        let asked = async {
-            match self.ask(&known.peer, id).await {
-                Some(leader) => leader,
-                None => self.search(id, 0).await,
+        loop {
+            let known = self.known.borrow().clone();
+            let patiently = async {
+                if let Some(known) = &known
+                    && let Some(leader) = self.ask(&known.peer, id, FIRST_CALL_TIMEOUT).await
+                {
+                    return leader;
+                }
+                self.search(id, 0, FIRST_CALL_TIMEOUT).await
+            };
+            // A call that is lost must not hold us up for as long as a slow one may take.
+            let afresh = async {
+                sleep(self.settings.ticket_timeout).await;
+                self.search(id, 0, self.settings.ticket_timeout).await
+            };
+            let replaced = async {
+                match &known {
+                    Some(known) => self.successor(known, async {}).await,
+                    None => self.known_after(None).await,
+                }
+            };
+            tokio::select! {
+                biased;
+                leader = patiently => return leader,
+                leader = afresh => return leader,
+                _ = replaced => {}
             }
-        };
-        tokio::select! {
-            biased;
-            leader = asked => leader,
-            leader = self.successor(&known, id) => leader,
         }
     }
 
-    /// Ends when another term has a leader. A paused or cut-off leader closes no connection, so
-    /// this is the only quick way to learn that its answer is not coming.
-    pub async fn successor(&self, leader: &Leader, id: u64) -> Leader {
-        sleep(self.settings.suspicion).await;
-        self.search(id, leader.ticket.term + 1).await
+    /// Whoever is known to lead a term after `term`, as soon as any call has shown one. Its ticket
+    /// may be old, or for another id.
+    pub async fn known_after(&self, term: Option<u64>) -> Leader {
+        let mut known = self.known.subscribe();
+        let found = known.wait_for(|known| known.as_ref().map(Leader::term) > term).await;
+        found.ok().and_then(|known| known.clone()).expect("we hold the sender, and `None` is least")
+    }
+
+    /// The leader of a later term, which is how to learn that a paused or cut-off leader's answer is
+    /// not coming. [`Self::watch`] hears first, unless its own connection is dead. So once an answer
+    /// is `due`, and then late, every node is asked too.
+    pub async fn successor(&self, leader: &Leader, due: impl Future<Output = ()>) -> Leader {
+        let asking = async {
+            due.await;
+            sleep(self.settings.suspicion + ROUND_TRIPS_FOR_ANSWER * leader.took).await;
+            self.search(NO_ID, leader.term() + 1, self.settings.ticket_timeout).await
+        };
+        tokio::select! {
+            biased;
+            successor = self.known_after(Some(leader.term())) => successor,
+            successor = asking => successor,
+        }
+    }
+
+    /// Keeps a call waiting at every node but the leader, which that node answers the moment it
+    /// leads. The next request to it then finds a connection open. It never ends.
+    pub async fn watch(&self) {
+        loop {
+            let known = self.known.borrow().clone();
+            let term = known.as_ref().map(Leader::term);
+            let (mut peers, mut roster) =
+                (self.transport.peers(Role::Ledger), self.transport.watch_roster());
+            peers.retain(|peer| known.as_ref().is_none_or(|it| it.peer.name() != peer.name()));
+            let next_term = term.map_or(0, |term| term + 1);
+            let waiting = join_all(peers.iter().map(|peer| self.keep_waiting_at(peer, next_term)));
+            tokio::select! {
+                biased;
+                _ = self.known_after(term) => {}
+                _ = roster.changed() => {}
+                _ = waiting, if !peers.is_empty() => {}
+            }
+        }
+    }
+
+    async fn keep_waiting_at(&self, peer: &Peer, term: u64) {
+        loop {
+            let began = Instant::now();
+            let call = ticket_call(peer, NO_ID, Some(term)).header(MIN_TERM_HEADER, term);
+            if let Ok(ticket) =
+                call.timeout(LONGEST_WAIT + self.settings.ticket_timeout).json().await
+            {
+                // The time that it was held says nothing of the round trip.
+                self.learn(peer, ticket, Instant::now());
+            }
+            sleep_until(began + LONGEST_PAUSE).await;
+        }
     }
 
     pub fn note_saved(&self, saved: SignedHeader) {
@@ -72,6 +157,13 @@ impl Finder {
         *self.newest_header.lock()
     }
 
+    pub fn showing_header(&self, call: Call) -> Call {
+        match self.newest_header() {
+            Some(seen) => call.header(SEEN_HEADER, seen.to_string()),
+            None => call,
+        }
+    }
+
     pub fn note_trouble(&self, peer: &Peer, error: &CallError) {
         *self.trouble.lock() = Some(format!("{}: {error}", peer.name()));
     }
@@ -81,12 +173,12 @@ impl Finder {
     }
 
     /// Asks every ledger node, each at its own pace, so that a silent one delays nobody.
-    pub async fn search(&self, id: u64, least_term: u64) -> Leader {
+    async fn search(&self, id: u64, least_term: u64, timeout: Duration) -> Leader {
         let began = Instant::now();
         let keep_asking = |peer: Peer| async move {
             loop {
-                match self.ask(&peer, id).await {
-                    Some(leader) if leader.ticket.term >= least_term => return leader,
+                match self.ask(&peer, id, timeout).await {
+                    Some(leader) if leader.term() >= least_term => return leader,
                     _ => {
                         let pause = (began.elapsed() / PAUSE_DIVISOR).min(LONGEST_PAUSE);
                         sleep(pause.max(self.settings.retry_pause)).await;
@@ -100,24 +192,41 @@ impl Finder {
             Some(leader) => leader,
             None => {
                 *self.trouble.lock() = Some("the roster has no ledger node".into());
-                std::future::pending().await
+                pending().await
             }
         }
     }
 
-    async fn ask(&self, peer: &Peer, id: u64) -> Option<Leader> {
-        let term = self.last_seen.lock().as_ref().map(|leader| leader.ticket.term);
-        let mut call = peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable();
-        if let Some(seen) = self.newest_header() {
-            call = call.header(SEEN_HEADER, seen.to_string());
+    async fn ask(&self, peer: &Peer, id: u64, timeout: Duration) -> Option<Leader> {
+        let (asked_at, term) = (Instant::now(), self.known.borrow().as_ref().map(Leader::term));
+        match self.showing_header(ticket_call(peer, id, term)).timeout(timeout).json().await {
+            Ok(ticket) => Some(self.learn(peer, ticket, asked_at)),
+            Err(error) => {
+                self.note_trouble(peer, &error);
+                let was_asked = |known: &mut Leader| {
+                    known.peer.name() == peer.name() && Some(known.term()) == term
+                };
+                self.known.send_if_modified(|known| known.take_if(was_asked).is_some());
+                None
+            }
         }
-        let answer = call.timeout(self.settings.ticket_timeout).json::<Ticket>().await;
-        let ticket = answer.inspect_err(|error| self.note_trouble(peer, error)).ok()?;
-        let leader = Leader { peer: peer.clone(), ticket };
-        let mut last_seen = self.last_seen.lock();
-        if last_seen.as_ref().is_none_or(|seen| seen.ticket.term <= ticket.term) {
-            *last_seen = Some(leader.clone());
-        }
-        Some(leader)
     }
+
+    fn learn(&self, peer: &Peer, ticket: Ticket, asked_at: Instant) -> Leader {
+        let leader = Leader { peer: peer.clone(), ticket, asked_at, took: asked_at.elapsed() };
+        self.known.send_if_modified(|known| {
+            let term = known.as_ref().map(Leader::term);
+            // A node's own word counts even for a lower term, as after most disks were put back.
+            let is_same_node = known.as_ref().is_some_and(|it| it.peer.name() == peer.name());
+            if is_same_node || term <= Some(ticket.term) {
+                *known = Some(leader.clone());
+            }
+            term < Some(ticket.term)
+        });
+        leader
+    }
+}
+
+fn ticket_call(peer: &Peer, id: u64, term: Option<u64>) -> Call {
+    peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable()
 }

@@ -4,21 +4,24 @@
 //! [`request`] and [`api`] are the bytes on the wire, which ledger nodes share.
 
 pub mod api;
+mod attempts;
 mod batch;
 mod chunk;
-mod early;
 pub mod frames;
 mod leader;
 mod open;
+mod outbox;
 mod outcome;
 mod packed;
+mod pipeline;
 pub mod request;
 mod rows;
 mod submitter;
+mod ticket;
 
 pub use batch::{Batch, Dated};
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, RowsChunk};
-pub use open::OpenBatch;
+pub use open::{OpenBatch, Pending};
 pub use outcome::{Outcome, Reason};
 pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
-pub use submitter::{Pending, Submitter, SubmitterSettings};
+pub use submitter::{Submitter, SubmitterSettings};

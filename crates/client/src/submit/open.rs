@@ -1,62 +1,69 @@
-//! A batch that is still taking rows.
+//! A batch that is still taking rows, and one that awaits its outcome.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::SystemTime;
 
-use tokio::time::Instant;
+use rootbook_host::Clock;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::{Batch, Kind, Malformed, Pending, Row, RowsBuilder, Submitter};
+use super::batch::unix_ms;
+use super::outbox::Outbox;
+use super::pipeline::Untaken;
+use super::{Malformed, Outcome, Row};
 
 /// A batch that takes rows until it is closed. One that is dropped unclosed is never saved.
 #[must_use]
 pub struct OpenBatch {
-    submitter: Submitter,
-    began: Instant,
-    id: u64,
-    after: Option<u64>,
-    rows: RowsBuilder,
-}
-
-impl Submitter {
-    /// Opens batch `id`, to be saved only if `after` is then the last saved id. The batch before it
-    /// need not be decided yet, but must be closed before this one is.
-    pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
-        self.open_batch_since(Instant::now(), id, after, kind)
-    }
-
-    /// Like [`Self::open_batch`], for one that `began` earlier. An `outcome` since then has ended it.
-    pub fn open_batch_since(
-        &self,
-        began: Instant,
-        id: u64,
-        after: Option<u64>,
-        kind: Kind,
-    ) -> OpenBatch {
-        OpenBatch { submitter: self.clone(), began, id, after, rows: RowsBuilder::new(kind) }
-    }
+    pub(super) outbox: Arc<Outbox>,
+    pub(super) clock: Arc<dyn Clock>,
+    pub(super) pending: Pending,
 }
 
 impl OpenBatch {
     /// Adds a row, and never waits. A rejection names rows by the order of these calls, from 0.
     pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
-        self.rows.push(row)
+        self.outbox.push(row)
     }
 
     pub fn count(&self) -> u32 {
-        self.rows.count()
+        self.outbox.count()
     }
 
     /// Closes the batch, with the time now in its header.
     pub fn close(self) -> Pending {
-        let batch = Batch { id: self.id, after: self.after, rows: self.rows.finish() };
-        self.submitter.submit_since(self.began, batch)
+        self.close_ms(None)
     }
 
     /// `time` goes in the header, unless it is before the previous header's or in the future.
     pub fn close_at(self, time: SystemTime) -> Pending {
-        let batch = Batch { id: self.id, after: self.after, rows: self.rows.finish() };
-        self.submitter.submit_since(self.began, batch.closed_at(time))
+        self.close_ms(Some(unix_ms(time)))
     }
 
     /// Gives the batch up, as dropping it does.
     pub fn abort(self) {}
+
+    pub(super) fn close_ms(self, closed_ms: Option<u64>) -> Pending {
+        self.outbox.close(closed_ms.unwrap_or_else(|| self.clock.unix_ms()));
+        self.pending
+    }
+}
+
+/// The outcome of a submit. Dropping it stops the retries and leaves the outcome unknown.
+///
+/// A submit that begins while this lives is saved only behind these very rows.
+#[must_use]
+pub struct Pending {
+    pub(super) task: AbortOnDropHandle<Outcome>,
+    pub(super) _untaken: Untaken,
+}
+
+impl Future for Pending {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        let ended = Pin::new(&mut self.task).poll(context);
+        ended.map(|it| it.unwrap_or_else(|error| Outcome::Unknown { cause: error.to_string() }))
+    }
 }

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::Cursor;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_books::{BatchFile, Input, read_batch};
+use rootbook_books::{BatchReader, Input, RowLines};
 use rootbook_client::status::status;
-use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
+use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
 use rootbook_cluster::Cluster;
 use rootbook_feed::newest::newest;
 use rootbook_protocol::Root;
@@ -155,10 +155,14 @@ impl Genesis {
     }
 }
 
+fn faulty(file: Name, fault: rootbook_books::Error) -> Stop {
+    Stop::Rejected { file, reason: fault.to_string() }
+}
+
 struct Sent {
     name: Name,
     stamp: Stamp,
-    file: BatchFile,
+    lines: RowLines,
     has_new_id: bool,
     outcome: BoxFuture<'static, Outcome>,
 }
@@ -258,23 +262,31 @@ impl Run<'_> {
             return Ok(Err(Stop::SameId { file: name.clone(), other: other.clone() }));
         }
         let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
-        let (file, max_rows) = (name.clone(), self.max_rows);
-        let read = self.drain.cluster.platform().blocking(move || {
+        let (file, max_rows, platform) =
+            (name.clone(), self.max_rows, self.drain.cluster.platform());
+        let started = platform.blocking(move || {
             let (contents, times) = spool.read(&file)?;
             // One that cannot be read only sets no limit here. It stops the spool in its turn.
             let closed_ms = times.close_ms(later.iter().filter_map(|name| spool.times(name).ok()));
-            let input = Input::from_stream(Cursor::new(contents));
-            let batch = read_batch(input.with_decimal_mark(mark), max_rows);
-            let batch =
-                batch.map_err(|error| Stop::Rejected { file, reason: error.to_string() })?;
-            Ok((batch, closed_ms))
+            let input = Input::from_stream(Cursor::new(contents)).with_decimal_mark(mark);
+            let reader = BatchReader::start(input).map_err(|fault| faulty(file, fault))?;
+            Ok((reader, UNIX_EPOCH + Duration::from_millis(closed_ms)))
         });
-        Ok(read.await?.map(|(file, closed_ms)| {
-            let batch = Batch { id: name.id, after: Some(name.after), rows: file.rows.clone() };
+        let (reader, closed_at) = match started.await? {
+            Ok(started) => started,
+            Err(stop) => return Ok(Err(stop)),
+        };
+        let mut batch = self.exchange.open_batch(name.id, Some(name.after), reader.kind());
+        let read = platform.blocking(move || {
+            let lines =
+                reader.read(max_rows, |row| batch.push(row).expect("the reader has checked it"));
+            lines.map(|lines| (batch, lines))
+        });
+        Ok(read.await?.map_err(|fault| faulty(name.clone(), fault)).map(|(batch, lines)| {
             let has_new_id = name.id > self.highest_id;
             self.highest_id = self.highest_id.max(name.id);
-            let outcome = self.exchange.submit(Dated { batch, closed_ms: Some(closed_ms) }).boxed();
-            Sent { name: name.clone(), stamp, file, has_new_id, outcome }
+            let outcome = batch.close_at(closed_at).boxed();
+            Sent { name: name.clone(), stamp, lines, has_new_id, outcome }
         }))
     }
 
@@ -308,7 +320,7 @@ impl Run<'_> {
                 false => Stop::Overtaken { file, last_id },
             }),
             Outcome::Rejected(reason) => {
-                Some(Stop::Rejected { file, reason: sent.file.explain(&reason) })
+                Some(Stop::Rejected { file, reason: sent.lines.explain(&reason) })
             }
         };
         Ok(Some(stop.map_or(Break::StartAgain, |stop| Break::Stopped(stop, sent.stamp))))

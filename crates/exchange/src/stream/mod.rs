@@ -74,8 +74,7 @@ impl Stream {
         let _may_be_no_pipe = rustix::pipe::fcntl_setpipe_size(&input, PIPE_BYTES);
         let settings = SubmitterSettings { patience: Duration::MAX, ..Default::default() };
         let exchange = Exchange::of(self.cluster.clone(), settings)?;
-        // From now on it takes up changes to the folder, and refuses a restore's key.
-        exchange.submitter();
+        exchange.warm_up();
         let backlog = Backlog::of(input, BACKLOG_MEMORY_BYTES, self.spill_folders)?;
         let mut pipeline = Pipeline {
             reader: StreamReader::new(self.cluster.max_rows()?),

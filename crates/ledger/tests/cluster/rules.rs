@@ -309,6 +309,8 @@ async fn status_shows_every_stage_and_seal_the_newest_batch() {
 async fn a_root_does_not_wait_for_the_batches_behind_it() {
     let mut cluster = Cluster::found(3);
     cluster.hashing_time = Duration::from_millis(100);
+    // That is the time of any job, so each batch must be one.
+    cluster.machines.iter_mut().for_each(|machine| machine.settings.step_rows = MAX_ROWS);
     cluster.start_all().await;
     cluster.trade(1).await;
     cluster.expect_all_level().await;

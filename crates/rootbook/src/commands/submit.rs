@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use rootbook_books::BatchReader;
 use rootbook_books::Error::Line;
-use rootbook_books::read_batch;
-use rootbook_client::submit::{Batch, Dated, Outcome, Reason, SubmitterSettings};
+use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_host::{Clock, SystemClock};
 use rootbook_protocol::Root;
@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::past::ClosedAtFlag;
-use super::table::on_this_thread;
+use super::table::on_two_threads;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings, with_causes};
@@ -85,26 +85,35 @@ impl Submit {
         let roster = cluster.roster()?;
         let (max_rows, input) = (cluster.max_rows()?, self.notation.open(&self.file)?);
         let got_ms = input.ending().got_ms(began_ms);
-        let file = match read_batch(input, max_rows) {
-            Ok(file) => file,
-            Err(fault @ Line { .. }) => return self.refuse(format!("{name}: {fault}")).await,
-            Err(error) => return Err(error).context(name),
+        let send_rows = || -> Result<_> {
+            let reader = BatchReader::start(input)?;
+            let exchange = self.ask.exchange(self.ask.patience())?;
+            let mut batch =
+                exchange.open_batch_since(began, self.ask.id, self.after, reader.kind());
+            let lines =
+                reader.read(max_rows, |row| batch.push(row).expect("the reader has checked it"))?;
+            Ok((batch, lines))
         };
-        let batch = Batch { id: self.ask.id, after: self.after, rows: file.rows.clone() };
-        let batch = Dated { batch, closed_ms: self.closed_at.of_batch().or(got_ms) };
-        let exchange = self.ask.exchange(self.ask.patience())?;
+        let (batch, lines) = match send_rows().map_err(anyhow::Error::downcast) {
+            Ok(sent) => sent,
+            Err(Ok(fault @ Line { .. })) => return self.refuse(format!("{name}: {fault}")).await,
+            Err(Ok(error)) => return Err(error).context(name),
+            Err(Err(error)) => return Err(error),
+        };
+        let closed_ms = self.closed_at.of_batch().or(got_ms).unwrap_or(SystemClock.unix_ms());
         // The fence of that `outcome` is lost in a restore, which keeps none of the ledger nodes' keys.
         ensure!(
             cluster.roster()?.with_role(Role::Ledger).any(|node| roster.admit(&node.key).is_some()),
             "the ledger's keys were all replaced while {name} was read, as by a restore, so it was not sent"
         );
+        // The last rows are still on their way meanwhile.
         // Trading goes on with a folder that is read-only or full, as it does without `seen`.
         if let Err(error) = cluster.note_sending(self.ask.id) {
             note(with_causes(&error));
         }
-        let outcome = exchange.submit_since(began, batch).await;
+        let outcome = batch.close_at(UNIX_EPOCH + Duration::from_millis(closed_ms)).await;
         Ok(Verdict::of(outcome, |reason| match reason.row() {
-            Some(_) => format!("{name}: {}", file.explain(reason)),
+            Some(_) => format!("{name}: {}", lines.explain(reason)),
             None => reason.to_string(),
         }))
     }
@@ -129,7 +138,7 @@ pub(super) enum Verdict {
 
 impl Verdict {
     fn reached_by(asking: impl Future<Output = Result<Self>>) -> Self {
-        on_this_thread(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
+        on_two_threads(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
     pub fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {

@@ -1,0 +1,236 @@
+//! One submit: its rows go to whoever leads, until there is an outcome.
+//!
+//! ```text
+//! take the ticket ─────────────────────────────┐
+//! wait for its turn ─▶ open ─▶ rows as they come ─▶ close ─▶ answer
+//!        ▲                                                     │
+//!        └── a later leader, "retry" or a broken call, at any step
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::future::pending;
+use rootbook_wire::{Body, CallError, StatusCode};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::api::{Answer, BATCHES_PATH, NEXT_TICKET_HEADER};
+use super::frames::{Close, Frame, Open, SubmitName};
+use super::leader::{Leader, NO_ID};
+use super::outbox::{CHUNK_ROWS, Chunks, Next, Outbox};
+use super::pipeline::{Place, Turn};
+use super::request::After;
+use super::submitter::Shared;
+use super::ticket::take_ticket;
+use super::{Outcome, Reason};
+
+/// Well within the 10 s for which a leader waits on a silent request.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// A call lasts as long as its batch is open, and is bounded only from the close.
+const NO_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+pub(super) struct Submit {
+    pub shared: Arc<Shared>,
+    pub id: u64,
+    pub after: Option<u64>,
+    pub name: SubmitName,
+    pub outbox: Arc<Outbox>,
+    pub chunks: Chunks,
+    pub place: Place,
+}
+
+/// What to do after an attempt.
+enum Step {
+    Done(Outcome),
+    /// With whoever leads after a pause.
+    Again,
+    /// The leader lacks rows that it was thought to hold.
+    FromFirstRow,
+    With(Leader),
+}
+
+impl Submit {
+    pub async fn run(mut self, began: Instant) -> Outcome {
+        let (shared, outbox) = (self.shared.clone(), self.outbox.clone());
+        let (id, progress) = (self.id, self.place.progress.clone());
+        let unknown = |cause: &str| Outcome::Unknown { cause: cause.into() };
+        let without_ticket = async {
+            if shared.was_restored_since(began) {
+                return unknown("the exchange's key was replaced meanwhile, as by a restore");
+            }
+            let Some(ticket) = take_ticket(&shared.finder, id, began).await else {
+                return unknown("it began just as `outcome` was asked, which may have ended it");
+            };
+            progress.send_modify(|progress| progress.ticket = Some(ticket));
+            pending().await
+        };
+        let out_of_patience = async {
+            outbox.closed.cancelled().await;
+            sleep(shared.settings.patience).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = without_ticket => outcome,
+            outcome = self.keep_trying() => outcome,
+            () = out_of_patience => unknown(&shared.finder.trouble()),
+        };
+        self.place.pass_on(&outcome).await;
+        outcome
+    }
+
+    async fn keep_trying(&mut self) -> Outcome {
+        let shared = self.shared.clone();
+        // The rows need no ticket, so they set out for the last leader while that is asked for one.
+        let mut leader = tokio::select! {
+            biased;
+            leader = shared.finder.known_after(None) => leader,
+            _forgotten_since = self.place.ticket() => shared.finder.find(NO_ID).await,
+        };
+        loop {
+            match self.try_with(&leader).await {
+                Step::Done(outcome) => return outcome,
+                Step::Again => leader = self.next_leader(&leader).await,
+                Step::FromFirstRow if leader.ticket.held.take().is_some() => {}
+                Step::FromFirstRow => leader = self.next_leader(&leader).await,
+                Step::With(successor) => leader = successor,
+            }
+        }
+    }
+
+    async fn next_leader(&self, last: &Leader) -> Leader {
+        let Shared { finder, settings, .. } = &*self.shared;
+        let after_pause = async {
+            sleep(settings.retry_pause).await;
+            finder.find(NO_ID).await
+        };
+        tokio::select! {
+            biased;
+            successor = finder.known_after(Some(last.term())) => successor,
+            leader = after_pause => leader,
+        }
+    }
+
+    async fn try_with(&mut self, leader: &Leader) -> Step {
+        let (shared, outbox, limit) =
+            (self.shared.clone(), self.outbox.clone(), leader.ticket.max_rows);
+        if outbox.count() > limit {
+            return self.refuse(Reason::TooManyRows { limit }).await;
+        }
+        let may_be_followed = match self.place.wait_for_turn(leader.term()).await {
+            Turn::Now => true,
+            Turn::WithLaterLeader => return Step::Again,
+            Turn::BehindRejected { id: after } => match shared.fence(self.id).await {
+                // A saved id can only be a repeat, and its rows are still to be compared.
+                Outcome::Saved { .. } => false,
+                too_low @ Outcome::Rejected(Reason::IdTooLow { .. }) => return Step::Done(too_low),
+                _ => return Step::Done(Outcome::Rejected(Reason::AfterRejected { after })),
+            },
+            Turn::BehindUnknown => {
+                let cause = "an earlier batch in the pipeline has no outcome".into();
+                return Step::Done(Outcome::Unknown { cause });
+            }
+        };
+        let overdue = async {
+            outbox.closed.cancelled().await;
+            sleep(shared.settings.attempt_timeout).await;
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.send(leader, may_be_followed) => answer,
+            successor = shared.finder.successor(leader, outbox.closed.cancelled()) => return Step::With(successor),
+            () = overdue => Err(CallError::TimedOut),
+        };
+        match answer.as_ref().err().and_then(CallError::status) {
+            Some(StatusCode::CONFLICT) => Step::FromFirstRow,
+            Some(StatusCode::INSUFFICIENT_STORAGE) => self.refuse(Reason::DiskFull).await,
+            _ => shared.outcome_in(leader, answer).map_or(Step::Again, Step::Done),
+        }
+    }
+
+    /// Only the log can say "rejected": the id may be saved, or about to be by an earlier submit.
+    async fn refuse(&self, reason: Reason) -> Step {
+        match (self.shared.fence(self.id).await, reason) {
+            // Saved since the leader looked. Next time it compares the rows.
+            (Outcome::Saved { .. }, Reason::DiskFull) => Step::Again,
+            (Outcome::Saved { batch, .. }, _) => {
+                Step::Done(Outcome::Rejected(Reason::SavedWithOtherRows { batch }))
+            }
+            _ => Step::Done(Outcome::Rejected(reason)),
+        }
+    }
+
+    /// The status line comes once the close is in the log, and the body once it is decided.
+    async fn send(&mut self, leader: &Leader, may_be_followed: bool) -> Result<Answer, CallError> {
+        let (frames, queued) = unbounded();
+        let call = leader.peer.post(BATCHES_PATH, Body::stream(queued)).timeout(NO_TIMEOUT);
+        // The ticket may be from before this leader's disk was put back.
+        let call = self.shared.finder.showing_header(call);
+        let reply = tokio::select! {
+            biased;
+            _too_many_rows = self.write(leader, Writer(frames)) => return Ok(Answer::Retry),
+            reply = call.send() => reply?,
+        };
+        // With no such header, it is in no log: a leader whose disk is full answers repeats so.
+        if may_be_followed && reply.headers().contains_key(NEXT_TICKET_HEADER) {
+            self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));
+        }
+        reply.json().await
+    }
+
+    /// Writes a request's body. Ends only if the batch passes the ledger's limit.
+    async fn write(&mut self, leader: &Leader, body: Writer) {
+        let (id, term, kind, submit) = (self.id, leader.term(), self.outbox.kind, self.name);
+        body.put(Frame::Open(Open { id, term, kind, submit }));
+        let mut index = self.chunks.index_after(self.rows_held_by(leader));
+        let (rows, digest, closed_ms) = loop {
+            match timeout(KEEP_ALIVE, self.chunks.get(index)).await {
+                Ok(Next::Chunk(chunk)) if chunk.end_row() > leader.ticket.max_rows => return,
+                Ok(Next::Chunk(chunk)) => {
+                    let is_full = chunk.count >= CHUNK_ROWS;
+                    body.put(Frame::Rows(chunk));
+                    index += 1;
+                    if is_full {
+                        // It sets out while the next is packed.
+                        yield_now().await;
+                    }
+                }
+                Ok(Next::Close { rows, digest, closed_ms }) => {
+                    break (rows, digest, Some(closed_ms));
+                }
+                Err(_quiet) => body.put(Frame::KeepAlive),
+            }
+        };
+        self.place.progress.send_modify(|progress| progress.digest = Some(digest));
+        let ticket = self.place.ticket().await;
+        let (after, after_rows) = match self.place.before() {
+            Some((id, its)) => {
+                (Some(After { id, ticket: its.ticket.unwrap_or(ticket) }), its.digest)
+            }
+            None => (self.after.map(|id| After { id, ticket }), None),
+        };
+        body.put(Frame::Close(Close { ticket, rows, digest, closed_ms, after, after_rows }));
+        drop(body);
+        pending().await
+    }
+
+    /// A guess that is too high costs a 409.
+    fn rows_held_by(&self, leader: &Leader) -> u32 {
+        match leader.ticket.held {
+            Some(held) if held.submit == self.name => held.rows,
+            // The newest batch in its log is most likely one that is pipelined behind this one.
+            Some(_) if self.place.progress.borrow().logged_in.is_some() => u32::MAX,
+            _ => 0,
+        }
+    }
+}
+
+/// The body of a request, which ends when this is dropped.
+struct Writer(UnboundedSender<std::io::Result<bytes::Bytes>>);
+
+impl Writer {
+    fn put(&self, frame: Frame) {
+        let _the_reply_says_why = self.0.unbounded_send(Ok(frame.encode()));
+    }
+}

@@ -1,0 +1,81 @@
+//! The ticket that a submit keeps for all of its attempts.
+//!
+//! To the ledger, a submit that had no ticket when `outcome` was asked looks like one that began
+//! later. Only the two sides' stopwatches tell them apart: the age of the fence, and of the submit.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::leader::Finder;
+
+/// How long `outcome` waits between a rejection and returning.
+pub(super) const FENCE_MARGIN: RangeInclusive<Duration> =
+    Duration::from_millis(5)..=Duration::from_millis(250);
+/// Older than every fence.
+const ENDED: u64 = 0;
+/// No number of calls can place a submit that began within a round trip of the fence.
+const MOST_CALLS: usize = 8;
+
+#[derive(Debug, PartialEq, Eq)]
+enum Began {
+    AfterFence,
+    BeforeOutcomeReturned,
+    Unknown,
+}
+
+/// `None` if nobody can tell whether `outcome` has ended a submit that `began` then.
+pub(super) async fn take_ticket(finder: &Finder, id: u64, began: Instant) -> Option<u64> {
+    let mut first = None;
+    for _ in 0..MOST_CALLS {
+        let leader = finder.find(id).await;
+        let ticket = *first.get_or_insert(leader.ticket.ticket);
+        let asked = leader.asked_at - began;
+        match place(leader.ticket.fenced_ms_ago, asked, asked + leader.took) {
+            Began::AfterFence => return Some(ticket),
+            Began::BeforeOutcomeReturned => return Some(ENDED),
+            Began::Unknown => {}
+        }
+    }
+    None
+}
+
+/// The leader read the fence's age, and rounded it down, when the submit was between `asked` and
+/// `answered` old.
+fn place(fenced_ms_ago: Option<u64>, asked: Duration, answered: Duration) -> Began {
+    match fenced_ms_ago.map(Duration::from_millis) {
+        Some(age) if age < answered => {
+            match age + Duration::from_millis(1) <= asked + *FENCE_MARGIN.start() {
+                true => Began::BeforeOutcomeReturned,
+                false => Began::Unknown,
+            }
+        }
+        _ => Began::AfterFence,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two slow calls once fenced a submit that began long after `outcome` had returned.
+    #[test]
+    fn no_delay_lets_an_ended_submit_through_or_ends_a_later_one() {
+        let times_us = || (0..40_000u64).step_by(700);
+        let (fence_us, margin_us) = (20_000, FENCE_MARGIN.start().as_micros() as u64);
+        for began in times_us() {
+            for (asked, read) in times_us().flat_map(|a| times_us().map(move |up| (a, a + up))) {
+                let Some(age_us) = (began + read).checked_sub(fence_us) else { continue };
+                for answered in times_us().map(|down| read + down) {
+                    let [asked, answered] = [asked, answered].map(Duration::from_micros);
+                    match place(Some(age_us / 1000), asked, answered) {
+                        Began::AfterFence => assert!(began >= fence_us),
+                        Began::BeforeOutcomeReturned => assert!(began < fence_us + margin_us),
+                        Began::Unknown => assert!(answered - asked > Duration::from_millis(4)),
+                    }
+                }
+            }
+        }
+    }
+}
