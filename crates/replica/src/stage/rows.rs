@@ -135,13 +135,11 @@ impl<'a> Entry<'a> {
 
     /// Writes the rows in an order that does not depend on how they came.
     pub fn write_for_digest(self, out: &mut Vec<u8>) {
-        let (path, signed) = (self.any_row().path, |row: &TaggedRow| (row.sign, row.amount));
+        let (path, signed) = (&self.any_row().path, |row: &TaggedRow| (row.sign, row.amount));
         let mut write = |(sign, amount): (Sign, u128)| {
-            let mut bytes = [0; DIGESTED_ROW_BYTES];
-            bytes[..32].copy_from_slice(&path.0);
-            bytes[32] = u8::from(sign == Sign::Minus);
-            bytes[33..].copy_from_slice(&amount.to_be_bytes());
-            out.extend_from_slice(&bytes);
+            out.extend_from_slice(&path.0);
+            out.push(u8::from(sign == Sign::Minus));
+            out.extend_from_slice(&amount.to_be_bytes());
         };
         if self.keys.len() == 1 {
             return write(signed(self.any_row()));

@@ -119,9 +119,19 @@ impl Share {
         Ok(())
     }
 
+    /// Early rows left the cache long ago. Read in order they stream back in, where the walk by path
+    /// would wait for each.
+    fn warm(&self) {
+        let rows =
+            self.rows.as_slice().iter().map(|row| row.path.0[0] ^ row.tag.0[31] ^ row.amount as u8);
+        let writes = self.writes.iter().map(|write| write.value_hash.0[0]);
+        std::hint::black_box(rows.chain(writes).fold(0, |all, byte| all ^ byte));
+    }
+
     /// Brings the slice's totals up to the batch and encodes its delta, or names its first bad row.
     pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, Reason> {
         assert_eq!(self.waiting(), 0, "a step has taken every row");
+        self.warm();
         let mut rows = self.rows.digest_buffer();
         let (mut changes, mut refusals) = (Vec::with_capacity(self.writes.len()), Vec::new());
         for entry in self.rows.entries_from(0) {
