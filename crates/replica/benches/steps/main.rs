@@ -260,6 +260,7 @@ async fn main() -> Result<()> {
     copy(&args.books, &replayed)?;
     let mut settings = Settings { hashing: args.hashing, stride_bytes: 0, ..Settings::default() };
     settings.store.memory_mib = args.memory_mib;
+    settings.store.serves_proofs = false;
 
     let (host, stop) = (Host::real(&made, 0)?, CancellationToken::new());
     let archive = Archive::open(&host, Default::default()).await?;
