@@ -243,6 +243,7 @@ impl Driver {
         }
         node.note_applied(Applied { position, command, result });
         self.show();
+        node.leadership.current().inspect(|leader| leader.free_room());
         if !self.may_lead && node.is_near_log_head(&self.machine.progress().state) {
             self.set_may_lead(true);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_consensus::{LogId, Refused};
 use rootbook_wire::{Refusal, StatusCode};
@@ -28,6 +28,7 @@ pub struct Leader {
     sequencer: Mutex<Sequencer>,
     /// One permit for each command that may be in the log unsealed.
     room: Arc<Semaphore>,
+    under_way: Mutex<Vec<(Shared<Proposed>, OwnedSemaphorePermit)>>,
 }
 
 impl Leader {
@@ -35,18 +36,18 @@ impl Leader {
         let undecided = Vec::from_iter(inherited.commands.iter().map(|(position, _)| *position));
         let decided = node.newest_applied().into_iter().map(|it| (it.position, it.command));
         inherited.commands.splice(..0, decided);
-        let leader = Arc::new(Self {
+        let room = Arc::new(Semaphore::new(node.settings.max_unsealed.clamp(1, MAX_DRAFTS)));
+        let occupy = |position| {
+            Some((ready(Ok(position)).boxed().shared(), room.clone().try_acquire_owned().ok()?))
+        };
+        Arc::new(Self {
             term,
             over: CancellationToken::new(),
             sequencer: Mutex::new(Sequencer::new(node.settings.step_rows, inherited)),
-            room: Arc::new(Semaphore::new(node.settings.max_unsealed.clamp(1, MAX_DRAFTS))),
+            under_way: Mutex::new(undecided.into_iter().rev().map_while(occupy).collect()),
+            room,
             node,
-        });
-        for position in undecided.into_iter().rev() {
-            let (leader, room) = (leader.clone(), leader.room.clone().try_acquire_owned());
-            tokio::spawn(async move { leader.result(position).await.map(|_| drop(room)) });
-        }
-        leader
+        })
     }
 
     pub fn sequencer(&self) -> MutexGuard<'_, Sequencer> {
@@ -78,27 +79,33 @@ impl Leader {
 
     /// Keeps `room` until the command is decided, whether or not its caller stays.
     pub fn see_through(
-        self: &Arc<Self>,
+        &self,
         room: OwnedSemaphorePermit,
         proposed: Proposed,
-    ) -> impl Future<Output = Result<LogId, Refusal>> + use<> {
-        let (leader, proposed) = (self.clone(), proposed.shared());
-        let logged = proposed.clone();
-        tokio::spawn(async move {
-            match logged.await {
-                Ok(position) => drop(leader.result(position).await),
-                Err(_) => leader.tidy(|sequencer| sequencer.close_refused()),
+    ) -> impl Future<Output = Result<LogId, Refusal>> {
+        let proposed = proposed.shared();
+        self.under_way.lock().push((proposed.clone(), room));
+        proposed.inspect(|_| self.free_room()).map(|logged| logged.map_err(refusal))
+    }
+
+    /// Takes back the room of commands that have taken effect, or that the log has refused.
+    pub fn free_room(&self) {
+        let (applied, mut was_refused) = (self.node.view().map(|view| view.applied), false);
+        self.under_way.lock().retain(|(proposed, _)| match proposed.clone().now_or_never() {
+            None => true,
+            Some(Ok(position)) => Some(position) > applied,
+            Some(Err(_)) => {
+                was_refused = true;
+                false
             }
-            drop(room);
         });
-        proposed.map(|logged| logged.map_err(refusal))
+        if was_refused {
+            self.tidy(|sequencer| sequencer.close_refused());
+        }
     }
 
     /// Logs a fence or a change of key, and waits for its result.
-    pub async fn decide(
-        self: &Arc<Self>,
-        record: Record,
-    ) -> Result<Option<CommandResult>, Refusal> {
+    pub async fn decide(&self, record: Record) -> Result<Option<CommandResult>, Refusal> {
         let room = self.room().await?;
         let proposed = {
             let mut sequencer = self.sequencer();

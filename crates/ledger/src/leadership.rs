@@ -101,6 +101,7 @@ impl Leadership {
             let ended = status.wait_for(|status| !status.leading || status.term != leader.term);
             if timeout(TICK, ended).await.is_err() {
                 leader.tidy(Sequencer::tick);
+                leader.free_room();
             } else if self.current().is_some_and(|current| Arc::ptr_eq(&current, &leader)) {
                 self.replace(None);
             }

@@ -43,7 +43,7 @@ impl Routes {
         if uri.path().starts_with(ROUTE_PREFIX) {
             return node.log.handle(caller, request).await;
         } else if (&method, uri.path()) == (&Method::GET, STATUS_PATH) {
-            return Ok(reply::json(&status(node)));
+            return Ok(reply::json(&status(node).shown_to(caller.role)));
         } else if uri.path().starts_with(witness::ROUTE_PREFIX) {
             return witness::handle(node, caller, request).await;
         }

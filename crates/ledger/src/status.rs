@@ -36,6 +36,13 @@ pub struct Status {
     pub timings: Vec<BatchTimings>,
 }
 
+impl Status {
+    /// Bytes and times would tell an auditor when in its interval a batch's rows came.
+    pub(crate) fn shown_to(self, role: Role) -> Self {
+        if role.is_auditor() { Self { sent_bytes: 0, timings: Vec::new(), ..self } } else { self }
+    }
+}
+
 pub fn status(node: &Node) -> Status {
     let (log, view) = (node.log.status().borrow().clone(), node.view());
     let (state, detail) = match (&log.phase, &view) {

@@ -367,3 +367,24 @@ async fn endless_opens_and_aborts_cost_no_disk() {
     cluster.trade(1).await;
     cluster.expect_all_level().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_auditor_sees_no_sign_of_an_open_batch() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(1).await;
+    cluster.expect_all_level().await;
+    sleep(Duration::from_secs(5)).await;
+    let leader = &cluster.machines[cluster.leader().await].name;
+    let leader = cluster.transport("auditor").peer(leader);
+    let look = async || {
+        let paths = ["/v1/status", "/v1/seal", "/v1/head", "/v1/batches/2"];
+        let answers = paths.map(|path| leader.get(path).bytes(1 << 20));
+        Vec::from_iter(futures::future::join_all(answers).await.into_iter().map(Result::ok))
+    };
+    let before = look().await;
+    let submit = Submit::new(&cluster, 2, &deposits(50, 1)).await;
+    let _open = submit.begin(&cluster, 0..5).await;
+    assert_eq!(ticket(&cluster, 2).await.held, submit.held(50));
+    assert_eq!(look().await, before);
+    assert_eq!(before.iter().flatten().count(), 3);
+}

@@ -370,3 +370,6 @@ impl Machine {
         self.headers().last().expect("there is always the newest published one")
     }
 }
+
+#[cfg(test)]
+mod tests;
