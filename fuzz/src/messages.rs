@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rootbook_client::submit::request::{After, Attempt, Request};
-use rootbook_client::submit::{Kind, Reason, Row, Rows, RowsBuilder, Sign};
+use rootbook_client::submit::{Kind, Reason, Row, RowsBuilder, Sign};
 use rootbook_consensus::fuzzing::messages::*;
 use rootbook_consensus::fuzzing::{self as log, Logged, Manifest, frame};
 use rootbook_consensus::{Checkpoint, Command, LogId};
@@ -50,10 +50,6 @@ fn reseal(request: &mut [u8]) -> Option<()> {
     Some(())
 }
 
-fn read_rows(rows: &Rows) -> Option<Vec<Row<'_>>> {
-    Some(rows.chunks().map(|chunk| chunk.read().ok()).collect::<Option<Vec<_>>>()?.concat())
-}
-
 /// The rows that a node reads are ones that a client could have built.
 pub const SUBMIT: Target = Target {
     name: "submit",
@@ -68,11 +64,11 @@ pub const SUBMIT: Target = Target {
         reseal(&mut sealed);
         let Ok(request) = Request::decode(&sealed.clone().into()) else { return false };
         assert_eq!(request.encode().concat(), sealed);
-        let Some(rows) = read_rows(&request.rows) else { return false };
+        let Some(rows) = request.rows.read().ok() else { return false };
         assert_eq!(rows.len(), request.rows.count() as usize);
         let mut again = RowsBuilder::new(request.rows.kind());
         rows.iter().for_each(|row| again.push(*row).unwrap());
-        assert_eq!(read_rows(&again.finish()).unwrap(), rows);
+        assert_eq!(again.finish().read().unwrap(), rows);
         true
     },
 };

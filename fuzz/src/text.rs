@@ -104,8 +104,7 @@ pub const BOOKS: Target = Target {
         let Ok(batch) = read_batch(input, 100).map_err(|error| error.to_string()) else {
             return false;
         };
-        let read: usize = batch.rows.chunks().map(|chunk| chunk.read().unwrap().len()).sum();
-        assert_eq!(read, batch.rows.count() as usize);
+        assert_eq!(batch.rows.read().unwrap().len(), batch.rows.count() as usize);
         true
     },
 };

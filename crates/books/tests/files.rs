@@ -16,7 +16,7 @@ fn read_input(input: Input) -> String {
         Ok(file) => file.rows,
         Err(error) => return error.to_string(),
     };
-    let rows = rows.chunks().flat_map(|chunk| chunk.read().unwrap()).map(shown);
+    let rows = rows.read().unwrap().into_iter().map(shown);
     rows.collect::<Vec<_>>().join(" ")
 }
 

@@ -25,7 +25,6 @@ pub const PATH_PREFIX: &str = "/v1/batches/";
 /// Columns and titles that are not ours make a file longer than its rows need.
 const MOST_BYTES_A_ROW: usize = 1 << 10;
 const MOST_OTHER_BYTES: usize = 1 << 20;
-const CHUNK_ROWS: u32 = 512;
 
 /// What a call says besides its rows.
 struct Asked {
@@ -208,9 +207,14 @@ impl Parser {
             let kind = self.file.read(|kind, row| {
                 let chunk = self.next_chunk.get_or_insert_with(|| ChunkBuilder::new(kind));
                 chunk.push(row).expect("the reader has checked it");
-                full.extend((chunk.count() == CHUNK_ROWS).then(|| chunk.take()));
+                full.extend(chunk.is_full().then(|| chunk.take()));
             })?;
-            full.extend(self.next_chunk.take_if(|last| self.has_ended && last.count() > 0));
+            full.extend(
+                self.next_chunk
+                    .as_mut()
+                    .filter(|last| self.has_ended && last.count() > 0)
+                    .map(ChunkBuilder::take),
+            );
             let chunks = self.workers.map(full, |chunk| chunk.pack());
             chunks.iter().for_each(|chunk| self.table.push(chunk));
             Ok((self, kind, chunks))

@@ -19,12 +19,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::api::{Answer, BATCHES_PATH, NEXT_TICKET_HEADER};
 use super::frames::{Close, Frame, Open, SubmitName};
 use super::leader::{Leader, NO_ID};
-use super::outbox::{CHUNK_ROWS, Chunks, Next, Outbox};
+use super::outbox::{Chunks, Next, Outbox};
 use super::pipeline::{Place, Turn};
 use super::request::After;
 use super::submitter::Shared;
 use super::ticket::take_ticket;
-use super::{Outcome, Reason};
+use super::{ChunkBuilder, Outcome, Reason};
 
 /// Well within the 10 s for which a leader waits on a silent request.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -188,7 +188,7 @@ impl Submit {
             match timeout(KEEP_ALIVE, self.chunks.get(index)).await {
                 Ok(Next::Chunk(chunk)) if chunk.end_row() > leader.ticket.max_rows => return,
                 Ok(Next::Chunk(chunk)) => {
-                    let is_full = chunk.count >= CHUNK_ROWS;
+                    let is_full = chunk.count >= ChunkBuilder::FULL_ROWS;
                     body.put(Frame::Rows(chunk));
                     index += 1;
                     if is_full {

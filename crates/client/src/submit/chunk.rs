@@ -1,10 +1,11 @@
 //! A run of a batch's rows that travels, is logged and is read without the others.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 
-use super::rows::{put_plain, read_plain};
-use super::{Kind, Malformed, Row, packed};
+use super::{Kind, Malformed, Row, packed, plain};
 
 /// How a chunk's bytes hold its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +35,6 @@ pub struct RowsChunk {
 }
 
 impl RowsChunk {
-    /// A node reads each chunk on one core, so whole batches are quickest with about 512.
     pub const MAX_ROWS: u32 = 4096;
 
     pub fn new(first_row: u32, count: u32, encoding: Encoding, bytes: Bytes) -> Self {
@@ -58,17 +58,49 @@ impl RowsChunk {
         }
         let indexes = self.first_row..self.end_row();
         match self.encoding {
-            Encoding::Plain => read_plain(kind, indexes, &self.bytes),
+            Encoding::Plain => plain::read(kind, indexes, &self.bytes),
             Encoding::Packed => packed::read(kind, indexes, &self.bytes, scratch),
         }
     }
+}
 
-    pub(super) fn smallest(first_row: u32, count: u32, plain: &[u8]) -> Self {
-        let (encoding, bytes) = match &packed::pack(count, plain) {
-            Ok(packed) if packed.len() < plain.len() => (Encoding::Packed, packed.to_vec()),
-            _ => (Encoding::Plain, plain.to_vec()),
-        };
-        Self::new(first_row, count, encoding, bytes.into())
+/// Rows as a builder wrote them, not yet packed or hashed. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct PlainChunk {
+    pub(super) indexes: Range<u32>,
+    pub(super) bytes: Bytes,
+    /// If they came in a request, which says what they should hash to.
+    pub(super) checksum: Option<[u8; 32]>,
+}
+
+impl PlainChunk {
+    /// In whichever encoding is shorter. The same rows always give the same chunk.
+    pub fn pack(&self) -> RowsChunk {
+        let (first_row, count) = (self.indexes.start, self.indexes.len() as u32);
+        // A new checksum would hide any damage that a request's own shows.
+        match self.checksum.is_none().then(|| packed::pack(count, &self.bytes)) {
+            Some(packed) if packed.len() < self.bytes.len() => {
+                RowsChunk::new(first_row, count, Encoding::Packed, Bytes::copy_from_slice(&packed))
+            }
+            _ => self.unpacked(),
+        }
+    }
+
+    pub(super) fn unpacked(&self) -> RowsChunk {
+        RowsChunk {
+            first_row: self.indexes.start,
+            count: self.indexes.len() as u32,
+            encoding: Encoding::Plain,
+            checksum: self.checksum.unwrap_or_else(|| Sha256::digest(&self.bytes).into()),
+            bytes: self.bytes.clone(),
+        }
+    }
+
+    pub(super) fn read(&self, kind: Kind) -> Result<Vec<Row<'_>>, Malformed> {
+        if self.checksum.is_some_and(|checksum| Sha256::digest(&self.bytes)[..] != checksum) {
+            return Err(Malformed::Checksum);
+        }
+        plain::read(kind, self.indexes.clone(), &self.bytes)
     }
 }
 
@@ -82,6 +114,10 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
+    /// A node reads each chunk on one core, so larger ones would leave its others idle.
+    /// `POST /v1/submit` has this many in each.
+    pub const FULL_ROWS: u32 = 512;
+
     /// For a batch's first rows.
     pub fn new(kind: Kind) -> Self {
         Self { kind, first_row: 0, count: 0, plain: Vec::new() }
@@ -94,7 +130,7 @@ impl ChunkBuilder {
     pub fn push(&mut self, row: Row<'_>) -> Result<(), Malformed> {
         assert!(self.count < RowsChunk::MAX_ROWS, "a full chunk is taken before the next row");
         let row = row.checked(self.kind, self.end_row())?;
-        put_plain(&mut self.plain, row);
+        plain::put(&mut self.plain, row);
         self.count += 1;
         Ok(())
     }
@@ -103,20 +139,27 @@ impl ChunkBuilder {
         self.count
     }
 
+    /// Whether it is time to take the chunk.
+    pub fn is_full(&self) -> bool {
+        self.count >= Self::FULL_ROWS
+    }
+
     /// The index in the batch of the next row.
     pub fn end_row(&self) -> u32 {
         self.first_row + self.count
     }
 
     /// Hands over the rows so far, and goes on with the batch's next chunk.
-    pub fn take(&mut self) -> Self {
-        let (first_row, plain) = (self.end_row(), Vec::with_capacity(self.plain.len()));
-        std::mem::replace(self, Self { first_row, plain, ..Self::new(self.kind) })
+    pub fn take(&mut self) -> PlainChunk {
+        let indexes = self.first_row..self.end_row();
+        (self.first_row, self.count) = (indexes.end, 0);
+        let bytes = Bytes::copy_from_slice(&self.plain);
+        self.plain.clear();
+        PlainChunk { indexes, bytes, checksum: None }
     }
 
-    /// In whichever encoding is shorter. The same rows always give the same chunk.
-    pub fn pack(&self) -> RowsChunk {
-        RowsChunk::smallest(self.first_row, self.count, &self.plain)
+    pub fn pack(mut self) -> RowsChunk {
+        self.take().pack()
     }
 }
 
@@ -124,7 +167,7 @@ impl ChunkBuilder {
 #[derive(Clone, Debug, Default)]
 pub struct ChunkTable {
     rows: u32,
-    entries: Vec<u8>,
+    pub(super) entries: Vec<u8>,
 }
 
 impl ChunkTable {

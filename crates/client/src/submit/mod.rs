@@ -14,14 +14,15 @@ mod outbox;
 mod outcome;
 mod packed;
 mod pipeline;
+mod plain;
 pub mod request;
 mod rows;
 mod submitter;
 mod ticket;
 
 pub use batch::{Batch, Dated};
-pub use chunk::{ChunkBuilder, ChunkTable, Encoding, RowsChunk};
+pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
 pub use open::{OpenBatch, Pending};
 pub use outcome::{Outcome, Reason};
-pub use rows::{Chunk, ChunkLabel, Kind, Malformed, Row, Rows, RowsBuilder, Sign};
+pub use rows::{Kind, Malformed, Row, Rows, RowsBuilder, Sign};
 pub use submitter::{Submitter, SubmitterSettings};

@@ -10,10 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::{ChunkBuilder, ChunkTable, Kind, Malformed, Row, Rows, RowsChunk};
-
-/// A node reads each chunk on one core, so larger ones would leave its others idle.
-pub(super) const CHUNK_ROWS: u32 = 512;
+use super::{ChunkBuilder, ChunkTable, Kind, Malformed, PlainChunk, Row, Rows, RowsChunk};
 
 pub(super) struct Outbox {
     pub kind: Kind,
@@ -24,15 +21,10 @@ pub(super) struct Outbox {
 }
 
 struct Unsent {
-    full: VecDeque<Unpacked>,
+    full: VecDeque<PlainChunk>,
     filling: ChunkBuilder,
     count: u32,
     closed_ms: Option<u64>,
-}
-
-enum Unpacked {
-    Pushed(ChunkBuilder),
-    Plain(RowsChunk),
 }
 
 impl Outbox {
@@ -46,8 +38,7 @@ impl Outbox {
     pub fn holding(rows: &Rows) -> Self {
         let mut outbox = Self::new(rows.kind());
         let unsent = outbox.rows.get_mut();
-        (unsent.full, unsent.count) =
-            (rows.to_chunks().map(Unpacked::Plain).collect(), rows.count());
+        (unsent.full, unsent.count) = (rows.chunks.iter().cloned().collect(), rows.count());
         outbox
     }
 
@@ -56,12 +47,12 @@ impl Outbox {
         unsent.filling.push(row)?;
         unsent.count += 1;
         let filled = unsent.filling.count();
-        if filled == CHUNK_ROWS {
+        if filled == ChunkBuilder::FULL_ROWS {
             let full = unsent.filling.take();
-            unsent.full.push_back(Unpacked::Pushed(full));
+            unsent.full.push_back(full);
         }
         drop(unsent);
-        if filled == 1 || filled == CHUNK_ROWS {
+        if filled == 1 || filled == ChunkBuilder::FULL_ROWS {
             self.changed.notify_one();
         }
         Ok(())
@@ -114,7 +105,7 @@ impl Chunks {
                 let is_filling = unsent.filling.count() > 0;
                 let is_due =
                     is_filling && (unsent.closed_ms.is_some() || Instant::now() >= self.due);
-                let partial = || is_due.then(|| Unpacked::Pushed(unsent.filling.take()));
+                let partial = || is_due.then(|| unsent.filling.take());
                 (unsent.full.pop_front().or_else(partial), is_filling, unsent.closed_ms)
             };
             match (unpacked, closed_ms) {
@@ -129,12 +120,9 @@ impl Chunks {
         }
     }
 
-    fn add(&mut self, unpacked: Unpacked) {
+    fn add(&mut self, unpacked: PlainChunk) {
         self.due = Instant::now() + self.linger;
-        let chunk = match unpacked {
-            Unpacked::Pushed(rows) => rows.pack(),
-            Unpacked::Plain(it) => RowsChunk::smallest(it.first_row, it.count, &it.bytes),
-        };
+        let chunk = unpacked.pack();
         self.table.push(&chunk);
         self.cut.push(chunk);
     }

@@ -7,13 +7,19 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::frames::Close;
-use super::rows::{ChunkLabel, HEAD_BYTES, labels, read_head, table_end};
-use super::{Kind, Malformed, Rows, RowsChunk};
+use super::plain::MAX_ROW_BYTES;
+use super::{ChunkBuilder, Kind, Malformed, PlainChunk, Rows, RowsChunk};
 
 const MAGIC: &[u8; 4] = b"RBRQ";
 const VERSION: u8 = 1;
 const CHECKED_BYTES: usize = MAGIC.len() + 1 + 8 + 16 + 17 + 32;
-pub(super) const PREAMBLE_BYTES: usize = CHECKED_BYTES + 4;
+const PREAMBLE_BYTES: usize = CHECKED_BYTES + 4;
+/// Every chunk but the last holds this many rows, which fixes the index of each row.
+const CHUNK_ROWS: u32 = ChunkBuilder::FULL_ROWS;
+/// The kind and the number of rows.
+const HEAD_BYTES: usize = 1 + 4;
+/// A chunk's length and digest.
+const TABLE_ENTRY_BYTES: usize = 4 + 32;
 
 /// One sending of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,10 +51,10 @@ pub struct Request {
 impl Request {
     /// The longest request with `count` rows.
     pub const fn max_bytes(count: u32) -> usize {
-        PREAMBLE_BYTES + Rows::max_bytes(count)
+        PREAMBLE_BYTES + table_end(count) + count as usize * MAX_ROW_BYTES
     }
 
-    /// The preamble and the rows, apart so that a retry copies nothing.
+    /// The preamble and the rows.
     pub fn encode(&self) -> [Bytes; 2] {
         let after = self.after.unwrap_or(After { id: 0, ticket: 0 });
         let mut preamble = Vec::with_capacity(PREAMBLE_BYTES);
@@ -62,7 +68,7 @@ impl Request {
         preamble.put_u64(after.ticket);
         preamble.put_slice(&self.rows.digest());
         preamble.put_u32(crc32fast::hash(&preamble));
-        [preamble.into(), self.rows.encoded().clone()]
+        [preamble.into(), self.rows.encoded()]
     }
 
     /// Checks the preamble and the table of chunks, which takes microseconds.
@@ -71,6 +77,65 @@ impl Request {
         let rows = Rows::decode(encoded.slice(PREAMBLE_BYTES..))?;
         Ok(Self { id, attempt: Attempt { ticket: close.ticket, term }, after: close.after, rows })
     }
+}
+
+impl Rows {
+    /// The table and the chunks of a request.
+    pub fn encoded(&self) -> Bytes {
+        let mut encoded = vec![self.kind as u8];
+        encoded.put_u32(self.count());
+        encoded.put_slice(&self.table().entries);
+        self.chunks.iter().for_each(|chunk| encoded.put_slice(&chunk.bytes));
+        encoded.into()
+    }
+
+    /// Checks the layout alone. The rows are checked as each chunk is read.
+    pub fn decode(mut encoded: Bytes) -> Result<Self, Malformed> {
+        let (kind, count) = read_head(&encoded)?;
+        let mut take = |length| {
+            (length <= encoded.len()).then(|| encoded.split_to(length)).ok_or(Malformed::Format)
+        };
+        let table = take(table_end(count))?;
+        let chunks = labels(count, &table).map(|label| Ok(label.on(take(label.length)?)));
+        let chunks = chunks.collect::<Result<_, _>>()?;
+        if encoded.is_empty() { Ok(Self { kind, chunks }) } else { Err(Malformed::Format) }
+    }
+}
+
+/// What the table says about one chunk.
+#[derive(Clone, Copy)]
+struct ChunkLabel {
+    first_row: u32,
+    count: u32,
+    length: usize,
+    checksum: [u8; 32],
+}
+
+impl ChunkLabel {
+    fn on(self, bytes: Bytes) -> PlainChunk {
+        let indexes = self.first_row..self.first_row + self.count;
+        PlainChunk { indexes, bytes, checksum: Some(self.checksum) }
+    }
+}
+
+/// The kind and the number of rows.
+fn read_head(encoded: &[u8]) -> Result<(Kind, u32), Malformed> {
+    let mut head = encoded.get(..HEAD_BYTES).ok_or(Malformed::Format)?;
+    let kind = Kind::from_byte(head.get_u8()).ok_or(Malformed::Format)?;
+    Ok((kind, head.get_u32()))
+}
+
+fn labels(rows: u32, table: &[u8]) -> impl Iterator<Item = ChunkLabel> {
+    let (entries, _) = table[HEAD_BYTES..].as_chunks::<TABLE_ENTRY_BYTES>();
+    entries.iter().zip((0..rows).step_by(CHUNK_ROWS as usize)).map(move |(entry, first_row)| {
+        let [a, b, c, d, checksum @ ..] = *entry;
+        let length = u32::from_be_bytes([a, b, c, d]) as usize;
+        ChunkLabel { first_row, count: (rows - first_row).min(CHUNK_ROWS), length, checksum }
+    })
+}
+
+const fn table_end(rows: u32) -> usize {
+    HEAD_BYTES + rows.div_ceil(CHUNK_ROWS) as usize * TABLE_ENTRY_BYTES
 }
 
 /// What a request says before its chunks, in the words of an open and a close.
@@ -128,13 +193,13 @@ impl RequestReader {
     pub fn head(&mut self) -> Result<Option<Head>, Malformed> {
         Ok(Head::decode(&self.uncut)?.inspect(|head| {
             let front = self.uncut.split_to(PREAMBLE_BYTES + table_end(head.close.rows));
-            self.awaited = labels(head.kind, head.close.rows, &front[PREAMBLE_BYTES..]).collect();
+            self.awaited = labels(head.close.rows, &front[PREAMBLE_BYTES..]).collect();
         }))
     }
 
     pub fn next_chunk(&mut self) -> Option<RowsChunk> {
         let label = self.awaited.pop_front_if(|label| label.length <= self.uncut.len())?;
-        Some(label.holding(self.uncut.split_to(label.length).freeze()))
+        Some(label.on(self.uncut.split_to(label.length).freeze()).unpacked())
     }
 
     /// Whether every chunk has been taken.
@@ -165,7 +230,7 @@ mod tests {
 
     fn count_rows(encoded: Vec<u8>) -> Result<usize, Malformed> {
         let request = Request::decode(&encoded.into())?;
-        request.rows.chunks().map(|chunk| chunk.read().map(|rows| rows.len())).sum()
+        Ok(request.rows.read()?.len())
     }
 
     #[test]
@@ -177,9 +242,7 @@ mod tests {
             let encoded = request(&sent).encode().concat();
             assert!(encoded.len() <= Request::max_bytes(count));
             let decoded = Request::decode(&encoded.into()).unwrap();
-            let read: Vec<_> =
-                decoded.rows.chunks().flat_map(|chunk| chunk.read().unwrap()).collect();
-            assert_eq!(read, sent);
+            assert_eq!(decoded.rows.read().unwrap(), sent);
             assert_eq!(
                 (decoded.id, decoded.attempt, decoded.after),
                 (7, request(&[]).attempt, request(&[]).after)

@@ -7,7 +7,7 @@
 use rootbook_protocol::Account;
 
 use crate::submit::Malformed;
-use crate::submit::rows::{take, take_byte};
+use crate::submit::plain::{take, take_byte};
 
 // UTF-8 has none of these, so any other first byte can stand for a column of itself.
 const ANY_BYTES: u8 = 0xfd;
@@ -68,7 +68,7 @@ fn put_column(out: &mut Vec<u8>, column: &mut Vec<u8>) {
         let ten = letter_for_ten(marker);
         all(column, |byte| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(ten) < 6))
     };
-    if first < ANY_BYTES && all(column, |byte| byte == first) {
+    if all(column, |byte| byte == first) {
         out.push(first);
     } else if let Some(marker) = [LOWER_HEX, UPPER_HEX].into_iter().find(is_hex) {
         let value = |digit: u8| (digit & 15) + 9 * (digit >> 6);

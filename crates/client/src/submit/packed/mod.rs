@@ -13,24 +13,22 @@ use std::ops::Range;
 use foldhash::HashMap;
 use rootbook_protocol::{Account, Asset};
 
-use super::rows::{PlainRow, take_byte, take_text};
+use super::plain::{PlainRow, take_byte, take_text};
 use super::{Kind, Malformed, Row};
 
 /// An index from here on takes two bytes. For accounts, those below are the lengths of new ones.
 const LONG_INDEX: usize = 128;
 const _: () = assert!(Account::MAX_BYTES <= LONG_INDEX);
 
-/// `plain` holds `count` rows, which is no more than a chunk may have.
-pub fn pack(count: u32, mut plain: &[u8]) -> Result<Vec<u8>, Malformed> {
+/// `plain` holds `count` rows from a builder, which has checked them.
+pub fn pack(count: u32, mut plain: &[u8]) -> Vec<u8> {
     let mut out = Vec::with_capacity(plain.len());
     let mut new_accounts = Vec::with_capacity(count as usize);
     let mut accounts = HashMap::with_capacity_and_hasher(count as usize, Default::default());
     let mut assets = HashMap::with_capacity_and_hasher(count.min(200) as usize, Default::default());
     for _ in 0..count {
-        let PlainRow { account, asset, sign, amount } = PlainRow::take(&mut plain)?;
-        if !(1..=Account::MAX_BYTES).contains(&account.len()) {
-            return Err(Malformed::Format);
-        }
+        let PlainRow { account, asset, sign, amount } =
+            PlainRow::take(&mut plain).expect("a builder wrote it");
         let index = *accounts.entry(account).or_insert(new_accounts.len());
         if index == new_accounts.len() {
             put_index(&mut out, account.len() - 1);
@@ -48,7 +46,7 @@ pub fn pack(count: u32, mut plain: &[u8]) -> Result<Vec<u8>, Malformed> {
         amounts::put(&mut out, sign, amount);
     }
     columns::put(&mut out, &new_accounts);
-    Ok(out)
+    out
 }
 
 /// Spells the accounts out in `scratch`, in at most 128 bytes for each row.
