@@ -200,7 +200,7 @@ impl ClusterBench {
     ) -> Result<Summary> {
         let mut run = Run::start(cluster, self.load.clone()).await?;
         let meter = local.as_deref().map(Meter::start).transpose()?;
-        let mut survey = Survey::new(cluster.transport()?, run.published().0);
+        let mut survey = Survey::new(cluster.transport()?, run.published().0, self.load.streamed);
         let each_second = async {
             while let Some(second) = run.next_second().await {
                 eprintln!("{second}");

@@ -15,7 +15,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// A node remembers its last 64 batches. Off the beat of the closes, so as to meet few of them.
 const PERIOD: Duration = Duration::from_millis(2_730);
 
-/// When each stage was reached, in milliseconds from a node's first stage.
+/// When each stage was reached, in milliseconds from a node's first stage. A streamed batch
+/// arrives a whole interval early, so its leader's stages are from when the close was received.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Stages {
     /// Medians.
@@ -37,6 +38,7 @@ pub struct Sent {
 pub struct Survey {
     transport: Transport,
     after: u64,
+    is_streamed: bool,
     /// Microseconds, by batch and node.
     timings: BTreeMap<(u64, String), BTreeMap<Stage, u64>>,
     /// Each node's count, when it last answered.
@@ -45,9 +47,16 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(transport: Transport, after: u64) -> Self {
+    pub fn new(transport: Transport, after: u64, is_streamed: bool) -> Self {
         let sent = Sent { leader: 0, all_ledger_nodes: 0 };
-        Self { transport, after, timings: BTreeMap::new(), counted_bytes: BTreeMap::new(), sent }
+        Self {
+            transport,
+            after,
+            is_streamed,
+            timings: BTreeMap::new(),
+            counted_bytes: BTreeMap::new(),
+            sent,
+        }
     }
 
     pub async fn keep_asking(&mut self) -> ! {
@@ -72,7 +81,11 @@ impl Survey {
                 self.sent.leader += if status.node.leader { since } else { 0 };
             }
             for timed in status.timings.into_iter().filter(|timed| timed.batch > self.after) {
-                self.timings.insert((timed.batch, status.node.name.clone()), timed.stages_us);
+                let mut stages = timed.stages_us;
+                if let Some(&close) = stages.get(&Stage::Received).filter(|_| self.is_streamed) {
+                    stages.values_mut().for_each(|micros| *micros = micros.saturating_sub(close));
+                }
+                self.timings.insert((timed.batch, status.node.name.clone()), stages);
             }
         }
     }
