@@ -138,6 +138,7 @@ impl Run {
         } else {
             let watching = watch_nodes(shared.clone(), transport);
             tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
+            exchange.warm_up();
             let entrance = Entrance { exchange, folder: cluster.path().into() };
             batches::start(&shared, entrance, head.id - head.batch);
         }
