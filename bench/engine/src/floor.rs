@@ -61,11 +61,12 @@ fn time_kernels(lanes: Lanes, workers: &(dyn Workers + 'static)) -> (f64, f64) {
     let pairs = Vec::from_iter((0..COUNT).map(|i| [[i as u8; 32]; 2]));
     let messages = [pairs.as_flattened().as_flattened(); REPEATS * 2];
     let median_each = |count: usize, job: &(dyn Fn(usize) + Sync)| {
-        let mut times = [(); 21].map(|()| {
+        let (mut times, first) = (Vec::new(), Instant::now());
+        while first.elapsed() < Duration::from_millis(100) {
             let start = Instant::now();
             workers.for_each(jobs, job);
-            start.elapsed()
-        });
+            times.push(start.elapsed());
+        }
         times.sort();
         times[times.len() / 2].as_secs_f64() / (jobs * count) as f64
     };

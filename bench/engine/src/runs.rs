@@ -135,7 +135,7 @@ impl Sample {
 impl Run {
     pub fn time<S: Subject>(&self, args: &Args, subject: &mut S) -> Result<Report> {
         let name = self.pace.to_possible_value().expect("no pace is hidden");
-        let mut report = fields(json!({ "run": name.get_name() }));
+        let mut report = fields(json!({ "run": name.get_name(), "lanes": args.lanes()?.name() }));
         let (mut sample, blocks_before) = (Sample::default(), blocks_hashed());
         let whole = cut(args.changes, 1, 0);
         match self.pace {
