@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rootbook_protocol::{Hash, Path, Subtree};
 
-use crate::prefix::{PATH_BITS, Prefix, digit, shared_bits};
+use crate::prefix::{Grid, PATH_BITS, Prefix, digit, shared_bits};
 
 pub struct Node<R> {
     /// All that its paths share, which for a leaf is the whole path.
@@ -33,8 +33,8 @@ impl<R: Copy> Crowds<R> {
     pub const NONE: Self = Self(None);
 
     #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_none()
+    pub fn in_cell(&self, grid: Grid, cell: u32) -> Option<&Node<R>> {
+        self.0.as_ref().and_then(|_| self.under(grid.cell_prefix(cell)))
     }
 
     /// The node with all the entries under `prefix`, if there are any.

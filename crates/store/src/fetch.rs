@@ -105,7 +105,7 @@ pub fn fetch<R: Hashable>(
     let mut chains = Vec::with_capacity(cells.len());
     let mut spans = Vec::with_capacity(cells.len());
     for (&cell, head) in cells.iter().zip(heads) {
-        let is_crowded = !crowds.is_empty() && crowds.under(grid.cell_prefix(cell)).is_some();
+        let is_crowded = crowds.in_cell(grid, cell).is_some();
         let span = if is_crowded { Span::default() } else { segment.index.span(cell) };
         segment.prefetch(&span);
         spans.push(span);

@@ -4,21 +4,20 @@
 //! all of them for each batch and for each change, whichever is more.
 //! A segment never passes the window, so that a restart can prove all of it.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use rootbook_lanes::Hashable;
-use rootbook_protocol::Path;
 
-use crate::fetch::Entries;
-use crate::prefix::{Rising, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare};
-use crate::state::{Shared, State, Version};
+use crate::merge::Fold;
+use crate::segment::{Segment, Spare};
 use crate::{Damage, Error, Reader, resize, spill};
 
 /// A replay covers hundreds of batches in moments. Catching up on their age as fast would swamp the
 /// disk just as the node rejoins, so only their changes, which take memory, count in full.
 const MAX_BATCHES_IN_A_STEP: u64 = 8;
+
+/// Enough that few blocks are read twice, few enough to stay in the cache.
+const PARTS_AT_ONCE: u64 = 8;
 
 /// What one call did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -165,15 +164,15 @@ impl<R: Hashable> Folder<R> {
         mut fold: Fold<R>,
         folded: &mut Folded,
     ) -> Result<Option<Arc<Segment<R>>>, Error> {
-        let blocks = fold.base.piece.count().div_ceil(BLOCK_RECORDS as u64).max(1);
-        let affordable = (self.due * blocks as f64).ceil() as u64;
-        let now = fold.next_block..blocks.min(fold.next_block + affordable);
-        self.due -= (now.end - now.start) as f64 / blocks as f64;
-        for block in now.clone() {
-            folded.bytes_written += fold.merge_block(block, block + 1 == blocks)?;
+        let parts = fold.parts();
+        let affordable = (self.due * parts as f64).ceil() as u64;
+        let now = fold.next_part..parts.min(fold.next_part + affordable);
+        self.due -= (now.end - now.start) as f64 / parts as f64;
+        for first in now.clone().step_by(PARTS_AT_ONCE as usize) {
+            folded.bytes_written += fold.merge(first..now.end.min(first + PARTS_AT_ONCE))?;
         }
-        fold.next_block = now.end;
-        if now.end < blocks {
+        fold.next_part = now.end;
+        if now.end < parts {
             self.under_way = Some(fold);
             return Ok(None);
         }
@@ -185,9 +184,6 @@ impl<R: Hashable> Folder<R> {
 
     /// Makes the new segment durable, then shows it to readers, unless the slice has been resized.
     fn finish(&mut self, fold: Fold<R>) -> Result<bool, Error> {
-        if fold.rising.count() != fold.target.subtree.count {
-            return Err(fold.damaged_overlay().into());
-        }
         let Fold { shared, base, target, draft, index, .. } = fold;
         let _no_resize = shared.resizing.lock();
         if !Arc::ptr_eq(&shared.state().segment, &base) {
@@ -195,6 +191,11 @@ impl<R: Hashable> Folder<R> {
             return Ok(false);
         }
         let (piece, file) = draft.finish()?;
+        if piece.count() != target.subtree.count {
+            return Err(
+                Damage::in_memory(shared.prefix, "the changes do not fit the segment").into()
+            );
+        }
         // Random reads leave a cold file cached in small pages, which writing over it would keep,
         // at the cost of more reads. And its freed pages are taken again at once.
         let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
@@ -209,90 +210,4 @@ impl<R: Hashable> Folder<R> {
         });
         Ok(true)
     }
-}
-
-/// One slice's segment and changes, part-way through being merged into its next segment.
-struct Fold<R> {
-    shared: Arc<Shared<R>>,
-    base: Arc<Segment<R>>,
-    next_block: u64,
-    /// The last change to each path, in path order.
-    changes: std::iter::Peekable<std::vec::IntoIter<(Path, R)>>,
-    target: Version,
-    draft: Draft,
-    index: Index,
-    rising: Rising,
-}
-
-impl<R: Hashable> Fold<R> {
-    /// Folds up to `limit` or the start of the window. Some version must lie that early.
-    fn start(shared: &Arc<Shared<R>>, limit: u64, spare: Option<Spare>) -> Result<Self, Error> {
-        let (store, state) = (&shared.store, State::clone(&shared.state()));
-        let latest = limit.min(*state.retained().start());
-        let target = state.unfolded.iter_from(0).rfind(|version| version.batch <= latest);
-        let target = *target.expect("only the folder takes versions off the list");
-
-        // A fold that filled the disk would fail anyway, and could take the log down with it.
-        let room = store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
-        if room < 2 * target.subtree.count * R::BYTES as u64 {
-            return Err(Error::Io(ErrorKind::StorageFull.into()));
-        }
-
-        let records = state.changes(state.segment.changes, target)?;
-        let changes = last_changes(&R::paths(store.lanes, &records), &records);
-        let (slicing, slice, batch) = (store.slicing, shared.slice, target.batch);
-        Ok(Self {
-            shared: shared.clone(),
-            base: state.segment,
-            next_block: 0,
-            changes: changes.into_iter().peekable(),
-            target,
-            draft: Draft::over(&store.disk, Label { form: R::FORM, slicing, slice, batch }, spare)?,
-            index: Index::new(state.tree.grid),
-            rising: Rising::within(shared.prefix),
-        })
-    }
-
-    /// Writes one block of the old segment, with the changes up to its end. Returns their size.
-    fn merge_block(&mut self, block: u64, is_last: bool) -> Result<u64, Error> {
-        let records = self.base.piece.records(block * BLOCK_RECORDS as u64, BLOCK_RECORDS)?;
-        let mut merged = Entries::with_capacity(2 * BLOCK_RECORDS);
-        let mut keep = |(path, record): &(Path, R)| {
-            if !record.is_delete() {
-                merged.push(path, record);
-            }
-        };
-        for old in R::paths(self.shared.store.lanes, &records).into_iter().zip(records) {
-            let mut is_replaced = false;
-            while let Some(change) = self.changes.next_if(|(path, _)| compare(path, &old.0).is_le())
-            {
-                is_replaced = change.0 == old.0;
-                keep(&change);
-            }
-            if !is_replaced {
-                keep(&old);
-            }
-        }
-        if is_last {
-            self.changes.by_ref().for_each(|change| keep(&change));
-        }
-        self.rising.check(&merged.paths).map_err(|_| self.damaged_overlay())?;
-        self.index.extend(&merged.records, &merged.paths);
-        self.draft.push(&merged.records)?;
-        Ok((merged.len() * R::BYTES) as u64)
-    }
-
-    fn damaged_overlay(&self) -> Damage {
-        Damage::in_memory(self.shared.prefix, "the changes do not fit the segment")
-    }
-}
-
-/// Sorts changes, given oldest first, by path, and keeps the newest for each.
-pub fn last_changes<R: Copy>(paths: &[Path], records: &[R]) -> Vec<(Path, R)> {
-    let mut order: Vec<_> = paths.iter().map(leading_word).zip(0..).collect();
-    order.sort_unstable_by(|&(left_word, left), &(right_word, right): &(u64, usize)| {
-        left_word.cmp(&right_word).then_with(|| (&paths[left], right).cmp(&(&paths[right], left)))
-    });
-    order.dedup_by(|older, newer| older.0 == newer.0 && paths[older.1] == paths[newer.1]);
-    order.into_iter().map(|(_, at)| (paths[at], records[at])).collect()
 }

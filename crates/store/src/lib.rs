@@ -21,6 +21,7 @@ mod error;
 mod fetch;
 mod fold;
 mod load;
+mod merge;
 mod overlay;
 mod plan;
 mod prefix;

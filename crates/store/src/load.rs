@@ -79,7 +79,9 @@ impl<R: Hashable> Loader<R> {
     pub fn push(&mut self, records: &[R]) -> Result<(), Error> {
         for block in records.chunks(BLOCK_RECORDS) {
             admit(self.store.lanes, &mut self.rising, block)?;
-            self.draft.push(block)?;
+            let mut encoded = Vec::with_capacity(block.len() * R::BYTES);
+            block.iter().for_each(|record| record.write(&mut encoded));
+            self.draft.push(&encoded)?;
         }
         Ok(())
     }
@@ -140,14 +142,15 @@ pub fn open<R: Hashable>(
         leaves: Vec::new(),
     };
     for first in (0..count).step_by(BLOCK_RECORDS) {
-        let records = piece.records(first, BLOCK_RECORDS)?;
+        let encoded = piece.encoded(first, BLOCK_RECORDS)?;
+        let records = Vec::from_iter(encoded.chunks_exact(R::BYTES).map(R::read));
         let paths = admit(lanes, &mut rising, &records).map_err(|error| match error {
             Error::BadRecord { index, .. } => {
                 piece.damage(index as usize..index as usize + 1, "a record is out of place").into()
             }
             other => other,
         })?;
-        index.extend(&records, &paths);
+        index.extend::<R>(&encoded, &paths);
         inspect(&records);
         // The last cell so far may go on in the next block.
         let next_cell = grid.cell_of(&paths[0]);

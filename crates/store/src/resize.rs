@@ -10,6 +10,8 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::AssetList;
 
 use crate::budget::Budget;
+use crate::fetch::Entries;
+use crate::merge::last_changes;
 use crate::state::{Shared, State, Version};
 use crate::{Damage, Error, Reader, Slice, load};
 
@@ -97,7 +99,8 @@ impl<R: Hashable> Slice<R> {
         version: Version,
         assets: &AssetList,
     ) -> Result<(), Error> {
-        let (paths, records) = self.net(&other.changes(after, version)?);
+        let Entries { paths, records } =
+            last_changes(self.shared.store.lanes, &other.changes(after, version)?);
         if self.stage_records(version.batch, assets, &paths, &records)?.subtree != version.subtree {
             let cause = "a batch gives another hash the second time";
             return Err(Damage::in_memory(self.shared.prefix, cause).into());

@@ -100,8 +100,12 @@ fn check_nodes<R: Hashable>(
 
     let cells = grid.cells(level, node);
     let (entries, heads) = view.entries(cells.clone())?;
-    let end = |cell| entries.paths.partition_point(|path| grid.cell_of(path) < cell);
-    let ends = Vec::from_iter((cells.start..=cells.end).map(end));
+    let mut ends = vec![0];
+    for cell in cells.clone() {
+        let start = ends[ends.len() - 1];
+        let inside = entries.paths[start..].iter().take_while(|path| grid.cell_of(path) == cell);
+        ends.push(start + inside.count());
+    }
     let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
     let mut plan = Plan::with_capacity(3 * leaves.len());
     let leaves = plan.leaves(&entries.paths, &leaves);
@@ -113,7 +117,7 @@ fn check_nodes<R: Hashable>(
         let is_head_right =
             is_of_later_batch || heads[at].is_lone() == (ends[at + 1] - ends[at] == 1);
         let hash = plan.hash(parts[at]);
-        let is_crowd_right = (view.crowds.under(grid.cell_prefix(cell)))
+        let is_crowd_right = (view.crowds.in_cell(grid, cell))
             .is_none_or(|it| it.is_sound() && it.subtree(grid.cell_depth()).hash.0 == hash);
         if hash != rows[grid.levels as usize - 1][at] || !is_head_right || !is_crowd_right {
             return Err(wrong(grid.levels, cell).into());

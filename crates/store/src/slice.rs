@@ -8,7 +8,8 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
 use crate::budget::Budget;
-use crate::fold::last_changes;
+use crate::fetch::Entries;
+use crate::merge::last_changes;
 use crate::prefix::Rising;
 use crate::shelf::Shelf;
 use crate::state::{Retained, Shared, Version};
@@ -154,14 +155,9 @@ impl<R: Hashable> Slice<R> {
         if batch <= self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
         }
-        let (paths, records) = self.net(records);
+        let Entries { paths, records } = last_changes(self.shared.store.lanes, records);
         self.prepare(assets, &paths)?;
         self.stage_records(batch, assets, &paths, &records)
-    }
-
-    /// The last of `records` for each path, in path order.
-    pub(crate) fn net(&self, records: &[R]) -> (Vec<Path>, Vec<R>) {
-        last_changes(&R::paths(self.shared.store.lanes, records), records).into_iter().unzip()
     }
 
     fn prepare(&mut self, assets: &AssetList, paths: &[Path]) -> Result<(), Error> {

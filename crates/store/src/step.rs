@@ -237,7 +237,7 @@ impl<'a, R: Hashable> Step<'a, R> {
                 self.crowds
                     .edit(&Vec::from_iter(deletes.clone().map(|change| (change.path, None))));
                 self.crowds.edit(&Vec::from_iter(bucket.entries.clone().map(edit)));
-                let crowd = self.crowds.under(grid.cell_prefix(self.cells[at]));
+                let crowd = self.crowds.in_cell(grid, self.cells[at]);
                 let subtree = crowd.map_or(Subtree::EMPTY, |it| it.subtree(grid.cell_depth()));
                 count = subtree.count as usize;
                 parts.push(plan.known(subtree.hash.0));

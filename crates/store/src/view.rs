@@ -158,9 +158,7 @@ impl<R: Hashable> View<'_, R> {
         let mut entries = Entries::with_capacity(fetched.len());
         for (cell, found) in cells.zip(&fetched.buckets) {
             fetched.copy_to(found.entries.clone(), &mut entries);
-            if found.is_crowded
-                && let Some(crowd) = self.crowds.under(self.grid.cell_prefix(cell))
-            {
+            if let Some(crowd) = self.crowds.in_cell(self.grid, cell) {
                 let first = entries.len();
                 crowd.records(&mut entries.records);
                 entries.paths.extend(R::paths(self.lanes, &entries.records[first..]));

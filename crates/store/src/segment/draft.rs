@@ -95,14 +95,15 @@ impl Draft {
         self.label
     }
 
-    pub fn push<R: Record>(&mut self, mut records: &[R]) -> io::Result<()> {
+    /// Takes whole records, encoded.
+    pub fn push(&mut self, mut records: &[u8]) -> io::Result<()> {
+        let record_bytes = self.label.form.record_bytes();
         while !records.is_empty() {
-            let room = BLOCK_RECORDS - self.count % BLOCK_RECORDS;
+            let room = (BLOCK_RECORDS - self.count % BLOCK_RECORDS) * record_bytes;
             let (now, later) = records.split_at(room.min(records.len()));
-            let start = self.unwritten.len();
-            now.iter().for_each(|record| record.write(&mut self.unwritten));
-            self.block_hasher.update(&self.unwritten[start..]);
-            self.count += now.len();
+            self.unwritten.extend_from_slice(now);
+            self.block_hasher.update(now);
+            self.count += now.len() / record_bytes;
             if now.len() == room {
                 self.end_block();
             }

@@ -18,8 +18,26 @@ struct Cell {
     checksum_before: u32,
 }
 
+impl Cell {
+    #[inline]
+    fn plus(self, other: Self) -> Self {
+        Self {
+            records_before: self.records_before.wrapping_add(other.records_before),
+            checksum_before: self.checksum_before.wrapping_add(other.checksum_before),
+        }
+    }
+
+    #[inline]
+    fn minus(self, other: Self) -> Self {
+        Self {
+            records_before: self.records_before.wrapping_sub(other.records_before),
+            checksum_before: self.checksum_before.wrapping_sub(other.checksum_before),
+        }
+    }
+}
+
 pub struct Index {
-    grid: Grid,
+    pub grid: Grid,
     cells: Vec<Cell>,
     /// The totals so far, while the index is being built.
     next: Cell,
@@ -29,19 +47,13 @@ pub struct Index {
 #[derive(Default)]
 pub struct Span {
     pub records: Range<usize>,
-    checksum: u32,
+    pub checksum: u32,
 }
 
-impl Span {
-    #[inline]
-    pub fn matches<'a>(&self, records: impl Iterator<Item = &'a [u8]>) -> bool {
-        records.map(checksum).fold(0, u32::wrapping_add) == self.checksum
-    }
-}
-
+/// The sum of the checksums of encoded records.
 #[inline]
-fn checksum(record: &[u8]) -> u32 {
-    xxh3_64(record) as u32
+pub fn checksum_of<R: Record>(records: &[u8]) -> u32 {
+    records.chunks_exact(R::BYTES).map(|record| xxh3_64(record) as u32).fold(0, u32::wrapping_add)
 }
 
 impl Index {
@@ -49,15 +61,36 @@ impl Index {
         Self { grid, cells: Vec::with_capacity((1 << grid.levels) + 1), next: Cell::default() }
     }
 
-    /// Adds the segment's next records.
-    pub fn extend<R: Record>(&mut self, records: &[R], paths: &[Path]) {
-        let mut bytes = Vec::with_capacity(records.len() * R::BYTES);
-        records.iter().for_each(|record| record.write(&mut bytes));
-        for (record, path) in bytes.chunks_exact(R::BYTES).zip(paths) {
-            self.cells.resize(self.grid.cell_of(path) as usize + 1, self.next);
-            self.next.records_before += 1;
-            self.next.checksum_before = self.next.checksum_before.wrapping_add(checksum(record));
+    /// Adds the segment's next records, which are `encoded` and have these `paths`.
+    pub fn extend<R: Record>(&mut self, encoded: &[u8], paths: &[Path]) {
+        for (record, path) in encoded.chunks_exact(R::BYTES).zip(paths) {
+            self.add::<R>(self.grid.cell_of(path), record);
         }
+    }
+
+    /// Adds the segment's next records, all of one cell.
+    #[inline]
+    pub fn add<R: Record>(&mut self, cell: u32, encoded: &[u8]) {
+        self.cells.resize(cell as usize + 1, self.next);
+        let records_before = (encoded.len() / R::BYTES) as u32;
+        self.next =
+            self.next.plus(Cell { records_before, checksum_before: checksum_of::<R>(encoded) });
+    }
+
+    /// Adds the next `cells` as they are in the index of an older segment.
+    #[inline]
+    pub fn copy(&mut self, old: &Self, cells: Range<u32>) {
+        let (start, end) = (cells.start as usize, cells.end as usize);
+        self.cells.resize(start, self.next);
+        let shift = self.next.minus(old.cells[start]);
+        self.cells.extend(old.cells[start..end].iter().map(|cell| cell.plus(shift)));
+        self.next = old.cells[end].plus(shift);
+    }
+
+    /// How many records lie before a cell, which may be the one past the last.
+    #[inline]
+    pub fn records_before(&self, cell: u32) -> usize {
+        self.cells[cell as usize].records_before as usize
     }
 
     pub fn finish(mut self) -> Self {

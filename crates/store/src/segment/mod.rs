@@ -13,7 +13,7 @@ use rootbook_protocol::Record;
 
 pub use draft::{Draft, Finished, Purpose, Spare};
 pub use format::{BLOCK_RECORDS, Label, file_name};
-pub use index::{Index, Span};
+pub use index::{Index, Span, checksum_of};
 pub use piece::{Piece, check};
 
 use crate::Damage;
@@ -80,7 +80,7 @@ impl<R: Record> Segment<R> {
             out.extend(bytes.unwrap_or_default().chunks_exact(R::BYTES).map(R::read));
             // A mapped page may turn to zeros at any time, so the check comes last.
             compiler_fence(SeqCst);
-            if !bytes.is_some_and(|bytes| span.matches(bytes.chunks_exact(R::BYTES))) {
+            if !bytes.is_some_and(|bytes| checksum_of::<R>(bytes) == span.checksum) {
                 return Err(self.piece.damage(records, "a bucket fails its checksum"));
             }
         }

@@ -55,7 +55,7 @@ impl<R: Record> Piece<R> {
 
     /// Up to `limit` records from the `first` on, checked. Multiples of 1,024 cost least.
     pub fn records(&self, first: u64, limit: usize) -> Result<Vec<R>, Damage> {
-        self.read_range(self.clamp(first, limit))
+        Ok(self.encoded(first, limit)?.chunks_exact(R::BYTES).map(R::read).collect())
     }
 
     /// The same records in the delta's encoding.
@@ -79,14 +79,10 @@ impl<R: Record> Piece<R> {
         first..first.saturating_add(limit).min(self.layout.count)
     }
 
-    fn read_range(&self, records: Range<usize>) -> Result<Vec<R>, Damage> {
-        Ok(self.checked(records)?.chunks_exact(R::BYTES).map(R::read).collect())
-    }
-
     /// Reads whole blocks from the file itself. Through the map, a pass over a cold file would fill
     /// the page tables and wait for each fault.
-    fn checked(&self, records: Range<usize>) -> Result<Bytes, Damage> {
-        self.unchecked(records.clone()).ok_or_else(|| self.outside(records.clone()))?;
+    pub(crate) fn checked(&self, records: Range<usize>) -> Result<Bytes, Damage> {
+        self.require_inside(&records)?;
         let blocks = records.start / BLOCK_RECORDS..records.end.div_ceil(BLOCK_RECORDS);
         let whole = blocks.start * BLOCK_RECORDS..self.layout.count.min(blocks.end * BLOCK_RECORDS);
         let copy = self.copy_unchecked(std::iter::once(whole.clone()))?;
@@ -106,8 +102,14 @@ impl<R: Record> Piece<R> {
 
     /// Asks the disk for runs of records, without waiting.
     pub(crate) fn start_reading(&self, runs: impl Iterator<Item = Range<usize>>) {
-        for bytes in self.byte_ranges(runs).unwrap_or_default() {
-            self.file.start_reading(bytes.start as u64, bytes.len() as u64);
+        // A disk reads this much more in less time than it takes for another request.
+        const GAP_BYTES: usize = 16 << 10;
+        // Linux may ignore the rest of a longer request.
+        const REQUEST_BYTES: usize = 128 << 10;
+        for bytes in self.byte_ranges(runs, GAP_BYTES).unwrap_or_default() {
+            for start in bytes.clone().step_by(REQUEST_BYTES) {
+                self.file.start_reading(start as u64, REQUEST_BYTES.min(bytes.end - start) as u64);
+            }
         }
     }
 
@@ -116,7 +118,7 @@ impl<R: Record> Piece<R> {
         &self,
         runs: impl Iterator<Item = Range<usize>>,
     ) -> Result<Vec<u8>, Damage> {
-        let ranges = self.byte_ranges(runs)?;
+        let ranges = self.byte_ranges(runs, 0)?;
         let mut joined = vec![0; ranges.iter().map(Range::len).sum()];
         let mut filled = 0;
         for bytes in ranges {
@@ -129,25 +131,31 @@ impl<R: Record> Piece<R> {
         Ok(joined)
     }
 
-    /// Where runs of records lie in the file, with neighbours joined.
+    /// Where runs of records lie in the file, joined where at most `gap` bytes lie between.
     fn byte_ranges(
         &self,
         runs: impl Iterator<Item = Range<usize>>,
+        gap: usize,
     ) -> Result<Vec<Range<usize>>, Damage> {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for run in runs.filter(|run| !run.is_empty()) {
-            self.unchecked(run.clone()).ok_or_else(|| self.outside(run.clone()))?;
+            self.require_inside(&run)?;
             let bytes = self.layout.offset_of(run.start)..self.layout.offset_of(run.end);
             match ranges.last_mut() {
-                Some(last) if last.end == bytes.start => last.end = bytes.end,
+                Some(last) if (last.end..=last.end + gap).contains(&bytes.start) => {
+                    last.end = bytes.end
+                }
                 _ => ranges.push(bytes),
             }
         }
         Ok(ranges)
     }
 
-    fn outside(&self, records: Range<usize>) -> Damage {
-        self.damage(records, "the index points outside the file")
+    fn require_inside(&self, records: &Range<usize>) -> Result<(), Damage> {
+        if records.start <= records.end && records.end <= self.layout.count {
+            return Ok(());
+        }
+        Err(self.damage(records.clone(), "the index points outside the file"))
     }
 
     #[cold]

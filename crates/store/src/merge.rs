@@ -1,0 +1,141 @@
+//! Merging a slice's changes into its segment.
+//!
+//! The index says where each changed cell lies. Only those are decoded: the bytes in between are
+//! copied, and so is their part of the index.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rootbook_lanes::{Hashable, Lanes};
+
+use crate::fetch::Entries;
+use crate::prefix::{Prefix, compare, leading_word};
+use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare, checksum_of};
+use crate::state::{Shared, State, Version};
+use crate::{Damage, Error};
+
+/// One slice's next segment, part-way written.
+pub struct Fold<R> {
+    pub shared: Arc<Shared<R>>,
+    pub base: Arc<Segment<R>>,
+    pub target: Version,
+    pub draft: Draft,
+    pub index: Index,
+    pub next_part: u64,
+    /// The last change to each path, in path order, and how many of them are merged.
+    changes: Entries<R>,
+    merged: usize,
+}
+
+impl<R: Hashable> Fold<R> {
+    /// Folds up to `limit` or the start of the window. Some version must lie that early.
+    pub fn start(shared: &Arc<Shared<R>>, limit: u64, spare: Option<Spare>) -> Result<Self, Error> {
+        let (store, state) = (&shared.store, State::clone(&shared.state()));
+        let latest = limit.min(*state.retained().start());
+        let target = state.unfolded.iter_from(0).rfind(|version| version.batch <= latest);
+        let target = *target.expect("only the folder takes versions off the list");
+
+        // A fold that filled the disk would fail anyway, and could take the log down with it.
+        let room = store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
+        if room < 2 * target.subtree.count * R::BYTES as u64 {
+            return Err(Error::Io(ErrorKind::StorageFull.into()));
+        }
+
+        let changes = last_changes(store.lanes, &state.changes(state.segment.changes, target)?);
+        let (slicing, slice, batch) = (store.slicing, shared.slice, target.batch);
+        Ok(Self {
+            shared: shared.clone(),
+            base: state.segment,
+            target,
+            draft: Draft::over(&store.disk, Label { form: R::FORM, slicing, slice, batch }, spare)?,
+            index: Index::new(state.tree.grid),
+            next_part: 0,
+            changes,
+            merged: 0,
+        })
+    }
+
+    /// The cells are merged in this many equal parts, of about a block each.
+    pub fn parts(&self) -> u64 {
+        self.base.piece.count().div_ceil(BLOCK_RECORDS as u64).max(1)
+    }
+
+    /// Writes the next parts, and returns their size.
+    pub fn merge(&mut self, parts: Range<u64>) -> Result<u64, Error> {
+        let (Segment { piece, index: old_index, .. }, grid) = (&*self.base, self.index.grid);
+        let [start, end] =
+            [parts.start, parts.end].map(|it| ((it << grid.levels) / self.parts()) as u32);
+        let first = old_index.records_before(start);
+        let old = piece.checked(first..old_index.records_before(end))?;
+        let bytes_of = |cells: Range<u32>| {
+            let [start, end] =
+                [cells.start, cells.end].map(|it| old_index.records_before(it).wrapping_sub(first));
+            let bytes = old.get(start.saturating_mul(R::BYTES)..end.saturating_mul(R::BYTES));
+            bytes.ok_or_else(|| damaged_index(grid.cell_prefix(cells.start)))
+        };
+
+        let paths = &self.changes.paths[self.merged..];
+        let paths = &paths[..paths.partition_point(|path| grid.cell_of(path) < end)];
+        let (mut cells, mut records) = (Vec::with_capacity(paths.len()), Vec::new());
+        for changes in paths.chunk_by(|left, right| grid.cell_of(left) == grid.cell_of(right)) {
+            let cell = grid.cell_of(&changes[0]);
+            let bucket = bytes_of(cell..cell + 1)?;
+            if checksum_of::<R>(bucket) != old_index.span(cell).checksum {
+                return Err(damaged_index(grid.cell_prefix(cell)).into());
+            }
+            records.extend(bucket.chunks_exact(R::BYTES).map(R::read));
+            cells.push((cell, changes, bucket));
+        }
+        let old_paths = R::paths(self.shared.store.lanes, &records);
+
+        let mut out = Vec::with_capacity(old.len() + paths.len() * R::BYTES);
+        let (mut next_cell, mut old_paths) = (start, &old_paths[..]);
+        for (cell, changes, mut bucket) in cells {
+            out.extend_from_slice(bytes_of(next_cell..cell)?);
+            self.index.copy(old_index, next_cell..cell);
+            let bucket_start = out.len();
+            let mut held = old_paths.split_off(..bucket.len() / R::BYTES).expect("each was hashed");
+            for (path, record) in changes.iter().zip(&self.changes.records[self.merged..]) {
+                let before = held.partition_point(|held| compare(held, path).is_lt());
+                out.extend_from_slice(&bucket[..before * R::BYTES]);
+                if !record.is_delete() {
+                    record.write(&mut out);
+                }
+                let passed = before + usize::from(held.get(before) == Some(path));
+                (held, bucket) = (&held[passed..], &bucket[passed * R::BYTES..]);
+            }
+            out.extend_from_slice(bucket);
+            self.index.add::<R>(cell, &out[bucket_start..]);
+            (next_cell, self.merged) = (cell + 1, self.merged + changes.len());
+        }
+        out.extend_from_slice(bytes_of(next_cell..end)?);
+        self.index.copy(old_index, next_cell..end);
+        self.draft.push(&out)?;
+        Ok(out.len() as u64)
+    }
+}
+
+fn damaged_index(prefix: Prefix) -> Damage {
+    Damage::in_memory(prefix, "the index does not fit the segment")
+}
+
+/// Sorts changes, given oldest first, by path, and keeps the newest for each.
+pub fn last_changes<R: Hashable>(lanes: Lanes, records: &[R]) -> Entries<R> {
+    let paths = R::paths(lanes, records);
+    // Each key is the start of a path, and then its place. Plain numbers sort fastest.
+    let place_bits = paths.len().next_power_of_two().ilog2();
+    let key = |(path, at): (_, u64)| leading_word(path) >> place_bits << place_bits | at;
+    let mut keys = Vec::from_iter(paths.iter().zip(0..).map(key));
+    keys.sort_unstable();
+    let place = |key: &u64| (key & ((1 << place_bits) - 1)) as usize;
+    let path = |key: &u64| &paths[place(key)];
+    let mut newest = Vec::with_capacity(keys.len());
+    for alike in keys.chunk_by_mut(|left, right| left >> place_bits == right >> place_bits) {
+        alike.sort_by(|left, right| compare(path(left), path(right)));
+        let same = alike.chunk_by(|left, right| path(left) == path(right));
+        newest.extend(same.map(|same| place(&same[same.len() - 1])));
+    }
+    let records = newest.iter().map(|&at| records[at]).collect();
+    Entries { records, paths: newest.iter().map(|&at| paths[at]).collect() }
+}
