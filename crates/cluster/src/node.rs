@@ -83,6 +83,10 @@ impl Node {
         if role.is_auditor() && machine.share < 1.0 {
             let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
         }
+        // The other ledger nodes elect as soon as their connections to a dead leader close.
+        if *role == Role::Ledger {
+            rootbook_host::close_sockets_first_at_death();
+        }
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(machine.network_threads(*role))
             .thread_name("network")

@@ -35,7 +35,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use damage::Damage;
 pub use disk::{Disk, File};
 pub use knowledge::{Knowledge, is_there};
-pub use linux::writer_of;
+pub use linux::{close_sockets_first_at_death, writer_of};
 pub use memory_disk::{Aftermath, DiskFault, DiskImage, MemoryDisk};
 pub use metrics::{Counter, Gauge, Histogram, Labelled, Metrics};
 pub use network::{Listener, Network, Placed, Stream, Tcp};

@@ -1,9 +1,10 @@
 //! Hints and questions to the Linux kernel. Each is best effort, and elsewhere does nothing.
 //!
-//! Safety: no call keeps a pointer, and the only one passed is to a local of the size given with it.
+//! Safety: a pointer is to a local of the size given with it, or to memory that is never freed.
 
 pub use system::{
-    ask_for_turns_of, is_open_only_here, keep_to_own_core, start_writeback, writer_of,
+    ask_for_turns_of, close_sockets_first_at_death, is_open_only_here, keep_to_own_core,
+    start_writeback, writer_of,
 };
 
 #[cfg(target_os = "linux")]
@@ -13,7 +14,10 @@ mod system {
     use std::os::fd::AsRawFd;
     use std::time::Duration;
 
-    use libc::{SYS_sched_getattr, SYS_sched_setattr, c_long, sched_attr, syscall};
+    use libc::{
+        SYS_close_range, SYS_read, SYS_sched_getattr, SYS_sched_setattr, c_long, sched_attr,
+        syscall,
+    };
     use rustix::fs::{OFlags, fcntl_getfl, fstatfs};
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -62,6 +66,37 @@ mod system {
         run(F_SETSIG, libc::SIGURG)?;
         run(libc::F_SETLEASE, kind)?;
         run(libc::F_SETLEASE, libc::F_UNLCK)
+    }
+
+    /// Linux frees a dead process's memory before it closes its sockets, and that can take seconds.
+    /// So this starts a process that shares the memory, holds nothing else, and ends just after this
+    /// one. The memory is then its to free. Call it before any signal handler is set.
+    pub fn close_sockets_first_at_death() {
+        const STACK_WORDS: usize = 4096;
+        const LAST: c_long = u32::MAX as c_long;
+
+        extern "C" fn outlive(pipe: *mut libc::c_void) -> libc::c_int {
+            let mut byte = 0u8;
+            // SAFETY: this shares its starter's thread-local storage, so it makes only bare system
+            // calls, none of which can fail and set `errno`. Its descriptors are its own copies.
+            unsafe {
+                libc::prctl(libc::PR_SET_NAME, c"keep-memory".as_ptr());
+                libc::dup2(pipe.addr() as libc::c_int, 0);
+                syscall(SYS_close_range, 1 as c_long, LAST, NO_FLAGS);
+                syscall(SYS_read, 0 as c_long, &raw mut byte, 1 as c_long);
+            }
+            0
+        }
+
+        // SAFETY: no descriptor has this number. Kernels before 5.9 lack the call.
+        let can_close = unsafe { syscall(SYS_close_range, LAST, LAST, NO_FLAGS) } == 0;
+        let (true, Ok((reader, writer))) = (can_close, io::pipe()) else { return };
+        let stack = vec![0u128; STACK_WORDS].leak().as_mut_ptr_range().end;
+        let pipe = std::ptr::without_provenance_mut(reader.as_raw_fd() as usize);
+        // SAFETY: the stack is aligned and never freed, and `outlive` writes no other memory.
+        unsafe { libc::clone(outlive, stack.cast(), libc::CLONE_VM, pipe) };
+        // The pipe ends only when this process does.
+        std::mem::forget(writer);
     }
 
     pub fn keep_to_own_core(place: usize, threads: usize) {
@@ -120,6 +155,8 @@ mod system {
     pub fn writer_of(_file: &std::fs::File) -> crate::Knowledge<()> {
         crate::Knowledge::Unknown
     }
+
+    pub fn close_sockets_first_at_death() {}
 
     pub fn keep_to_own_core(_place: usize, _threads: usize) {}
 

@@ -144,6 +144,21 @@ fn a_node_dumps_no_core_whatever_its_parent_allows() {
 }
 
 #[test]
+fn a_ledger_nodes_memory_is_kept_by_a_process_that_holds_no_socket_and_ends_with_it() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 0 --relays 0 --auditors 0");
+    let node = shell.start("node c/ledger-1");
+    shell.wait_for_node("ledger-1", "ready", None);
+    let child = fs::read_to_string(format!("/proc/{0}/task/{0}/children", node.id())).unwrap();
+    let path = |file| format!("/proc/{}/{file}", child.trim());
+    let read = |file| fs::read_to_string(path(file)).unwrap_or_default();
+    assert_eq!(read("comm"), "keep-memory\n");
+    assert!(read("maps").contains("ledger-1/data"));
+    assert_eq!(fs::read_dir(path("fd")).unwrap().count(), 1);
+    node.stop(Signal::KILL);
+    eventually("the memory is freed", || read("maps").is_empty());
+}
+
+#[test]
 fn a_member_that_comes_later_has_as_private_a_folder_as_the_founders() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 0 --auditors 0");
     shell.run(&format!("prover add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
