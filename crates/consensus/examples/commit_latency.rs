@@ -13,13 +13,24 @@ use rootbook_host::{Host, Tcp, take_short_turns};
 use rootbook_wire::{Authority, Member, NodeKey, Role, Roster, Transport};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const ROUNDS: usize = 300;
 const CHUNK_BYTES: usize = 12_000;
-/// How many chunks of rows are proposed together with the close.
-const SHAPES: [usize; 3] = [0, 1, 100];
+/// A step of rows comes this often at 50,000 rows in half a second.
+const STEP: Duration = Duration::from_micros(2560);
+
+/// What comes before the close.
+#[derive(Clone, Copy, Debug)]
+enum Rows {
+    /// This many chunks, proposed together with it.
+    AtOnce(usize),
+    Streamed,
+}
+
+const SHAPES: [Rows; 4] = [Rows::AtOnce(0), Rows::AtOnce(1), Rows::AtOnce(100), Rows::Streamed];
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -84,14 +95,29 @@ async fn lead(
     let chunk = Command { body: Bytes::from(vec![7; CHUNK_BYTES]), ..Command::default() };
     let mut times = SHAPES.map(|_| Vec::new());
     for round in 0..ROUNDS {
-        for (chunks, times) in SHAPES.into_iter().zip(&mut times) {
-            drop(log.propose(term, chunk.clone()));
-            sleep(Duration::from_millis(10)).await;
+        for (rows, times) in SHAPES.into_iter().zip(&mut times) {
+            let (proposer, step) = (
+                log.clone(),
+                Command { body: chunk.body.slice(..CHUNK_BYTES / 2), ..chunk.clone() },
+            );
+            let stream = spawn_blocking(move || {
+                for _ in 0..16 {
+                    match rows {
+                        Rows::AtOnce(_) => return drop(proposer.propose(term, step)),
+                        Rows::Streamed => drop(proposer.propose(term, step.clone())),
+                    }
+                    std::thread::sleep(STEP);
+                }
+            });
+            sleep(Duration::from_millis(15 + round as u64 % 20)).await;
             let began = Instant::now();
-            (0..chunks).for_each(|_| drop(log.propose(term, chunk.clone())));
+            if let Rows::AtOnce(chunks) = rows {
+                (0..chunks).for_each(|_| drop(log.propose(term, chunk.clone())));
+            }
             let close = log.propose(term, Command { flagged: true, ..Command::default() }).await?;
             committed.wait_for(|id| *id >= close).await?;
             times.push(began.elapsed());
+            stream.await?;
         }
         sleep(Duration::from_millis(10)).await;
         let applied = *committed.borrow();
@@ -103,10 +129,10 @@ async fn lead(
             }
         }
     }
-    for (chunks, mut times) in SHAPES.into_iter().zip(times) {
+    for (rows, mut times) in SHAPES.into_iter().zip(times) {
         times.sort();
         let [p10, p50, p99] = [10, 50, 99].map(|share| times[ROUNDS * share / 100].as_micros());
-        println!("{chunks:3} chunks and a close: p10 {p10:6} us  p50 {p50:6} us  p99 {p99:6} us");
+        println!("{rows:?}: p10 {p10:6} us  p50 {p50:6} us  p99 {p99:6} us");
     }
     Ok(())
 }
