@@ -25,7 +25,6 @@ struct Cursor {
     committed: LogId,
     /// The entries reported after `committed`.
     appended: VecDeque<LogId>,
-    durable_index: u64,
 }
 
 enum Step {
@@ -85,7 +84,7 @@ fn next_step(cursor: &mut Option<Cursor>, state: &State) -> Option<Step> {
 
 impl Cursor {
     fn at(Checkpoint { applied, .. }: &Checkpoint) -> Self {
-        Self { committed: *applied, appended: VecDeque::new(), durable_index: applied.index }
+        Self { committed: *applied, appended: VecDeque::new() }
     }
 
     fn last(&self) -> LogId {
@@ -103,7 +102,6 @@ impl Cursor {
             truncated = Some(gone.index);
         }
         if let Some(from) = truncated {
-            self.durable_index = self.durable_index.min(from - 1);
             return Some(Step::Report(Event::Truncated { from }));
         }
 
@@ -114,13 +112,7 @@ impl Cursor {
             return Some(Step::Report(Event::Committed(id)));
         }
 
-        let next_index = self.last().index + 1;
-        let mut unreported = state.chain.slots(self.durable_index + 1..next_index);
-        if let Some(synced) = unreported.rfind(|slot| slot.place.is_some()) {
-            self.durable_index = synced.id.index;
-            return Some(Step::Report(Event::Durable(synced.id)));
-        }
-        state.chain.slot(next_index).cloned().map(Step::Read)
+        state.chain.slot(self.last().index + 1).cloned().map(Step::Read)
     }
 
     /// Moves past the next entry, and reports it unless it is the log's own.

@@ -106,17 +106,12 @@ impl Consensus {
             return node.read_index().await.map_err(|_| NoQuorum);
         }
         let leader = node.transport.peer(&leader.ok_or(NoQuorum)?);
-        rpc::ask(&leader, Barrier, 2 * self.patience()).await.map_err(|_| NoQuorum)
+        rpc::ask(&leader, Barrier, 2 * node.links.patience()).await.map_err(|_| NoQuorum)
     }
 
     /// The measured round trip to the farthest voter.
     pub fn round_trip(&self) -> Duration {
         self.node.links.longest_round_trip()
-    }
-
-    /// Long enough to dial any voter that is well, and have a quick call answered.
-    pub fn patience(&self) -> Duration {
-        self.node.links.patience()
     }
 
     /// How long this node computed for a command that every node computes. A leader that is much

@@ -29,6 +29,8 @@ const QUIET_HEARTBEATS: u32 = 12;
 /// The round trip is the least of this many, since a stall lengthens some and says nothing of it.
 const ROUND_TRIPS_KEPT: usize = 4;
 const NOISE_MEMORY: Duration = Duration::from_secs(300);
+/// After an outage a node is starting, or TCP is recovering, so its silences are not the usual ones.
+const SETTLING: Duration = Duration::from_secs(2);
 /// Well within the time for which an idle connection is kept.
 const WARM_EVERY: Duration = Duration::from_secs(5);
 
@@ -51,12 +53,19 @@ struct Link {
     silence: Duration,
     /// Silences that ended soon enough to be a busy machine or network, and no outage.
     noise: RecentMax,
+    last_outage: Instant,
 }
 
 impl Link {
     fn new() -> Self {
         let (report, round_trips, silence) = Default::default();
-        Self { report, round_trips, silence, noise: RecentMax::new(NOISE_MEMORY) }
+        Self {
+            report,
+            round_trips,
+            silence,
+            noise: RecentMax::new(NOISE_MEMORY),
+            last_outage: Instant::now(),
+        }
     }
 
     fn round_trip(&self) -> Duration {
@@ -74,7 +83,9 @@ impl Link {
 
     fn end_silence(&mut self, settings: &Settings) {
         let noise = std::mem::take(&mut self.silence).saturating_sub(self.round_trip());
-        if noise <= settings.election() && !self.round_trips.is_empty() {
+        if noise > settings.election() {
+            self.last_outage = Instant::now();
+        } else if self.last_outage.elapsed() >= SETTLING + 4 * self.round_trip() {
             self.noise.note(noise);
         }
     }
@@ -169,7 +180,7 @@ async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
     let connection = peer.upgrade(&path, settings.stall()).await.map_err(io::Error::other)?;
     let (reader, mut writer) = tokio::io::split(connection);
     let unanswered = Mutex::new(VecDeque::new());
-    links.update(id, |link| link.silence = Duration::ZERO);
+    links.update(id, |link| (link.silence, link.last_outage) = (Duration::ZERO, Instant::now()));
 
     let send = async {
         let mut ticks = interval(settings.heartbeat());
@@ -257,6 +268,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_time_out_follows_distance_and_noise_but_not_outages() {
         let (settings, mut link) = (Settings::default(), Link::new());
+        sleep(SETTLING * 2).await;
         let mut after = |round_trip_ms: u32, silence_ms: u32| {
             (link.round_trips, link.silence) = ([round_trip_ms * MS].into(), silence_ms * MS);
             link.end_silence(&settings);
@@ -266,6 +278,7 @@ mod tests {
         assert_eq!(after(400, 20), 834);
         assert_eq!(after(3, 103), 206);
         assert_eq!(after(3, 5000), 206);
+        assert_eq!(after(3, 300), 206);
         sleep(2 * NOISE_MEMORY).await;
         assert_eq!(after(3, 20), 120);
     }

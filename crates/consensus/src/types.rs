@@ -79,10 +79,8 @@ pub enum Event {
     /// The entries from this index on are gone. None of them was reported as committed.
     Truncated { from: u64 },
     /// This entry and all before it are committed. All of them were reported as appended.
+    /// A leader's entry can be committed before its own disk holds it.
     Committed(LogId),
-    /// This entry and all before it are synced to this node's disk, and were reported as appended.
-    /// A leader's entry can be committed before it is durable here.
-    Durable(LogId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

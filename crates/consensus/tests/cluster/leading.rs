@@ -17,7 +17,6 @@ async fn one_three_or_five_voters_commit_in_order() {
         cluster.commit(60).await;
         cluster.assert_nothing_lost().await;
         assert_eq!(cluster.applied(0).numbers, (1..=61).collect::<Vec<_>>());
-        cluster.until("a sync", || cluster.applied(0).durable == cluster.applied(0).id).await;
     }
 }
 
@@ -140,9 +139,9 @@ async fn an_entry_can_commit_before_the_leaders_own_disk_holds_it() {
     let leader = cluster.leader().await;
     pause(100).await;
     cluster.nodes[leader].disk_delay_ms.store(5000, Relaxed);
+    let calls = cluster.nodes[leader].disk.calls();
     cluster.commit(1).await;
-    let applied = cluster.applied(leader);
-    assert!(applied.durable < applied.id);
+    assert_eq!(cluster.nodes[leader].disk.calls(), calls);
     assert_eq!(cluster.process(leader).log.newest_flagged().unwrap().0, Some(command(4).head));
 
     cluster.cut_power(leader);

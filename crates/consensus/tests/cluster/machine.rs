@@ -15,7 +15,6 @@ pub type History = Arc<Mutex<BTreeMap<u64, (LogId, Option<u64>)>>>;
 pub struct Applied {
     pub id: Option<LogId>,
     pub numbers: Vec<u64>,
-    pub durable: Option<LogId>,
     pub restores: usize,
     pub truncations: usize,
 }
@@ -64,7 +63,6 @@ pub async fn run(
                 pending.retain(|entry| entry.id.index < from);
                 applied.truncations += 1;
             }
-            Event::Durable(id) => applied.durable = Some(id),
             Event::Committed(id) => {
                 assert!(Some(id) > applied.id);
                 applied.id = Some(id);
