@@ -20,7 +20,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::node::Node;
 use crate::recent::RecentMax;
-use crate::rpc::messages::{MayLead, PING_ROUTE, Report, Role};
+use crate::rpc::messages::{MayLead, PING_ROUTE, Report, Role, Standing};
 use crate::rpc::{ROUTE_PREFIX, ask, frame};
 use crate::{Settings, cost};
 
@@ -29,6 +29,7 @@ const QUIET_HEARTBEATS: u32 = 12;
 /// The round trip is the least of this many, since a stall lengthens some and says nothing of it.
 const ROUND_TRIPS_KEPT: usize = 4;
 const NOISE_MEMORY: Duration = Duration::from_secs(300);
+const MISTAKE_MEMORY: Duration = Duration::from_secs(3600);
 /// After an outage a node is starting, or TCP is recovering, so its silences are not the usual ones.
 const SETTLING: Duration = Duration::from_secs(2);
 /// Well within the time for which an idle connection is kept.
@@ -53,40 +54,45 @@ struct Link {
     silence: Duration,
     /// Silences that ended soon enough to be a busy machine or network, and no outage.
     noise: RecentMax,
+    /// Those of them for which this voter was deposed.
+    mistakes: RecentMax,
     last_outage: Instant,
 }
 
 impl Link {
     fn new() -> Self {
         let (report, round_trips, silence) = Default::default();
-        Self {
-            report,
-            round_trips,
-            silence,
-            noise: RecentMax::new(NOISE_MEMORY),
-            last_outage: Instant::now(),
-        }
+        let [noise, mistakes] = [NOISE_MEMORY, MISTAKE_MEMORY].map(RecentMax::new);
+        Self { report, round_trips, silence, noise, mistakes, last_outage: Instant::now() }
     }
 
     fn round_trip(&self) -> Duration {
         self.round_trips.iter().min().copied().unwrap_or_default()
     }
 
-    /// A lost packet holds up those behind it for a round trip or two.
+    /// Noise that has done no harm adds at most a third: it is mostly on one link, which deposes
+    /// nobody, and a real loss must still be noticed soon.
     fn timeout(&self, settings: &Settings) -> Duration {
-        (2 * (self.noise.get() + self.round_trip())).max(settings.least_silence())
+        // A lost packet holds up those behind it for a round trip or two.
+        let allowing_for = |silence: &RecentMax| 2 * (silence.get() + self.round_trip());
+        let least = settings.least_silence();
+        allowing_for(&self.noise).clamp(least, least * 4 / 3).max(allowing_for(&self.mistakes))
     }
 
     fn heard(&self, settings: &Settings) -> Option<Report> {
         self.report.filter(|_| self.silence < self.timeout(settings))
     }
 
-    fn end_silence(&mut self, settings: &Settings) {
+    fn end_silence(&mut self, settings: &Settings, own_term: u64) {
         let noise = std::mem::take(&mut self.silence).saturating_sub(self.round_trip());
         if noise > settings.election() {
             self.last_outage = Instant::now();
         } else if self.last_outage.elapsed() >= SETTLING + 4 * self.round_trip() {
             self.noise.note(noise);
+            let was_deposed = |it: Standing| it.role == Role::Leader && it.term < own_term;
+            if self.report.is_some_and(|report| was_deposed(report.standing)) {
+                self.mistakes.note(noise);
+            }
         }
     }
 }
@@ -138,8 +144,8 @@ impl Links {
     }
 
     /// Entries from a leader show that it is there, even if they fill the network and delay pings.
-    pub fn note_heard(&self, voter: u64) {
-        self.update(voter, |link| link.end_silence(&self.settings));
+    pub fn note_heard(&self, voter: u64, own_term: u64) {
+        self.update(voter, |link| link.end_silence(&self.settings, own_term));
     }
 
     fn update(&self, voter: u64, change: impl FnOnce(&mut Link)) {
@@ -215,14 +221,15 @@ async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
         let mut reader = BufReader::new(reader);
         loop {
             let (report, _): (Report, _) = frame::read(&mut reader).await?;
+            let own_term = node.standing.borrow().term;
             let sent = report.answers_ping.then(|| unanswered.lock().pop_front()).flatten();
             links.update(id, |link| {
                 link.round_trips.extend(sent.map(|sent| sent.elapsed()));
                 if link.round_trips.len() > ROUND_TRIPS_KEPT {
                     link.round_trips.pop_front();
                 }
+                link.end_silence(settings, own_term);
                 link.report = Some(report);
-                link.end_silence(settings);
             });
         }
     };
@@ -262,24 +269,30 @@ pub async fn answer(node: &Node, mut connection: Box<dyn Stream>) -> io::Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rpc::messages::Cost;
 
     const MS: Duration = Duration::from_millis(1);
 
     #[tokio::test(start_paused = true)]
-    async fn the_time_out_follows_distance_and_noise_but_not_outages() {
+    async fn the_time_out_follows_distance_noise_and_mistakes_but_not_outages() {
         let (settings, mut link) = (Settings::default(), Link::new());
+        let standing = Standing { term: 1, role: Role::Leader, may_lead: true };
+        let cost = Cost { round_trip: None, work: None };
+        link.report = Some(Report { answers_ping: true, standing, cost });
         sleep(SETTLING * 2).await;
-        let mut after = |round_trip_ms: u32, silence_ms: u32| {
+        let mut after = |round_trip_ms: u32, silence_ms: u32, own_term| {
             (link.round_trips, link.silence) = ([round_trip_ms * MS].into(), silence_ms * MS);
-            link.end_silence(&settings);
+            link.end_silence(&settings, own_term);
             link.timeout(&settings).as_millis()
         };
-        assert_eq!(after(3, 20), 120);
-        assert_eq!(after(400, 20), 834);
-        assert_eq!(after(3, 103), 206);
-        assert_eq!(after(3, 5000), 206);
-        assert_eq!(after(3, 300), 206);
-        sleep(2 * NOISE_MEMORY).await;
-        assert_eq!(after(3, 20), 120);
+        assert_eq!(after(3, 20, 1), 120);
+        assert_eq!(after(400, 20, 1), 800);
+        assert_eq!(after(3, 70, 1), 140);
+        assert_eq!(after(3, 300, 1), 160);
+        assert_eq!(after(3, 200, 2), 400);
+        assert_eq!(after(3, 5000, 2), 400);
+        assert_eq!(after(3, 300, 2), 400);
+        sleep(2 * MISTAKE_MEMORY).await;
+        assert_eq!(after(3, 20, 2), 120);
     }
 }

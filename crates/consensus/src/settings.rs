@@ -13,7 +13,8 @@ pub struct Settings {
     pub heartbeat_ms: u64,
     /// The shortest silence that counts as the leader's loss. Distance and noise lengthen it.
     pub election_min_ms: u64,
-    /// The longest silence that is taken for noise. Twice as much is then put up with.
+    /// A leader that is back within this long was only stalled. If it was deposed meanwhile, twice
+    /// that silence is put up with from then on.
     pub election_max_ms: u64,
     /// How long a peer may make no progress on a call before its connection is dropped.
     pub stall_ms: u64,

@@ -72,13 +72,13 @@ impl fmt::Display for Data {
 
 pub fn config(settings: &Settings) -> io::Result<Arc<Config>> {
     // Its heartbeats tell a leader that it still leads. Followers go by their own pings.
-    let heartbeat_ms = 2 * settings.heartbeat_ms;
+    let heartbeat_ms = 5 * settings.heartbeat_ms;
     let config = Config {
         heartbeat_interval: heartbeat_ms,
         // With its timer off, this is only how long an heir waits for the leader's last entries.
         election_timeout_min: settings.stall_ms.max(heartbeat_ms + 1),
         election_timeout_max: LEASE_MS,
-        backoff: Some(format!("{heartbeat_ms}ms")),
+        backoff: Some(format!("{}ms", 2 * settings.heartbeat_ms)),
         max_payload_entries: ENTRIES_PER_MESSAGE,
         broadcast_submitted_on_append: Some(true),
         // `election.rs` says when to campaign.

@@ -139,7 +139,8 @@ async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
         Logged::follow(append.previous, &entries).then_some(((append, entries), reader))
     });
     let results = requests.map(|(append, entries)| {
-        node.links.note_heard(append.leader.voter);
+        let own_term = node.standing.borrow().term;
+        node.links.note_heard(append.leader.voter, own_term);
         // Each must reach Raft when it is first polled, or a later one could overtake it.
         unconstrained(node.append(append, entries))
     });

@@ -112,18 +112,40 @@ fn links_to_a_minority_may_break_without_an_election() {
     });
 }
 
+async fn stall_the_leader(cluster: &Cluster, ms: u64) {
+    cluster.isolate(cluster.leader().await);
+    pause(ms).await;
+    cluster.switch.heal();
+    pause(3000).await;
+}
+
 #[tokio::test(start_paused = true)]
-async fn stalls_that_grow_teach_the_followers_to_wait() {
+async fn short_stalls_cost_no_election_and_long_ones_at_most_one_for_each_voter() {
+    let mut cluster = Cluster::new(3, 0).await;
+    let first = settled(&mut cluster).await;
+    let term = cluster.status(first).term;
+    for ms in [100, 140, 140] {
+        stall_the_leader(&cluster, ms).await;
+    }
+    assert_eq!(cluster.status(first).term, term);
+    for _ in 0..20 {
+        stall_the_leader(&cluster, 280).await;
+    }
+    assert_eq!(cluster.status(first).term, term + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_of_single_links_hardly_delay_a_failover() {
     let mut cluster = Cluster::new(3, 0).await;
     let leader = settled(&mut cluster).await;
-    let before = cluster.status(leader);
-    for stall_ms in [100, 150, 220, 300, 500] {
-        cluster.isolate(leader);
-        pause(stall_ms).await;
+    for follower in cluster.after::<2>(leader) {
+        cluster.switch.cut(leader, follower);
+        pause(300).await;
         cluster.switch.heal();
-        pause(1000).await;
+        pause(300).await;
     }
-    assert_eq!(cluster.status(leader), before);
+    let silent = failover(&mut cluster, cut_off).await;
+    assert!(silent <= 210 * MS, "{silent:?}");
 }
 
 /// All timers fire late and at once, as when a virtual machine is moved.
