@@ -83,7 +83,7 @@ of its length turns their columns back into whole bytes, in that chunk.
 
 ## What it costs
 
-The product's own code, with each chunk's SHA-256 and every row's checks:
+The product's own code at `8c1f998`, with each chunk's SHA-256 and every row's checks. A second run, on a busier machine, was up to half slower:
 
 | Scattered, 512 rows | Plain | Packed |
 |---|---|---|
@@ -94,6 +94,8 @@ The product's own code, with each chunk's SHA-256 and every row's checks:
 
 Nodes decode a packed row no slower than a plain one if it is much shorter, since they hash fewer bytes and check each asset once. The sender pays 10 to 60 ns more, against 90 to 370 ns
 of link saved, or 60 for random letters. Where bytes are free that is a loss of up to 3 ms of one core for 50,000 rows, less the cipher and copies saved. It is spent beside the sending, so there is no switch.
+
+The `chunks` target of `fuzz/` ran 2.7 million inputs with no fault. `scripts/openapi` has a second encoder, in Python, whose chunks a real ledger takes for the same rows.
 
 ## Wrong guesses
 

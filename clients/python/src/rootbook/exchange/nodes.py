@@ -141,8 +141,9 @@ class Nodes:
 
     async def _poll(self, node: Node, id: int, min_term: int | None) -> Ticket:
         # Each node is asked at its own pace, so that a silent one holds up no other.
+        pause = self._pause if min_term is None else asyncio.sleep
         if min_term is None and self._leader not in (None, node):
-            await asyncio.sleep(_HEAD_START_SECONDS)
+            await pause(_HEAD_START_SECONDS)
         headers = JSON if min_term is None else {**JSON, "rootbook-min-term": str(min_term)}
         waits = pauses()
         while True:
@@ -151,7 +152,14 @@ class Nodes:
                 answer = await self._post(node, "/v1/ticket", body, headers, min_term is None)
                 if (ticket := _read_ticket(node, answer, asked)).term >= (min_term or 0):
                     return ticket
-            await asyncio.sleep(next(waits))
+            await pause(next(waits))
+
+    async def _pause(self, seconds: float) -> None:
+        """News of a new leader cuts it short."""
+        if searches := [search for search in self._searches.values() if not search.done()]:
+            await asyncio.wait(searches, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+        else:
+            await asyncio.sleep(seconds)
 
     async def _post(
         self, node: Node, path: str, body: Body, headers: Mapping[str, str], is_awaited: bool = True
