@@ -105,10 +105,11 @@ impl Requests {
         let open = |submit| ledger.open.filter(|batch| batch.submit == submit);
         match entry {
             _ if ledger.saved.is_some() => {}
+            // Any open drops the batch before it. A leader allows fewer than that.
             Entry::Open(submit) => {
                 let batch =
                     Batch { submit, chunks: 0, fences_before: ledger.fences, is_carried_on: false };
-                ledger.open.get_or_insert(batch);
+                ledger.open = Some(batch);
             }
             // Rows say where they belong, so a repeat or a gap adds nothing.
             Entry::Rows(submit, chunk) => {
@@ -120,8 +121,9 @@ impl Requests {
                 let has_leave = ticket == ledger.fences || rule == Rule::NoTicket;
                 if let Some(batch) = open(submit) {
                     let is_whole = batch.chunks == CHUNKS || rule == Rule::NoDigest;
-                    (ledger.open, ledger.saved) = (None, (has_leave && is_whole).then_some(batch));
+                    ledger.saved = (has_leave && is_whole).then_some(batch);
                 }
+                ledger.open = None;
             }
             Entry::TimeOut(submit) => {
                 if open(submit).is_some() {
