@@ -15,6 +15,9 @@ use crate::words::prefetch;
 /// their lines stay in the cache in between.
 pub const GROUP: usize = 128;
 
+/// A search starts with this many nodes on each side: a cache line in all.
+const NEAR: usize = 8;
+
 pub struct Undo {
     /// The deepest level that it has.
     pub levels: u32,
@@ -24,6 +27,29 @@ pub struct Undo {
     ends: Vec<u16>,
     /// A group is set before any of its nodes is overwritten.
     groups: Vec<OnceLock<Vec<Digest>>>,
+}
+
+/// The place of one hash in a record.
+#[derive(Clone, Copy)]
+pub struct OldHash<'a> {
+    undo: &'a Undo,
+    at: usize,
+    below: u32,
+}
+
+impl<'a> OldHash<'a> {
+    /// Asks ahead for what leads to it.
+    #[inline]
+    pub fn prefetch(self) {
+        prefetch(&self.undo.groups[self.at / GROUP]);
+        prefetch(&self.undo.ends[self.at]);
+    }
+
+    /// `None` if it is not saved yet, and so not overwritten either.
+    #[inline]
+    pub fn get(self) -> Option<&'a Digest> {
+        self.undo.hashes(self.at).iter().nth_back(self.below as usize)
+    }
 }
 
 /// How many levels, from the top, have one node above both of these.
@@ -94,13 +120,13 @@ impl Undo {
         }
     }
 
-    /// The old hash of a node, if the step may have overwritten it.
+    /// Where the old hash of a node is, if the step changes that node.
     #[inline]
-    pub fn find(&self, level: u32, node: u32) -> Option<&Digest> {
+    pub fn find(&self, level: u32, node: u32) -> Option<OldHash<'_>> {
         let below = self.levels - level;
         let at = self.place_of(node << below);
-        self.nodes.get(at).filter(|&first| first >> below == node)?;
-        self.hashes(at).iter().nth_back(below as usize)
+        let is_changed = self.nodes.get(at).is_some_and(|first| first >> below == node);
+        is_changed.then_some(OldHash { undo: self, at, below })
     }
 
     /// How far down the way to `node`, which is at the deepest level, the step changed anything.
@@ -111,26 +137,41 @@ impl Undo {
         beside.iter().map(|&other| shared_levels(self.levels, node, other)).max().unwrap_or(0)
     }
 
-    /// Asks ahead for what [`Self::reach`] reads.
+    /// Asks ahead for what [`Self::reach`] reads first.
     #[inline]
     pub fn prefetch(&self, node: u32) {
-        prefetch(&self.nodes[self.guess(node)]);
+        prefetch(&self.nodes[self.scaled(node)]);
     }
 
-    /// Paths are spread evenly, unless they were crafted.
+    /// Asks ahead for what it reads next.
     #[inline]
-    fn guess(&self, node: u32) -> usize {
+    pub fn prefetch_more(&self, node: u32) {
+        let near = self.near(node, NEAR);
+        [near.start, near.end - 1].into_iter().for_each(|at| prefetch(&self.nodes[at]));
+    }
+
+    /// Where `node` would lie among nodes that are spread evenly, as all but crafted ones are.
+    #[inline]
+    fn scaled(&self, node: u32) -> usize {
         ((u64::from(node) * self.nodes.len() as u64) >> self.levels) as usize
+    }
+
+    /// The places within `reach` of a guess at that of `node`, once corrected by what lies there.
+    #[inline]
+    fn near(&self, node: u32, reach: usize) -> Range<usize> {
+        let (first, count) = (self.scaled(node), self.nodes.len());
+        let second = (2 * first).saturating_sub(self.scaled(self.nodes[first])).min(count - 1);
+        second.saturating_sub(reach)..count.min(second + reach)
     }
 
     /// How many nodes are below `node`.
     #[inline]
     fn place_of(&self, node: u32) -> usize {
-        let (guess, count, mut reach) = (self.guess(node), self.nodes.len(), 16);
+        let mut reach = NEAR;
         loop {
-            let (start, end) = (guess.saturating_sub(reach), count.min(guess + reach));
+            let Range { start, end } = self.near(node, reach);
             let at = start + self.nodes[start..end].partition_point(|&other| other < node);
-            if (at > start || start == 0) && (at < end || end == count) {
+            if (at > start || start == 0) && (at < end || end == self.nodes.len()) {
                 return at;
             }
             reach *= 4;

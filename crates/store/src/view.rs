@@ -81,6 +81,11 @@ impl<R: Hashable> View<'_, R> {
     fn undos<'s>(&self, state: &'s State<R>, place: usize) -> (Vec<&'s Undo>, u32) {
         let mut undos = Vec::with_capacity(state.window.len() - place + state.staged.len() - 1);
         let mut levels = self.grid.levels;
+        state
+            .window
+            .iter_from(place + 1)
+            .filter_map(|later| later.undos.first())
+            .for_each(prefetch);
         for later in state.window.iter_from(place + 1) {
             undos.extend(later.undos.iter().map(|undo| &**undo));
             levels = levels.min(later.undo_levels);
@@ -101,7 +106,9 @@ impl<R: Hashable> View<'_, R> {
         let (state, place) = self.now()?;
         let (undos, levels) = self.undos(&state, place);
         siblings.truncate(levels as usize);
+        undos.iter().copied().for_each(prefetch);
         undos.iter().for_each(|undo| undo.prefetch(above(undo.levels)));
+        undos.iter().for_each(|undo| undo.prefetch_more(above(undo.levels)));
         // A bit for each level whose sibling no step so far has replaced.
         let mut unfound = (2u64 << levels) - 2;
         let mut found = Vec::with_capacity(if undos.is_empty() { 0 } else { siblings.len() });
@@ -111,12 +118,15 @@ impl<R: Hashable> View<'_, R> {
                 let level = likely.trailing_zeros();
                 likely &= likely - 1;
                 if let Some(old) = undo.find(level, above(level) ^ 1) {
-                    prefetch(old);
                     found.push((level, old));
                     unfound &= !(1 << level);
                 }
             }
         }
+        // Each pass waits for all its misses at once.
+        found.iter().for_each(|(_, old)| old.prefetch());
+        let found =
+            Vec::from_iter(found.into_iter().filter_map(|(level, old)| Some((level, old.get()?))));
         found.into_iter().for_each(|(level, old)| siblings[level as usize - 1] = Hash(*old));
         Ok(siblings)
     }
@@ -138,7 +148,8 @@ impl<R: Hashable> View<'_, R> {
         }
         for ((level, nodes), row) in (1..).zip(nodes).zip(&mut rows) {
             for (node, hash) in nodes.zip(row) {
-                *hash = *undos.iter().find_map(|undo| undo.find(level, node)).unwrap_or(hash);
+                *hash =
+                    *undos.iter().find_map(|undo| undo.find(level, node)?.get()).unwrap_or(hash);
             }
         }
         Ok(rows)
