@@ -7,6 +7,8 @@ use crate::tree::{CELL_BYTES, FEWEST_LEVELS, MOST_LEVELS};
 use crate::undo::Undo;
 use crate::{Settings, shelf};
 
+/// A proof that must hash more entries than this is slow.
+pub const SLOW_ENTRIES: u64 = 2048;
 const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
 /// Larger buckets cost much time, so only the size of the tree itself is a reason for them.
 const LARGE_BUCKET: u64 = 32;
@@ -98,6 +100,8 @@ impl Budget {
             [LARGE_BUCKET, LARGEST_BUCKET].map(|bucket| load.levels_for(2 * bucket).min(finest));
         // With old hashes down to there, a proof of an old root costs little more than a new one.
         let quick_undo_bytes = undos * load.undo_bytes(load.usual_batch, coarse);
+        let least_undo_bytes =
+            undos * load.undo_bytes(load.largest_batch, load.levels_for(2 * SLOW_ENTRIES));
         let fixed = |levels| load.tree_bytes(levels) + window_bytes;
         let total = |levels| fixed(levels).saturating_add(least_bytes) + quick_undo_bytes;
 
@@ -122,11 +126,12 @@ impl Budget {
         let all_undo_bytes =
             (2 * undos).saturating_mul(load.undo_bytes(load.largest_batch, levels));
         let undo_bytes = (left.saturating_sub(most_bytes.min(memory / 8)))
-            .max(quick_undo_bytes.min(left.saturating_sub(least_bytes)))
+            .max(quick_undo_bytes.max(least_undo_bytes).min(left.saturating_sub(least_bytes)))
             .max(memory / 32)
-            .min(all_undo_bytes);
+            .min(if is_cold && is_large { least_undo_bytes } else { all_undo_bytes });
         let affordable = left.saturating_sub(undo_bytes).max(least_bytes) / bytes_a_change;
-        let needed = fixed(levels) + quick_undo_bytes;
+        let needed = fixed(levels) + least_undo_bytes;
+        let is_short = needed.saturating_add(least_bytes) > heap;
         let needed = (needed / 5 * 8).min(needed.saturating_add(wanted_bytes) / 3 * 4);
         let entries = load.entries / load.slices;
         Self {
@@ -139,7 +144,7 @@ impl Budget {
                 .saturating_sub(load.tree_bytes(levels) + undo_bytes)
                 .max(memory / 8),
             is_cold: is_cold && is_large,
-            needed_mib: (total(levels) > heap).then(|| needed.div_ceil(1 << 20)),
+            needed_mib: is_short.then(|| needed.div_ceil(1 << 20)),
         }
     }
 
@@ -172,10 +177,9 @@ mod tests {
     #[test]
     fn the_full_ledger_fits_small_machines_without_folding_faster() {
         for budget in [budget(8192, 100, OPEN), budget(4096, 1, BLIND)] {
-            assert_eq!((budget.levels, budget.is_cold), (18, true));
-            assert!(budget.changes_in_a_cycle >= 550 * 50_000, "{budget:?}");
+            assert_eq!((budget.levels, budget.is_cold, budget.needed_mib), (18, true, None));
+            assert!(budget.changes_in_a_cycle >= 700 * 50_000, "{budget:?}");
         }
-        assert_eq!(budget(4096, 1, BLIND).needed_mib, None);
     }
 
     #[test]

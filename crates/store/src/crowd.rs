@@ -1,4 +1,4 @@
-//! The entries of cells that hold too many to rehash at every touch.
+//! The entries of cells that would cost too much to rehash at every touch.
 //!
 //! Hashed paths do not crowd, but a ledger can send an auditor any paths it likes. Those go into a
 //! plain binary trie in memory, which versions share. It is slow and large, but by a fixed factor.
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rootbook_protocol::{Hash, Path, Subtree};
 
-use crate::prefix::{Grid, PATH_BITS, Prefix, digit, shared_bits};
+use crate::prefix::{Grid, PATH_BITS, Prefix, digit, leading_word, shared_bits};
 
 pub struct Node<R> {
     /// All that its paths share, which for a leaf is the whole path.
@@ -20,6 +20,13 @@ enum Kind<R> {
     Leaf(R, Hash),
     /// Each child, with its hash at the depth just below this node.
     Fork([(Arc<Node<R>>, Hash); 2]),
+}
+
+/// Whether two of these rising paths share 64 bits, as hashed ones all but never do. Each further
+/// bit would cost one more hash at every touch of their bucket.
+#[inline]
+pub fn has_twins(paths: &[Path]) -> bool {
+    paths.windows(2).any(|pair| leading_word(&pair[0]) == leading_word(&pair[1]))
 }
 
 /// A path's new record and the hash of its leaf, or its removal.

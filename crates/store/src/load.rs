@@ -8,7 +8,7 @@ use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
 
 use crate::budget::Budget;
 use crate::build::Builder;
-use crate::crowd::Crowds;
+use crate::crowd::{Crowds, has_twins};
 use crate::fetch::Entries;
 use crate::overlay::Overlay;
 use crate::plan::Plan;
@@ -200,7 +200,7 @@ impl<R: Hashable> Filling<R> {
         for bucket in paths[..count].chunk_by(|a, b| grid.cell_of(a) == grid.cell_of(b)) {
             let (cell, entries) = (grid.cell_of(&bucket[0]), first..first + bucket.len());
             first = entries.end;
-            if bucket.len() > crowd {
+            if bucket.len() > crowd || has_twins(bucket) {
                 let edit = |at: usize| (paths[at], Some((records[at], Hash(self.leaves[at]))));
                 self.crowds.edit(&Vec::from_iter(entries.clone().map(edit)));
             }

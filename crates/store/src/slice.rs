@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, Subtree};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, SLOW_ENTRIES};
 use crate::fetch::Entries;
 use crate::merge::last_changes;
 use crate::prefix::Rising;
@@ -16,9 +16,6 @@ use crate::state::{Retained, Shared, Version};
 use crate::step::{Replaced, step};
 use crate::undo::Undo;
 use crate::{Applied, ApplyError, Error, Reader};
-
-/// A proof that must hash more entries than this is slow.
-const SLOW_ENTRIES: u64 = 2048;
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {

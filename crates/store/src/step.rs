@@ -11,7 +11,7 @@ use std::sync::atomic::{self, fence};
 use rootbook_lanes::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
-use crate::crowd::Crowds;
+use crate::crowd::{Crowds, has_twins};
 use crate::fetch::{Entries, Fetched, Found, fetch};
 use crate::overlay::Link;
 use crate::plan::Plan;
@@ -224,13 +224,16 @@ impl<'a, R: Hashable> Step<'a, R> {
         let mut plan = Plan::with_capacity(3 * entries.len());
         let leaves = plan.leaves(&entries.paths, &leaf_hashes);
 
+        let any_twins = has_twins(&entries.paths);
         let mut parts = Vec::with_capacity(self.buckets.len());
         let mut chained = Vec::with_capacity(2 * self.buckets.len());
         for bucket in self.buckets.drain(..) {
             let (at, changes) = (self.heads.len(), &self.changes[bucket.changes]);
             let deletes = changes.iter().filter(|change| change.new.is_delete());
             let mut count = bucket.entries.len();
-            let is_crowded = bucket.was_crowded || count > self.crowd;
+            let is_crowded = bucket.was_crowded
+                || count > self.crowd
+                || any_twins && has_twins(&entries.paths[bucket.entries.clone()]);
             if is_crowded {
                 let edit =
                     |at| (entries.paths[at], Some((entries.records[at], Hash(leaf_hashes[at]))));
