@@ -15,7 +15,7 @@ use crate::books::Kept;
 use crate::edition::Edition;
 use crate::reader::View;
 use crate::slice::Slice;
-use crate::stage::Open;
+use crate::stage::{Hurry, Open};
 use crate::upkeep::Upkeep;
 use crate::{Pinned, Reader, Settings};
 
@@ -35,6 +35,7 @@ pub struct Replica<R = OpenRecord> {
     pub(crate) unpublished: VecDeque<Unpublished>,
     /// The batch that is taking rows, on top of those.
     pub(crate) open: Option<Open>,
+    pub(crate) hurry: Hurry,
     /// After each, pieces are asked of another source first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
@@ -67,6 +68,7 @@ impl<R: Kept> Replica<R> {
             editions,
             unpublished,
             open: None,
+            hurry: Hurry::default(),
             failed_fetches,
         }
     }

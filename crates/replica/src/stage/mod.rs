@@ -13,6 +13,7 @@ mod tagging;
 mod unlisted;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rootbook_client::submit::{Kind, Malformed, Reason};
@@ -53,6 +54,22 @@ pub enum StageError {
     Damaged { slice: usize },
 }
 
+/// Lets another task say that the open batch's close has come, while an apply has the replica.
+#[derive(Clone, Default)]
+pub struct Hurry(Arc<AtomicBool>);
+
+impl Hurry {
+    /// Until the next batch opens, applies leave the tree to the close, which has every thread.
+    /// That changes how soon the result comes, and never the result.
+    pub fn ask(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    fn is_asked(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
 /// The batch that is taking rows, or why it takes no more.
 pub(crate) struct Open(Result<OpenBatch, StageError>);
 
@@ -62,6 +79,7 @@ impl Replica<OpenRecord> {
         assert!(self.open.is_none(), "one batch takes rows at a time");
         let Header { ledger, slicing, .. } = *self.edition().header();
         assert_eq!(self.slices.len(), slicing.count(), "a ledger holds every slice");
+        self.hurry.0.store(false, Relaxed);
         let batch = self.newest_staged() + 1;
         let assets =
             self.unpublished.back().map_or(&self.edition().assets, |it| &it.assets).clone();
@@ -96,7 +114,7 @@ impl Replica<OpenRecord> {
         read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
     ) -> Result<(), StageError> {
         self.apply_last(chunks, read)?;
-        Open::advance(&mut self.open, |open| open.step(self.slices.values_mut()))
+        Open::advance(&mut self.open, |open| open.step(self.slices.values_mut(), &self.hurry))
     }
 
     /// [`Self::apply`], for rows that come with the close. It leaves the tree to the close, which
@@ -107,6 +125,10 @@ impl Replica<OpenRecord> {
         read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
     ) -> Result<(), StageError> {
         Open::advance(&mut self.open, |open| open.tag(chunks, read))
+    }
+
+    pub fn hurry(&self) -> Hurry {
+        self.hurry.clone()
     }
 
     /// Stages the open batch. After an error nothing is left of it.

@@ -12,13 +12,17 @@ use super::rows::join_digests;
 use super::share::{Encoded, Share};
 use super::tagging::{Run, Tagger, Tagging};
 use super::unlisted::Unlisted;
-use super::{StageError, Staged};
+use super::{Hurry, StageError, Staged};
 use crate::Reader;
 use crate::slice::Slice;
 
 /// A slice takes a step once this many rows wait. Smaller steps leave the hashing lanes empty and
 /// rehash the top of the tree more often. Larger ones leave more for the close.
-const STEP_ROWS: usize = 32;
+const STEP_ROWS: usize = 8;
+/// Up to this many of a slice's rows are gathered on the caller's thread, so that the reads from disk
+/// of all slices start at once. More are left for the thread that will work on them.
+const FEW_ROWS: usize = 32;
+const _: () = assert!(STEP_ROWS <= FEW_ROWS, "rows that are left are due for a step");
 /// Steps wake one more thread for every so many rows. Until the close nobody is waiting, and waking
 /// a thread costs as much as some tens of rows.
 const ROWS_A_STEPPING_THREAD: usize = 1024;
@@ -66,15 +70,14 @@ impl OpenBatch {
     pub fn step<'a>(
         &mut self,
         slices: impl Iterator<Item = &'a mut Slice<OpenRecord>>,
+        hurry: &Hurry,
     ) -> Result<(), StageError> {
         let runs = std::mem::take(&mut self.runs);
         let (mut due, mut due_rows) = (Vec::new(), 0);
         for (slice, share) in slices.zip(&mut self.shares) {
             let coming: usize = runs.iter().map(|run| run.in_slice(slice.number()).len()).sum();
             let waiting = share.waiting() + coming;
-            // A few rows are taken here, so that their reads from disk start at once. Many are
-            // left for the thread that will work on them.
-            let (now, later) = runs.split_at(if coming < STEP_ROWS { runs.len() } else { 0 });
+            let (now, later) = runs.split_at(if coming <= FEW_ROWS { runs.len() } else { 0 });
             share.gather_ahead(slice, now);
             if waiting >= STEP_ROWS {
                 due.push((slice, share, later));
@@ -85,7 +88,9 @@ impl OpenBatch {
         let stepped = self.workers.share_out(threads, due.into_iter(), |due| {
             for (slice, share, runs) in due {
                 share.gather(slice, runs);
-                share.step(slice, &self.assets).map_err(damaged(&self.reader, slice))?;
+                if !hurry.is_asked() {
+                    share.step(slice, &self.assets).map_err(damaged(&self.reader, slice))?;
+                }
             }
             Ok(())
         });

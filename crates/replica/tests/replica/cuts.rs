@@ -160,6 +160,9 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
                 apply(replica, random, early, most);
                 unpublished.take().map(|signed| replica.publish(signed));
                 let (late, last) = late.split_at(random.random_range(0..=late.len()));
+                if random.random_ratio(1, 4) {
+                    replica.hurry().ask();
+                }
                 apply(replica, random, late, most);
                 replica.apply_last(&[last], read).unwrap();
                 assert_eq!(replica.open_rows(), Some(rows.len() as u32));
