@@ -154,7 +154,7 @@ pub const RAFT_FRAMES: Target = Target {
         let role = Role::Leaderless { last, was_led: true };
         let standing = Standing { term: 2, role, may_lead: true };
         let time = std::time::Duration::from_millis(3);
-        let cost = Cost { round_trip: Some(time), work: Some(time) };
+        let cost = Cost { round_trip: Some(time), work: Some(Default::default()) };
         let frames = [
             frame::encode(&Append { leader: vote, previous: last, committed: last }, &[entry]),
             frame::encode(

@@ -41,7 +41,9 @@ use self::proposals::Proposal;
 pub use self::rpc::ROUTE_PREFIX;
 use self::rpc::messages::Barrier;
 pub use self::settings::Settings;
-pub use self::types::{Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status};
+pub use self::types::{
+    Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status, Work,
+};
 
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
@@ -114,10 +116,9 @@ impl Consensus {
         self.node.links.longest_round_trip()
     }
 
-    /// How long this node computed for a command that every node computes. A leader that is much
-    /// slower than a follower hands over.
-    pub fn note_work(&self, time: Duration) {
-        self.node.costs.note_work(time);
+    /// A leader that is much slower than a follower hands over.
+    pub fn note_work(&self, work: Work) {
+        self.node.costs.note_work(work);
     }
 
     /// The head of the newest flagged command after the checkpoint, synced or not, and the

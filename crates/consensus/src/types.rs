@@ -1,6 +1,7 @@
 //! What the log holds, and what it tells the state machine above it.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,15 @@ pub enum Phase {
     Halted {
         reason: String,
     },
+}
+
+/// What a command that every node computes cost this one.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// All of its computing, which shows how quick the processor is.
+    pub total: Duration,
+    /// From its last entry to its result, which shows whether that makes anybody wait.
+    pub delay: Duration,
 }
 
 /// The command is in no log, and never will be.

@@ -198,7 +198,10 @@ impl Driver {
             Action::Report(report) => {
                 reached!("batch: a result is reported");
                 node.reports.push(report);
-                node.log.note_work(std::mem::take(&mut self.worked));
+                let total = std::mem::take(&mut self.worked);
+                if let Some(read_at) = self.read_at.get(&report.position) {
+                    node.log.note_work(consensus::Work { total, delay: read_at.elapsed() });
+                }
                 node.timings.reach(report.position, Stage::Computed);
             }
             Action::Seal { term, seal } => {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::LogId;
 use crate::log::Manifest;
+use crate::{LogId, Work};
 
 /// A request, posted to the route of that name.
 pub trait Question: Serialize + DeserializeOwned {
@@ -81,8 +81,8 @@ pub enum Role {
 pub struct Cost {
     /// To a majority, if it hears one.
     pub round_trip: Option<Duration>,
-    /// The median over recent batches, if there were enough.
-    pub work: Option<Duration>,
+    /// The medians over recent batches, if there were enough.
+    pub work: Option<Work>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use rootbook_consensus::Work;
 use tokio::time::Instant;
 
 use crate::harness::{Cluster, for_each_seed, pause};
@@ -180,16 +181,20 @@ async fn the_lead_leaves_a_slow_processor_and_comes_to_rest_if_leading_is_what_i
     let mut cluster = Cluster::new(3, 0).await;
     let first = settled(&mut cluster).await;
     let term = cluster.status(first).term;
-    let work = async |seconds, leader_ms: u32| {
+    let work = async |seconds, leader_ms: u32, is_awaited: bool| {
         for _ in 0..2 * seconds {
             for (node, process) in cluster.processes() {
                 let ms = if cluster.status(node).leading { leader_ms } else { 10 };
-                process.log.note_work(ms * MS);
+                process.log.note_work(Work {
+                    total: ms * MS,
+                    delay: if is_awaited { ms * MS } else { MS },
+                });
             }
             pause(500).await;
         }
         cluster.status(cluster.leader().await).term - term
     };
-    assert_eq!(work(30, 20).await, 0);
-    assert_eq!(work(120, 50).await, 2);
+    assert_eq!(work(30, 20, true).await, 0);
+    assert_eq!(work(30, 50, false).await, 0);
+    assert_eq!(work(120, 50, true).await, 2);
 }
