@@ -80,5 +80,6 @@ pub use pins::{Pinned, Survey};
 pub use plan::Plan;
 pub use platform::{Platform, RealPlatform};
 pub use process::{raise_file_limit, stop_signal};
+pub use seen::SeenKeeper;
 pub use supervisor::Supervisor;
 pub use vitals::plain_port;

@@ -5,8 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
+use futures::future::join;
+use parking_lot::Mutex;
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
-use rootbook_cluster::Cluster;
+use rootbook_cluster::{Cluster, SeenKeeper};
 use rootbook_wire::Transport;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +26,7 @@ pub struct Exchange {
     pub(crate) cluster: Cluster,
     pub(crate) transport: Transport,
     submitter: Submitter,
+    seen: Arc<Mutex<SeenKeeper>>,
     /// Started by the first call, since opening needs no runtime.
     watcher: Arc<OnceLock<AbortOnDropHandle<()>>>,
 }
@@ -43,7 +47,8 @@ impl Exchange {
     pub fn of(cluster: Cluster, settings: SubmitterSettings) -> Result<Self> {
         let transport = cluster.transport()?;
         let submitter = cluster.submitter_on(transport.clone(), settings)?;
-        Ok(Self { cluster, transport, submitter, watcher: Arc::default() })
+        let seen = Arc::new(Mutex::new(SeenKeeper::new(cluster.clone())));
+        Ok(Self { cluster, transport, submitter, seen, watcher: Arc::default() })
     }
 
     /// Connects to the ledger now, so that the first batch need not.
@@ -78,7 +83,13 @@ impl Exchange {
     ) -> impl Future<Output = Outcome> + Send + use<> {
         let exchange = self.clone();
         // Borrowed, since it must live until the caller has the outcome.
-        async move { exchange.noted((&mut pending).await).await }
+        async move {
+            let outcome = match (&mut pending).now_or_never() {
+                Some(outcome) => outcome,
+                None => join(&mut pending, exchange.prepare_seen()).await.0,
+            };
+            exchange.noted(outcome).await
+        }
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.
@@ -103,17 +114,22 @@ impl Exchange {
         &self.submitter
     }
 
-    /// The outcome stands even if `seen` cannot be written.
+    async fn prepare_seen(&self) {
+        let seen = self.seen.clone();
+        let _keeping_is_slower_or_says_why =
+            self.cluster.platform().blocking(move || seen.lock().prepare()).await;
+    }
+
+    /// The caller hears of a batch only once its header is durable. The outcome stands even if `seen`
+    /// cannot be written.
     async fn noted(&self, outcome: Outcome) -> Outcome {
-        let exchange = self.clone();
-        if let Ok(Err(error)) = self.cluster.platform().blocking(move || exchange.keep_seen()).await
-        {
+        let (seen, Some(newest)) = (self.seen.clone(), self.submitter.newest_header()) else {
+            return outcome;
+        };
+        let keep = move || seen.lock().keep(newest);
+        if let Ok(Err(error)) = self.cluster.platform().blocking(keep).await {
             tracing::warn!("{error:#}");
         }
         outcome
-    }
-
-    fn keep_seen(&self) -> Result<()> {
-        self.submitter.newest_header().map_or(Ok(()), |seen| self.cluster.keep_seen(seen))
     }
 }
