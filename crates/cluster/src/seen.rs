@@ -79,8 +79,10 @@ impl SeenKeeper {
             return Ok(());
         }
         let _alone = lock(&self.path(LOCK), Duration::ZERO)?;
-        let (trust, path) = (self.cluster.trust()?, self.path(DRAFT));
-        if let Some(stranded) = self.cluster.in_draft(&trust) {
+        let path = self.path(DRAFT);
+        if files::is_there(&path)?
+            && let Some(stranded) = self.cluster.in_draft(&self.cluster.trust()?)
+        {
             self.keep_while_locked(stranded)?;
         }
         self.kept()?;

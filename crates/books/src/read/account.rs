@@ -14,7 +14,7 @@ pub fn unquoted(text: &str) -> Result<&str, Cause> {
     let mark = |what: &str| Err(Cause::UnquotedMark(what.to_owned()));
     if text == r"\N" {
         Err(Cause::UnquotedNull)
-    } else if text.bytes().all(|byte| byte.is_ascii_graphic()) {
+    } else if is_plain(text) {
         Ok(text)
     } else if text.trim().is_empty() {
         Ok("")
@@ -31,6 +31,11 @@ pub fn unquoted(text: &str) -> Result<&str, Cause> {
     } else {
         Ok(text)
     }
+}
+
+/// With no early exit, it is checked many bytes at a time.
+fn is_plain(text: &str) -> bool {
+    text.bytes().fold(true, |is_plain, byte| is_plain & byte.is_ascii_graphic())
 }
 
 /// Between letters, joiners and marks of direction are spelling. At an end they come from pasting.

@@ -96,7 +96,7 @@ impl Blocks {
 
     /// Takes back the end of the latest block, to be cut again.
     pub fn put_back(&mut self, first_line: u64, bytes: &[u8]) {
-        self.pending.splice(..0, bytes.iter().copied());
+        self.pending = [bytes, &self.pending].concat();
         self.next_line = first_line;
     }
 

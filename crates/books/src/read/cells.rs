@@ -64,7 +64,7 @@ impl<'a> Cells<'a> {
                 _ => break,
             }
         }
-        self.rest = split_line(self.rest).1;
+        self.rest = self.rest.strip_prefix('\n').unwrap_or_else(|| split_line(self.rest).1);
         self.next_line += 1;
         Some((line, Ok(&self.row)))
     }
@@ -74,9 +74,7 @@ impl<'a> Cells<'a> {
         if self.rest.starts_with('"') {
             return self.next_quoted_cell();
         }
-        let ends = |byte| byte == self.separator || matches!(byte, b'\n' | b'\r' | b'"');
-        let length = self.rest.bytes().position(ends).unwrap_or(self.rest.len());
-        let (text, rest) = self.rest.split_at(length);
+        let (text, rest) = self.rest.split_at(unquoted_length(self.rest, self.separator));
         if rest.starts_with('"') {
             return Err(Cause::StrayQuote);
         }
@@ -106,4 +104,10 @@ impl<'a> Cells<'a> {
         };
         Ok(Cell { text, quoted: true })
     }
+}
+
+/// The bytes before the first separator, line break or quote.
+fn unquoted_length(text: &str, separator: u8) -> usize {
+    let ends = |byte: u8| (byte == separator) | (byte == b'\n') | (byte == b'\r') | (byte == b'"');
+    super::scan::length_until(text.as_bytes(), ends)
 }

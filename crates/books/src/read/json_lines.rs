@@ -6,6 +6,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::blocks::split_line;
+use super::scan::length_until;
 use super::{BYTE_ORDER_MARK, Kind, RawRow, Wanted, amount_column};
 use crate::{Cause, Error};
 
@@ -89,6 +90,10 @@ pub fn row(
     wanted: Wanted,
     take: impl FnOnce(Kind, RawRow) -> Result<(), Cause>,
 ) -> Result<(), Cause> {
+    let usual = usual_row(line, text).filter(|_| wanted == Wanted::Amounts);
+    if let Some((kind, raw)) = usual.filter(|(kind, _)| expected.is_none_or(|it| it == *kind)) {
+        return take(kind, raw);
+    }
     let (object, kind) = Object::parse(text, wanted)?;
     if expected.is_some_and(|expected| kind != expected) {
         return Err(Cause::BalancesAndChanges);
@@ -103,4 +108,57 @@ pub fn row(
         ),
     };
     take(kind, RawRow { line, account: &account, asset: &asset, amount: &amount })
+}
+
+/// A row as programs nearly always write it: our three keys in their order, with no escapes. The
+/// full parser gives the same for it, and takes three times as long.
+fn usual_row(line: u64, text: &str) -> Option<(Kind, RawRow<'_>)> {
+    let (account, rest) = member(text.strip_prefix('{')?, r#""account":"#)?;
+    let (asset, rest) = member(rest.strip_prefix(',')?, r#""asset":"#)?;
+    let rest = rest.strip_prefix(',')?;
+    let (kind, (amount, rest)) = match member(rest, r#""change":"#) {
+        Some(change) => (Kind::Changes, change),
+        None => (Kind::Balances, member(rest, r#""balance":"#)?),
+    };
+    matches!(rest, "}" | "}\r").then_some((kind, RawRow { line, account, asset, amount }))
+}
+
+/// The plain string that follows `key`, and the text after it.
+#[inline(always)]
+fn member<'a>(text: &'a str, key: &str) -> Option<(&'a str, &'a str)> {
+    let unspaced = |text: &'a str| text.strip_prefix(' ').unwrap_or(text);
+    let text = unspaced(unspaced(text).strip_prefix(key)?).strip_prefix('"')?;
+    let ends = |byte: u8| (byte == b'"') | (byte == b'\\') | (byte < b' ');
+    let (value, rest) = text.split_at(length_until(text.as_bytes(), ends));
+    Some((value, rest.strip_prefix('"')?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_usual_row_reads_as_it_does_by_the_full_parser_whatever_is_put_in_or_taken_out() {
+        let read = |text: &str| {
+            let mut read = None;
+            let keep = |kind, raw: RawRow| {
+                read = Some((kind, [raw.account, raw.asset, raw.amount].map(str::to_owned)));
+                Ok(())
+            };
+            row(1, text, None, Wanted::Amounts, keep).ok().and(read)
+        };
+        for text in [
+            r#"{"account":"a name of more than sixteen bytes","asset":"BTC","change":"-1.5"}"#,
+            r#"{"account": "k", "asset": "", "balance": "7"}"#,
+        ] {
+            assert!(usual_row(1, text).is_some());
+            for (at, cut) in (0..text.len()).flat_map(|at| [(at, 0), (at, 1)]) {
+                for put in ["", "\"", "\\", "\\n", "\t", "\r", " ", ",", "}", "é", "\u{7f}"] {
+                    let text = [&text[..at], put, &text[at + cut..]].concat();
+                    // No usual row starts with a space.
+                    assert_eq!(read(&text), read(&format!(" {text}")), "{text}");
+                }
+            }
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod cells;
 mod foreign;
 mod json_lines;
 mod number;
+mod scan;
 mod source;
 mod stream;
 mod table;
