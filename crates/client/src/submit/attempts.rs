@@ -13,7 +13,6 @@ use std::time::Duration;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::pending;
 use rootbook_wire::{Body, CallError, StatusCode};
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::api::{Answer, BATCHES_PATH, NEXT_TICKET_HEADER};
@@ -24,7 +23,7 @@ use super::pipeline::{Place, Turn};
 use super::request::After;
 use super::submitter::Shared;
 use super::ticket::take_ticket;
-use super::{ChunkBuilder, Outcome, Reason};
+use super::{Outcome, Reason};
 
 /// Well within the 10 s for which a leader waits on a silent request.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -87,6 +86,7 @@ impl Submit {
             biased;
             leader = shared.finder.known_after(None) => leader,
             _forgotten_since = self.place.ticket() => shared.finder.find(NO_ID).await,
+            never = self.chunks.pack_ahead() => match never {},
         };
         loop {
             match self.try_with(&leader).await {
@@ -118,7 +118,12 @@ impl Submit {
         if outbox.count() > limit {
             return self.refuse(Reason::TooManyRows { limit }).await;
         }
-        let may_be_followed = match self.place.wait_for_turn(leader.term()).await {
+        let turn = tokio::select! {
+            biased;
+            turn = self.place.wait_for_turn(leader.term()) => turn,
+            never = self.chunks.pack_ahead() => match never {},
+        };
+        let may_be_followed = match turn {
             Turn::Now => true,
             Turn::WithLaterLeader => return Step::Again,
             Turn::BehindRejected { id: after } => match shared.fence(self.id).await {
@@ -188,13 +193,8 @@ impl Submit {
             match timeout(KEEP_ALIVE, self.chunks.get(index)).await {
                 Ok(Next::Chunk(chunk)) if chunk.end_row() > leader.ticket.max_rows => return,
                 Ok(Next::Chunk(chunk)) => {
-                    let is_full = chunk.count >= ChunkBuilder::FULL_ROWS;
                     body.put(Frame::Rows(chunk));
                     index += 1;
-                    if is_full {
-                        // It sets out while the next is packed.
-                        yield_now().await;
-                    }
                 }
                 Ok(Next::Close { rows, digest, closed_ms }) => {
                     break (rows, digest, Some(closed_ms));

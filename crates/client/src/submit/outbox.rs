@@ -2,15 +2,21 @@
 //! and sends them.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{ChunkBuilder, ChunkTable, Kind, Malformed, PlainChunk, Row, Rows, RowsChunk};
+
+/// Few enough that the first chunk's sending does not queue behind the packing of the rest.
+const PACKING_TASKS: usize = 8;
 
 pub(super) struct Outbox {
     pub kind: Kind,
@@ -73,6 +79,8 @@ impl Outbox {
 pub(super) struct Chunks {
     outbox: Arc<Outbox>,
     cut: Vec<RowsChunk>,
+    /// The chunks that come next.
+    packing: VecDeque<JoinHandle<RowsChunk>>,
     table: ChunkTable,
     linger: Duration,
     /// When a chunk that is not full may next be cut.
@@ -86,7 +94,8 @@ pub(super) enum Next {
 
 impl Chunks {
     pub fn new(outbox: Arc<Outbox>, linger: Duration) -> Self {
-        Self { outbox, cut: Vec::new(), table: ChunkTable::default(), linger, due: Instant::now() }
+        let (cut, packing, table) = Default::default();
+        Self { outbox, cut, packing, table, linger, due: Instant::now() }
     }
 
     /// The index of the first chunk that has rows past the first `rows`.
@@ -99,6 +108,8 @@ impl Chunks {
         loop {
             if let Some(chunk) = self.cut.get(index) {
                 return Next::Chunk(chunk.clone());
+            } else if self.pack_backlog().await {
+                continue;
             }
             let (unpacked, is_filling, closed_ms) = {
                 let unsent = &mut *self.outbox.rows.lock();
@@ -109,7 +120,7 @@ impl Chunks {
                 (unsent.full.pop_front().or_else(partial), is_filling, unsent.closed_ms)
             };
             match (unpacked, closed_ms) {
-                (Some(unpacked), _) => self.add(unpacked),
+                (Some(unpacked), _) => self.add(unpacked.pack()),
                 (None, Some(closed_ms)) => {
                     let (rows, digest) = (self.table.rows(), self.table.digest(self.outbox.kind));
                     return Next::Close { rows, digest, closed_ms };
@@ -120,9 +131,35 @@ impl Chunks {
         }
     }
 
-    fn add(&mut self, unpacked: PlainChunk) {
+    /// Packs full chunks while there is nobody to send them to. It never ends.
+    pub async fn pack_ahead(&mut self) -> Infallible {
+        loop {
+            if !self.pack_backlog().await {
+                self.outbox.changed.notified().await;
+            }
+        }
+    }
+
+    /// Cuts one more chunk if several are waiting, and says whether it did. One core packs no faster
+    /// than a link carries, so they are packed side by side. Safe to cancel.
+    async fn pack_backlog(&mut self) -> bool {
+        while self.packing.len() < PACKING_TASKS {
+            let mut unsent = self.outbox.rows.lock();
+            let is_backlog = unsent.full.len() + self.packing.len() > 1;
+            let Some(full) = unsent.full.pop_front_if(|_| is_backlog) else { break };
+            drop(unsent);
+            self.packing.push_back(tokio::spawn(async move { full.pack() }));
+        }
+        let Some(oldest) = self.packing.front_mut() else { return false };
+        // It fails only as the runtime shuts down, which ends this task too.
+        let Ok(chunk) = oldest.await else { return pending().await };
+        self.packing.pop_front();
+        self.add(chunk);
+        true
+    }
+
+    fn add(&mut self, chunk: RowsChunk) {
         self.due = Instant::now() + self.linger;
-        let chunk = unpacked.pack();
         self.table.push(&chunk);
         self.cut.push(chunk);
     }

@@ -14,5 +14,6 @@ mod inodes;
 mod open_batches;
 mod rules;
 mod slow_disks;
+mod submitter;
 mod uploads;
 mod wrong_nodes;

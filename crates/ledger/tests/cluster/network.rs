@@ -24,6 +24,15 @@ pub struct Wires {
     /// Bytes from or to these hosts are held, and delivered late.
     cut_off: watch::Sender<BTreeSet<String>>,
     delay: Arc<Mutex<Option<Duration>>>,
+    traffic: Arc<Mutex<BTreeMap<String, Traffic>>>,
+}
+
+/// On the connections that a host has made.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub connections: usize,
+    /// Both ways.
+    pub bytes: usize,
 }
 
 impl Wires {
@@ -44,6 +53,11 @@ impl Wires {
         self.cut_off.send_modify(BTreeSet::clear);
     }
 
+    /// Since the last call.
+    pub fn take_traffic(&self, name: &str) -> Traffic {
+        self.traffic.lock().remove(name).unwrap_or_default()
+    }
+
     async fn carry(
         &self,
         ends: &[String; 2],
@@ -53,6 +67,7 @@ impl Wires {
         let (mut buffer, mut cut_off) = (vec![0; BUFFER_BYTES], self.cut_off.subscribe());
         loop {
             let length = from.read(&mut buffer).await?;
+            self.traffic.lock().entry(ends[0].clone()).or_default().bytes += length;
             drop(cut_off.wait_for(|names| !ends.iter().any(|end| names.contains(end))).await);
             let delay = *self.delay.lock();
             if let Some(delay) = delay {
@@ -81,6 +96,7 @@ impl Network for Socket {
                 return None;
             }
             door.send(Box::new(theirs)).ok()?;
+            self.wires.traffic.lock().entry(self.name.clone()).or_default().connections += 1;
             let (wires, ends) = (self.wires.clone(), [self.name.clone(), address.into()]);
             let link = async move {
                 let ((near_in, near_out), (far_in, far_out)) = (split(near), split(far));

@@ -12,7 +12,7 @@ use tracing::Level;
 
 use super::ClusterFlag;
 use super::submit::{PATIENCE_FOR_FAULTY_FILE, UNKNOWN, Verdict};
-use super::table::on_two_threads;
+use super::table::on_few_threads;
 use crate::output::{Output, note_at, note_exchange_warnings};
 
 #[derive(Args)]
@@ -43,7 +43,7 @@ impl Stream {
                 () = signal => bail!("interrupted; a batch with no line yet may still be saved"),
             }
         };
-        on_two_threads(unless_stopped).unwrap_or_else(|error| {
+        on_few_threads(unless_stopped).unwrap_or_else(|error| {
             output.fail(&error);
             ExitCode::from(UNKNOWN)
         })

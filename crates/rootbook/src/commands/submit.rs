@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::past::ClosedAtFlag;
-use super::table::on_two_threads;
+use super::table::on_few_threads;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings, with_causes};
@@ -138,7 +138,7 @@ pub(super) enum Verdict {
 
 impl Verdict {
     fn reached_by(asking: impl Future<Output = Result<Self>>) -> Self {
-        on_two_threads(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
+        on_few_threads(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
     pub fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {

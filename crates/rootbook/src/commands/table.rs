@@ -259,10 +259,11 @@ pub(super) fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Res
     block_on(Builder::new_current_thread(), command)
 }
 
-/// Tasks run on a second thread, so a command that parses on this one does not hold up its sending.
-pub(super) fn on_two_threads<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+/// For a command that parses rows on this thread, while others pack and send them.
+pub(super) fn on_few_threads<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(1);
+    // Packing a chunk is a long task, and a handshake must not wait behind dozens.
+    builder.worker_threads(2).event_interval(4);
     block_on(builder, command)
 }
 

@@ -1,0 +1,147 @@
+//! What the Rust library sends for an open batch, and when.
+
+use std::time::Duration;
+
+use rootbook_client::submit::{Batch, Kind, OpenBatch, Outcome, Reason, Row, Sign};
+use tokio::time::{Instant, sleep};
+
+use crate::books::{Line, asset, changes};
+use crate::harness::{Cluster, MAX_ROWS};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const DEPOSIT: &[Line] = &[(1, "BTC", 5)];
+/// Much less than a batch of [`deposits`], and room for a few HTTP headers and answers.
+const FEW_BYTES: usize = 6000;
+
+fn deposits() -> Vec<Line> {
+    (1..=3000u64).map(|n| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15), "BTC", n.into())).collect()
+}
+
+fn open(cluster: &Cluster, id: u64) -> OpenBatch {
+    cluster.submitter.open_batch(id, Some(id - 1), Kind::Changes)
+}
+
+fn push(batch: &mut OpenBatch, lines: &[Line]) {
+    for &(account, name, amount) in lines {
+        let sign = if amount < 0 { Sign::Minus } else { Sign::Plus };
+        let (account, amount) = (&account.to_string(), amount.unsigned_abs());
+        batch.push(Row { account, asset: asset(name), sign, amount }).unwrap();
+    }
+}
+
+/// Over 300 ms, with one row left for the close.
+async fn trickle(batch: &mut OpenBatch, lines: &[Line]) {
+    let (last, most) = lines.split_last().unwrap();
+    for run in most.chunks(100) {
+        push(batch, run);
+        sleep(10 * MILLISECOND).await;
+    }
+    push(batch, &[*last]);
+}
+
+async fn warm() -> Cluster {
+    let cluster = Cluster::start(3).await;
+    cluster.leader().await;
+    cluster.wires.delay_all(MILLISECOND);
+    cluster.submitter.warm_up();
+    sleep(100 * MILLISECOND).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_last_rows_follow_the_close_and_a_steady_stream_makes_no_new_connection() {
+    let (mut cluster, lines) = (warm().await, deposits());
+    for id in 1..=5 {
+        let mut batch = open(&cluster, id);
+        trickle(&mut batch, &lines).await;
+        let before = cluster.wires.take_traffic("exchange");
+        assert_eq!(batch.close().await, cluster.book(id, &lines));
+        let after = cluster.wires.take_traffic("exchange");
+        assert!(before.bytes > 4 * FEW_BYTES && after.bytes < FEW_BYTES / 4, "{}", after.bytes);
+        assert_eq!(after.connections, 0);
+        assert!(id == 1 || before.connections == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_carries_on_under_the_next_leader_as_soon_as_there_is_one() {
+    for is_killed in [true, false] {
+        let (mut cluster, lines) = (warm().await, deposits());
+        let (mut batch, leader) = (open(&cluster, 1), cluster.leader().await);
+        trickle(&mut batch, &lines).await;
+        cluster.wires.take_traffic("exchange");
+        if is_killed {
+            cluster.kill(leader)
+        } else {
+            cluster.cut_off(leader)
+        }
+        let (closing, closed_at) = (batch.close(), Instant::now());
+        assert_eq!(closing.await, cluster.book(1, &lines));
+        let (took, most_ms) = (closed_at.elapsed(), if is_killed { 100 } else { 250 });
+        assert!(took < most_ms * MILLISECOND, "{took:?}");
+        assert!(cluster.wires.take_traffic("exchange").bytes < 2 * FEW_BYTES);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_may_stay_open_for_longer_than_any_time_out_and_through_any_outage() {
+    let (mut cluster, lines) = (warm().await, deposits());
+    let mut batch = open(&cluster, 1);
+    push(&mut batch, &lines[..1000]);
+    sleep(Duration::from_secs(1)).await;
+    cluster.wires.take_traffic("exchange");
+    sleep(Duration::from_secs(40)).await;
+    assert!(cluster.wires.take_traffic("exchange").bytes < FEW_BYTES, "nothing is sent twice");
+
+    cluster.kill_all();
+    push(&mut batch, &lines[1000..2000]);
+    sleep(Duration::from_secs(60)).await;
+    cluster.start_all().await;
+    push(&mut batch, &lines[2000..]);
+    assert_eq!(batch.close().await, cluster.book(1, &lines));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_passes_the_limit_while_open_is_rejected() {
+    let mut cluster = warm().await;
+    let mut batch = open(&cluster, 1);
+    push(&mut batch, DEPOSIT);
+    sleep(100 * MILLISECOND).await;
+    push(&mut batch, &DEPOSIT.repeat(MAX_ROWS as usize));
+    assert_eq!(batch.close().await, Outcome::Rejected(Reason::TooManyRows { limit: MAX_ROWS }));
+    let _ = cluster.save(1, DEPOSIT).await;
+}
+
+/// The spool gives up a file at its first bad row, and opens it again once it is mended.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_opened_again_still_follows_only_the_rows_before_it() {
+    let mut cluster = warm().await;
+    let _ = cluster.save(1, DEPOSIT).await;
+    let other_rows = cluster.submit(1, changes(&[]));
+    open(&cluster, 2).abort();
+    let outcome = open(&cluster, 2).close().await;
+    assert_eq!(outcome, Outcome::Rejected(Reason::AfterRejected { after: 1 }));
+    assert_eq!(other_rows.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+}
+
+/// Two slow answers once got it rejected as `fenced`.
+#[tokio::test(start_paused = true)]
+async fn a_submit_that_begins_after_outcome_is_not_fenced_however_slow_its_first_answers_are() {
+    let mut cluster = warm().await;
+    assert_eq!(cluster.submitter.outcome(1).await, Outcome::Rejected(Reason::Fenced));
+    cluster.wires.delay_all(40 * MILLISECOND);
+    let pending = cluster.submitter.submit(Batch { id: 1, after: None, rows: changes(DEPOSIT) });
+    sleep(500 * MILLISECOND).await;
+    cluster.wires.delay_all(MILLISECOND);
+    assert_eq!(pending.await, cluster.book(1, DEPOSIT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_ledger_is_reached_from_cold() {
+    let mut cluster = Cluster::found(3);
+    cluster.wires.delay_all(200 * MILLISECOND);
+    cluster.nodes().for_each(|node| cluster.boot(node));
+    sleep(Duration::from_secs(60)).await;
+    let _ = cluster.save(1, DEPOSIT).await;
+    cluster.pipeline(4).await;
+}
