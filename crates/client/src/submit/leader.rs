@@ -21,6 +21,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// An answer takes a few round trips, and is not late before then.
 const ROUND_TRIPS_FOR_ANSWER: u32 = 4;
+/// A new leader is sent a closed batch, the next one, and a call for that one's ticket.
+const WARM_CONNECTIONS: usize = 3;
 /// For a call that only looks for the leader. No fence on it has to be dated.
 pub(super) const NO_ID: u64 = u64::MAX;
 
@@ -36,6 +38,10 @@ pub(super) struct Leader {
 impl Leader {
     pub fn term(&self) -> u64 {
         self.ticket.term
+    }
+
+    fn is(&self, peer: &Peer) -> bool {
+        self.peer.name() == peer.name()
     }
 }
 
@@ -112,33 +118,33 @@ impl Finder {
         }
     }
 
-    /// Keeps a call waiting at every node but the leader, which that node answers the moment it
-    /// leads. The next request to it then finds a connection open. It never ends.
+    /// Keeps calls waiting at every node but the leader, which that node answers the moment it leads.
+    /// The next requests to it then find their connections open. It never ends.
     pub async fn watch(&self) {
+        let mut roster = self.transport.watch_roster();
         loop {
-            let known = self.known.borrow().clone();
-            let term = known.as_ref().map(Leader::term);
-            let (mut peers, mut roster) =
-                (self.transport.peers(Role::Ledger), self.transport.watch_roster());
-            peers.retain(|peer| known.as_ref().is_none_or(|it| it.peer.name() != peer.name()));
-            let next_term = term.map_or(0, |term| term + 1);
-            let waiting = join_all(peers.iter().map(|peer| self.keep_waiting_at(peer, next_term)));
+            let peers = self.transport.peers(Role::Ledger);
+            let waiting = join_all(peers.iter().map(|peer| self.keep_waiting_at(peer)));
             tokio::select! {
                 biased;
-                _ = self.known_after(term) => {}
                 _ = roster.changed() => {}
                 _ = waiting, if !peers.is_empty() => {}
             }
         }
     }
 
-    async fn keep_waiting_at(&self, peer: &Peer, term: u64) {
+    async fn keep_waiting_at(&self, peer: &Peer) {
+        let mut known = self.known.subscribe();
         loop {
-            let began = Instant::now();
-            let call = ticket_call(peer, NO_ID, Some(term)).header(MIN_TERM_HEADER, term);
-            if let Ok(ticket) =
-                call.timeout(LONGEST_WAIT + self.settings.ticket_timeout).json().await
-            {
+            let is_other = |known: &Option<Leader>| !known.as_ref().is_some_and(|it| it.is(peer));
+            let term = known.wait_for(is_other).await.ok().and_then(|it| Some(it.as_ref()?.term()));
+            let (began, timeout) = (Instant::now(), LONGEST_WAIT + self.settings.ticket_timeout);
+            let wait = |_| {
+                let call = ticket_call(peer, NO_ID, term).timeout(timeout);
+                call.header(MIN_TERM_HEADER, term.map_or(0, |term| term + 1)).json()
+            };
+            let answers = join_all((0..WARM_CONNECTIONS).map(wait)).await;
+            if let Some(ticket) = answers.into_iter().flatten().next() {
                 // The time that it was held says nothing of the round trip.
                 self.learn(peer, ticket, Instant::now());
             }
@@ -203,9 +209,7 @@ impl Finder {
             Ok(ticket) => Some(self.learn(peer, ticket, asked_at)),
             Err(error) => {
                 self.note_trouble(peer, &error);
-                let was_asked = |known: &mut Leader| {
-                    known.peer.name() == peer.name() && Some(known.term()) == term
-                };
+                let was_asked = |known: &mut Leader| known.is(peer) && Some(known.term()) == term;
                 self.known.send_if_modified(|known| known.take_if(was_asked).is_some());
                 None
             }
@@ -217,7 +221,7 @@ impl Finder {
         self.known.send_if_modified(|known| {
             let term = known.as_ref().map(Leader::term);
             // A node's own word counts even for a lower term, as after most disks were put back.
-            let is_same_node = known.as_ref().is_some_and(|it| it.peer.name() == peer.name());
+            let is_same_node = known.as_ref().is_some_and(|it| it.is(peer));
             if is_same_node || term <= Some(ticket.term) {
                 *known = Some(leader.clone());
             }

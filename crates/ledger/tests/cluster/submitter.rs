@@ -142,6 +142,5 @@ async fn a_far_ledger_is_reached_from_cold() {
     cluster.wires.delay_all(200 * MILLISECOND);
     cluster.nodes().for_each(|node| cluster.boot(node));
     sleep(Duration::from_secs(60)).await;
-    let _ = cluster.save(1, DEPOSIT).await;
     cluster.pipeline(4).await;
 }

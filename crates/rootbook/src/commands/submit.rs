@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::past::ClosedAtFlag;
-use super::table::on_few_threads;
+use super::table::{on_few_threads, on_this_thread};
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings, with_causes};
@@ -26,6 +26,8 @@ use crate::output::{Output, note, note_exchange_warnings, with_causes};
 pub(super) const UNKNOWN: u8 = 2;
 /// Long enough for an election, and short enough for a refusal.
 pub(super) const PATIENCE_FOR_FAULTY_FILE: Duration = Duration::from_secs(2);
+/// Reading this much takes less time than starting threads to send it meanwhile.
+const SMALL_FILE_BYTES: u64 = 512 << 10;
 
 #[derive(Args)]
 pub struct Ask {
@@ -45,7 +47,7 @@ impl Ask {
             let outcome = self.exchange(self.patience())?.outcome(self.id).await;
             Ok(Verdict::of(outcome, Reason::to_string))
         };
-        Verdict::reached_by(ask).print(self.id, output)
+        Verdict::or_unknown(on_this_thread(ask)).print(self.id, output)
     }
 
     fn patience(&self) -> Duration {
@@ -75,7 +77,12 @@ pub struct Submit {
 
 impl Submit {
     pub fn run(self, output: Output) -> ExitCode {
-        Verdict::reached_by(self.submit()).print(self.ask.id, output)
+        let about = std::fs::metadata(&self.file);
+        let verdict = match about.is_ok_and(|it| it.is_file() && it.len() < SMALL_FILE_BYTES) {
+            true => on_this_thread(self.submit()),
+            false => on_few_threads(self.submit()),
+        };
+        Verdict::or_unknown(verdict).print(self.ask.id, output)
     }
 
     async fn submit(&self) -> Result<Verdict> {
@@ -137,8 +144,8 @@ pub(super) enum Verdict {
 }
 
 impl Verdict {
-    fn reached_by(asking: impl Future<Output = Result<Self>>) -> Self {
-        on_few_threads(asking).unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
+    fn or_unknown(verdict: Result<Self>) -> Self {
+        verdict.unwrap_or_else(|error| Self::Unknown(with_causes(&error)))
     }
 
     pub fn of_faulty_file(fault: String, earlier: Outcome, may_be_saved: bool) -> Self {

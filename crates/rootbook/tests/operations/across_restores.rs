@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Barrier;
 
 use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
-use rootbook_cluster::Cluster;
+use rootbook_cluster::{Cluster, SeenKeeper};
 use rootbook_exchange::Exchange;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -125,6 +125,31 @@ fn of_two_who_write_seen_at_once_the_later_header_stays() {
         });
         assert_eq!(open().seen().unwrap().unwrap().header.batch, 2);
     }
+}
+
+/// A power cut can undo the rename of a draft that was synced.
+#[test]
+fn a_header_that_a_crash_left_in_the_draft_of_seen_counts_and_half_of_one_does_not() {
+    let site = Site::running(SMALL);
+    let cluster = Cluster::open(&site.shell.path("c")).unwrap();
+    let batch_seen = || cluster.seen().unwrap().unwrap().header.batch;
+    let [first, second, third] = [(); 3].map(|()| {
+        site.pay(1);
+        site.shell.read("c/exchange/seen")
+    });
+    site.shell.write("c/exchange/seen", &first);
+    site.shell.write("c/exchange/.seen.next", format!("{:722}\n", &second[..512]));
+    assert_eq!(batch_seen(), 1);
+    site.shell.write("c/exchange/.seen.next", &second);
+    assert_eq!(batch_seen(), 2);
+
+    let [mut one, mut other] = [(); 2].map(|()| SeenKeeper::new(cluster.clone()));
+    one.prepare().unwrap();
+    assert_eq!(site.shell.read("c/exchange/seen"), second);
+    other.prepare().unwrap();
+    one.keep(third.trim().parse().unwrap()).unwrap();
+    other.keep(second.trim().parse().unwrap()).unwrap();
+    assert_eq!(site.shell.read("c/exchange/seen"), third);
 }
 
 #[test]
