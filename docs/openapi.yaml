@@ -573,7 +573,7 @@ components:
         fenced_ms_ago:
           type: [integer, "null"]
           minimum: 0
-          description: At least this long has passed since `outcome` last called the id rejected. If your submit began before that, use ticket 0.
+          description: At least this long has passed since `outcome` last called the id rejected. If your submit may have begun before that, see step 3 in ledger-api.md.
         held:
           type: [object, "null"]
           description: The newest batch in the leader's log. If it is yours, those rows need not be sent again.

@@ -37,6 +37,13 @@ def test_a_damaged_record_of_the_newest_header_is_refused_and_kept(tmp_path: Pat
         folder.keep_seen(header)
         assert seen.read_text() == damaged
 
+    seen.unlink()
+    draft = folder.path / ".seen.next"
+    draft.write_text(sound)
+    assert folder.seen() == header
+    draft.write_text(sound[:512].ljust(len(sound)))
+    assert folder.seen() is None
+
     seen.write_text(request["receipt"]["header"])
     assert folder.seen() is not None, "its key may be newer than the trust file"
     (tmp_path / "trust.json").write_text(json.dumps(request["trust"] | {"ledger": "ab" * 32}))

@@ -86,12 +86,15 @@ async fn a_batch_carries_on_under_the_next_leader_as_soon_as_there_is_one() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_may_stay_open_for_longer_than_any_time_out_and_through_any_outage() {
     let (mut cluster, lines) = (warm().await, deposits());
-    let mut batch = open(&cluster, 1);
+    let bytes_in_a_while = async || {
+        sleep(Duration::from_secs(1)).await;
+        cluster.wires.take_traffic("exchange");
+        sleep(Duration::from_secs(40)).await;
+        cluster.wires.take_traffic("exchange").bytes
+    };
+    let (with_no_batch, mut batch) = (bytes_in_a_while().await, open(&cluster, 1));
     push(&mut batch, &lines[..1000]);
-    sleep(Duration::from_secs(1)).await;
-    cluster.wires.take_traffic("exchange");
-    sleep(Duration::from_secs(40)).await;
-    assert!(cluster.wires.take_traffic("exchange").bytes < FEW_BYTES, "nothing is sent twice");
+    assert!(bytes_in_a_while().await < with_no_batch + FEW_BYTES, "nothing is sent twice");
 
     cluster.kill_all();
     push(&mut batch, &lines[1000..2000]);

@@ -70,13 +70,21 @@ class Folder:
     def seen(self) -> SignedHeader | None:
         """A damaged file is an error. It may have held the only sign of a rolled-back ledger."""
         try:
-            try:
-                written = self.read("seen")
-            except FileNotFoundError:
-                return None
-            return self._if_ours(decode(SignedHeader.read, hex_bytes(written.strip())))
+            kept = self._header_in("seen")
         except (OSError, ValueError, Refused) as error:
             raise OSError(f"cannot use {self.path / 'seen'}: {error}") from error
+        # The Rust code's draft, which a power cut can leave whole and not yet renamed.
+        with suppress(OSError, ValueError, Refused):
+            if stranded := self._header_in(".seen.next"):
+                return later(kept, stranded)
+        return kept
+
+    def _header_in(self, name: str) -> SignedHeader | None:
+        try:
+            written = self.read(name)
+        except FileNotFoundError:
+            return None
+        return self._if_ours(decode(SignedHeader.read, hex_bytes(written.strip())))
 
     def _if_ours(self, header: SignedHeader) -> SignedHeader | None:
         """A key that the trust file lacks may be newer than the file, so its header is kept."""
