@@ -99,6 +99,8 @@ impl<R: Hashable> State<R> {
     }
 }
 
+pub type Loaded<R> = Guard<Arc<State<R>>>;
+
 pub struct Shared<R> {
     pub store: Store,
     pub slice: usize,
@@ -124,7 +126,7 @@ impl<R: Hashable> Shared<R> {
 
     /// A state that explains everything that this thread has read from the tree or the overlay.
     #[inline]
-    pub fn state(&self) -> Guard<Arc<State<R>>> {
+    pub fn state(&self) -> Loaded<R> {
         fence(Acquire);
         self.state.load()
     }

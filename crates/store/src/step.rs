@@ -60,6 +60,9 @@ impl Replaced {
     }
 }
 
+/// What a step changed, and what it overwrote if it changed anything.
+type Stepped<R> = (Vec<Change<R>>, Option<Replaced>);
+
 /// Applies updates, whose paths rise, to the newest version, `tip`. Cells with more than `crowd`
 /// entries become crowds.
 pub fn step<R: Hashable, E>(
@@ -69,7 +72,7 @@ pub fn step<R: Hashable, E>(
     assets: &AssetList,
     paths: &[Path],
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
-) -> Result<(Vec<Change<R>>, Option<Replaced>), ApplyError<E>> {
+) -> Result<Stepped<R>, ApplyError<E>> {
     let state = shared.state();
     let state = &**state;
     let (lanes, tree) = (shared.store.lanes, &*state.tree);
@@ -280,7 +283,7 @@ impl<'a, R: Hashable> Step<'a, R> {
     }
 
     /// Puts the new cells in the tree, in the order that [`state`](crate::state) demands.
-    fn overwrite(self, tree: &Tree, tip: &mut Retained<R>) -> (Vec<Change<R>>, Option<Replaced>) {
+    fn overwrite(self, tree: &Tree, tip: &mut Retained<R>) -> Stepped<R> {
         if self.cells.is_empty() {
             return (self.changes, None);
         }

@@ -3,9 +3,7 @@
 //! Each method reads the tree first and the state second, as [`state`](crate::state) demands.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arc_swap::Guard;
 use rootbook_lanes::{Digest, Hashable, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
@@ -13,7 +11,7 @@ use crate::Error;
 use crate::crowd::Crowds;
 use crate::fetch::{Entries, Fetched, fetch};
 use crate::prefix::Grid;
-use crate::state::{Shared, State};
+use crate::state::{Loaded, Shared, State};
 use crate::tree::Head;
 use crate::undo::Undo;
 use crate::words::prefetch;
@@ -67,7 +65,7 @@ impl<R: Hashable> View<'_, R> {
     }
 
     /// The state now, and the version's place in its window.
-    fn now(&self) -> Result<(Guard<Arc<State<R>>>, usize), Error> {
+    fn now(&self) -> Result<(Loaded<R>, usize), Error> {
         let state = self.shared.state();
         if state.epoch != self.start.epoch {
             return Err(self.gone(&state));

@@ -80,7 +80,7 @@ impl<R: Record> Segment<R> {
             out.extend(bytes.unwrap_or_default().chunks_exact(R::BYTES).map(R::read));
             // A mapped page may turn to zeros at any time, so the check comes last.
             compiler_fence(SeqCst);
-            if !bytes.is_some_and(|bytes| checksum_of::<R>(bytes) == span.checksum) {
+            if bytes.map(checksum_of::<R>) != Some(span.checksum) {
                 return Err(self.piece.damage(records, "a bucket fails its checksum"));
             }
         }
