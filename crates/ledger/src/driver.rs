@@ -13,7 +13,7 @@ use rootbook_consensus::{self as consensus, Checkpoint, Entry, Events, LogId};
 use rootbook_feed::Batch;
 use rootbook_host::{Lane, reached};
 use rootbook_protocol::{Published, SignedHeader, SliceSummary};
-use rootbook_replica::{Reader, Replica};
+use rootbook_replica::{Hurry, Reader, Replica};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,7 @@ struct Driver {
     machine: Machine,
     reports: BoxStream<'static, Event>,
     reader: Reader,
+    hurry: Hurry,
     /// The replica is here, or else with the job.
     replica: Option<Box<Replica>>,
     job: Option<BoxFuture<'static, (Box<Replica>, Worked)>>,
@@ -81,6 +82,7 @@ impl Driver {
             machine: Machine::new(position, state, newest.header, voters),
             reports,
             reader: replica.reader(),
+            hurry: replica.hurry(),
             replica: Some(replica),
             job: None,
             newest,
@@ -190,6 +192,7 @@ impl Driver {
                 self.job_began = Instant::now();
                 self.job = Some(execute(node, replica, position, execution, look_up));
             }
+            Action::Hurry => self.hurry.ask(),
             Action::Discard { after } => {
                 let mut replica = self.take_replica().await;
                 replica.discard_after(after);

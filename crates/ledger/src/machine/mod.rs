@@ -62,6 +62,8 @@ pub enum Action {
         execution: Box<Execution>,
         look_up: Option<u64>,
     },
+    /// The rows' job is holding up a command, so it should leave what it can to that.
+    Hurry,
     /// Drop the tree's open batch, and its versions after this batch.
     Discard {
         after: u64,
@@ -122,7 +124,7 @@ struct Working {
 }
 
 enum Job {
-    ApplyRows,
+    ApplyRows { is_hurried: bool },
     Execute { position: LogId, command: Command },
 }
 
@@ -230,7 +232,10 @@ impl Machine {
     }
 
     fn work(&mut self) -> Option<Action> {
-        if self.job.is_some() {
+        if let Some(Job::ApplyRows { is_hurried: is_hurried @ false }) = &mut self.job {
+            *is_hurried = self.pending.live().nth(self.drafts.len())?.command.is_some();
+            return is_hurried.then_some(Action::Hurry);
+        } else if self.job.is_some() {
             return None;
         } else if std::mem::take(&mut self.is_tree_stale) {
             return Some(Action::Discard { after: self.tip().batch });
@@ -248,7 +253,7 @@ impl Machine {
                 .get(applied..)
                 .filter(|new| !new.is_empty() && open.id > state.last_id)?;
             self.working = Some(Working { position, chunks: item.chunks.len() });
-            self.job = Some(Job::ApplyRows);
+            self.job = Some(Job::ApplyRows { is_hurried: false });
             return Some(Action::ApplyRows { kind: open.kind, chunks: chunks.to_vec() });
         };
         let saved = self.headers().find(|header| Some(header.id) == command.id()).copied();
@@ -271,7 +276,7 @@ impl Machine {
                 self.unreported.push_back(Report { position, result: executed.result });
                 self.drafts.push_back(Draft { position, executed, state });
             }
-            (Job::ApplyRows, None) => {}
+            (Job::ApplyRows { .. }, None) => {}
             _ => unreachable!("only a command has a result"),
         }
     }

@@ -66,6 +66,7 @@ fn after(machine: &mut Machine, events: impl IntoIterator<Item = Event>) -> Vec<
         Action::Execute { position, execution, .. } => {
             Some(format!("execute {position} from chunk {}", execution.applied))
         }
+        Action::Hurry => Some("hurry".into()),
         Action::Discard { .. } => Some("discard".into()),
         Action::Report(report) => Some(format!("report {}", report.position)),
         Action::Seal { seal, .. } => Some(format!("seal {} {:?}", seal.position, seal.result)),
@@ -84,7 +85,7 @@ fn rows_that_come_during_a_step_make_the_next_and_the_close_takes_the_rest() {
         after(machine, [rows(at(1, 2), 1, 2..3, false), rows(at(1, 3), 1, 3..5, false)]).is_empty()
     );
     assert_eq!(after(machine, [Event::Worked(None)]), ["rows 2..5"]);
-    assert!(after(machine, [rows(at(1, 4), 1, 5..6, true)]).is_empty());
+    assert_eq!(after(machine, [rows(at(1, 4), 1, 5..6, true)]), ["hurry"]);
     assert_eq!(after(machine, [Event::Worked(None)]), ["execute 4@1 from chunk 5"]);
     assert_eq!(after(machine, [worked(RIGHT)]), ["report 4@1"]);
     assert!(
