@@ -13,7 +13,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::freshness::{ALLOWED_LAG, Verdict};
-use crate::party;
 use crate::prover::{Prover, catching_up};
 use crate::routing::{self, Leeway};
 
@@ -52,7 +51,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
     Ok(response)
 }
 
-async fn proofs(prover: &Arc<Prover>, request: Request) -> Result<Response, Refusal> {
+async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let arrived = Instant::now();
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
@@ -62,17 +61,12 @@ async fn proofs(prover: &Arc<Prover>, request: Request) -> Result<Response, Refu
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let request = format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
 
-    let answer = if !catch_up && let Some(answer) = party::answer(prover, &request).await {
-        answer
-    } else {
-        // Boxed, so that the usual request does not carry its state.
-        Box::pin(answer_alone(prover, request, catch_up)).await?
-    };
+    let answer = answer(prover, request, catch_up).await?;
     prover.meters.answered(arrived, answer.balances.len(), answer.stale);
     Ok(format.reply(&answer, large))
 }
 
-async fn answer_alone(
+async fn answer(
     prover: &Prover,
     ProofRequest { batch, tags }: ProofRequest,
     catch_up: bool,
@@ -90,7 +84,11 @@ async fn prove_at(prover: &Prover, batch: u64, tags: Vec<Tag>) -> Result<ProofAn
     if let Some(pin) = prover.pinned.pins.get(batch) {
         return Box::pin(routing::prove_pinned(prover, pin, tags)).await;
     }
-    let pinned = prover.pin_by(batch, Instant::now() + prover.batch_wait).await?;
+    let pinned = match prover.reader.pin(batch) {
+        Ok(pinned) => pinned,
+        // Boxed, like every rare wait here, so that the usual request does not carry its state.
+        Err(_) => Box::pin(prover.pin_by(batch, Instant::now() + prover.batch_wait)).await?,
+    };
     routing::prove(prover, pinned, tags, Leeway::None).await
 }
 
@@ -102,7 +100,7 @@ async fn prove_newest(
     let verdict = prover.verdict(catch_up).await;
     if catch_up && let Verdict::Fresh { ledger_at_most } = verdict {
         // That seal may never commit, and the answer is fresh without it.
-        let _ = timeout(prover.batch_wait, prover.until_held(ledger_at_most)).await;
+        let _ = Box::pin(timeout(prover.batch_wait, prover.until_held(ledger_at_most))).await;
     }
     let pinned = prover.newest()?;
     let leeway = Leeway::BackTo(match verdict {

@@ -5,28 +5,29 @@
 //! nothing later had been published when the request arrived. That needs no leader and no clock:
 //! timers here only decide when to give up and say `stale`, which is always safe.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod rounds;
+
 use std::mem::take;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rootbook_wire::{Role, Transport};
+use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
+use self::rounds::Rounds;
 use crate::RoundSettings;
 
 /// How many batches behind a fresh answer may be.
 pub const ALLOWED_LAG: u64 = 2;
 
 /// After this many failed rounds in a row, requests stop waiting to be told `stale`.
-const FAILURES_BEFORE_GIVING_UP: u32 = 2;
-/// A question outlives its round, so that a slow node keeps its connection.
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
+const FAILURES_BEFORE_GIVING_UP: u64 = 2;
 const TIMER_TICK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,28 +54,46 @@ impl Verdict {
     }
 }
 
+type SharedVerdict = Shared<BoxFuture<'static, Verdict>>;
+
 /// Where requests wait for the next round.
 #[derive(Default)]
 pub struct Freshness {
-    queue: Mutex<Queue>,
+    /// How many rounds have begun. It changes only under the lock of `waiting`.
+    begun: AtomicU64,
+    /// One for each thread that has requests for the next round.
+    waiting: Mutex<Vec<oneshot::Sender<Verdict>>>,
+    /// A thread's requests share one wait, so that a round wakes each thread once. Beside it is
+    /// what `begun` was when it was made.
+    waits: ThreadLocal<Mutex<Option<(u64, SharedVerdict)>>>,
+    /// For the next round. Only the pace depends on it.
+    requests: AtomicU32,
     wanted: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    waiting: Vec<oneshot::Sender<Verdict>>,
-    /// Requests that wait through one of those.
-    company: usize,
-    failed_rounds: u32,
+    is_out_of_touch: AtomicBool,
 }
 
 impl Freshness {
     /// The verdict of a round that begins after this call.
     pub async fn next_round(&self) -> Verdict {
+        self.requests.fetch_add(1, Relaxed);
+        let verdict = match &mut *self.waits.get_or_default().lock() {
+            Some((begun, verdict)) if *begun == self.begun.load(SeqCst) => verdict.clone(),
+            wait => wait.insert(self.new_wait()).1.clone(),
+        };
+        verdict.await
+    }
+
+    fn new_wait(&self) -> (u64, SharedVerdict) {
         let (sender, verdict) = oneshot::channel();
-        self.queue.lock().waiting.push(sender);
-        self.wanted.notify_one();
-        verdict.await.unwrap_or(Verdict::Stale)
+        let mut waiting = self.waiting.lock();
+        if waiting.is_empty() {
+            self.wanted.notify_one();
+        }
+        waiting.push(sender);
+        // The round wakes this task, which wakes the requests from their own thread.
+        let relayed = tokio::spawn(verdict);
+        let verdict = async { relayed.await.ok().and_then(Result::ok).unwrap_or(Verdict::Stale) };
+        (self.begun.load(SeqCst), verdict.boxed().shared())
     }
 
     /// Like [`Self::next_round`], but a server that is out of touch says so at once. Otherwise each
@@ -83,147 +102,71 @@ impl Freshness {
         if self.is_out_of_touch() { Verdict::Stale } else { self.next_round().await }
     }
 
-    /// Notes that `others` will share the caller's next verdict. Only the pace depends on it.
-    pub fn expect_company(&self, others: usize) {
-        self.queue.lock().company += others;
-    }
-
     pub fn is_out_of_touch(&self) -> bool {
-        self.queue.lock().failed_rounds >= FAILURES_BEFORE_GIVING_UP
+        self.is_out_of_touch.load(Relaxed)
     }
 
-    /// Holds rounds for ever, one at a time. `held` is the newest batch that the server can prove.
+    /// Holds rounds for ever. `held` is the newest batch that the server can prove.
     pub async fn hold_rounds(
         &self,
         transport: Transport,
-        mut held: watch::Receiver<Option<u64>>,
+        held: watch::Receiver<Option<u64>>,
         settings: RoundSettings,
     ) -> ! {
         let timeout = Duration::from_millis(settings.timeout_ms);
-        let mut poll = Poll::new(transport.clone());
-        let mut due = Instant::now();
+        let mut rounds = Rounds::new(transport.clone(), held, timeout);
+        let (mut due, mut period) = (Instant::now(), Duration::ZERO);
+        // Rounds that overlap fail together, and count once.
+        let (mut failures, mut failed_at) = (0, Instant::now());
         loop {
-            while !self.needs_round() {
-                self.wanted.notified().await;
-            }
-            // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
-            if Instant::now() + TIMER_TICK < due {
-                sleep_until(due).await;
-            }
-            // Whoever arrives after this line waits for the next round: answers to this one may be
-            // older than their request.
-            let (waiting, company) = {
-                let mut queue = self.queue.lock();
-                (take(&mut queue.waiting), take(&mut queue.company))
+            // A server that is failing keeps asking unprompted, to learn at once when it is back.
+            let (is_probing, has_room) = (failures > 0 && rounds.is_idle(), rounds.has_room());
+            let turn = async {
+                while !is_probing && self.waiting.lock().is_empty() {
+                    self.wanted.notified().await;
+                }
+                // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
+                if period >= TIMER_TICK || Instant::now() + TIMER_TICK < due {
+                    sleep_until(due).await;
+                }
             };
-            let servers = transport.roster().with_role(Role::Prover).count();
-            let requests = (waiting.len() + company).try_into().unwrap_or(u32::MAX);
-            due = (due + settings.period(servers, requests)).max(Instant::now());
-            let verdict = poll.round(&mut held, timeout).await;
-            self.record(verdict);
-            waiting.into_iter().for_each(|request| _ = request.send(verdict));
-        }
-    }
-
-    /// A server that is failing keeps asking unprompted, to learn at once when it is back.
-    fn needs_round(&self) -> bool {
-        let queue = self.queue.lock();
-        !queue.waiting.is_empty() || queue.failed_rounds > 0
-    }
-
-    fn record(&self, verdict: Verdict) {
-        let was_out_of_touch = self.is_out_of_touch();
-        let mut queue = self.queue.lock();
-        queue.failed_rounds =
-            if verdict == Verdict::Stale { queue.failed_rounds.saturating_add(1) } else { 0 };
-        drop(queue);
-        match (was_out_of_touch, self.is_out_of_touch()) {
-            (false, true) => tracing::warn!("stale: behind the ledger, or cut off from most of it"),
-            (true, false) => tracing::info!("fresh again"),
-            _ => {}
-        }
-    }
-}
-
-/// The questions to the ledger nodes, at most one to each at a time.
-struct Poll {
-    transport: Transport,
-    round: u64,
-    asked: BTreeSet<String>,
-    answers: FuturesUnordered<BoxFuture<'static, Answer>>,
-}
-
-struct Answer {
-    node: String,
-    round: u64,
-    seal: Option<u64>,
-}
-
-impl Poll {
-    fn new(transport: Transport) -> Self {
-        Self { transport, round: 0, asked: BTreeSet::new(), answers: FuturesUnordered::new() }
-    }
-
-    /// Ends as soon as any majority's seals are close enough to `held`. So a dead node costs
-    /// nothing, nor does a deposed leader with seals that will never commit, and in a burst the
-    /// round waits for the batches on their way.
-    async fn round(
-        &mut self,
-        held: &mut watch::Receiver<Option<u64>>,
-        timeout: Duration,
-    ) -> Verdict {
-        self.round += 1;
-        let roster = self.transport.roster();
-        let mut seals: BTreeMap<&str, Option<u64>> =
-            roster.with_role(Role::Ledger).map(|node| (node.name.as_str(), None)).collect();
-        let mut expired = std::pin::pin!(sleep(timeout));
-        loop {
-            if let Some(newest) = *held.borrow_and_update()
-                && let Some(ledger_at_most) = majority_bound(&seals)
-                && let fresh @ Verdict::Fresh { .. } =
-                    (Verdict::Fresh { ledger_at_most }).holding(newest)
-            {
-                return fresh;
-            }
-            seals.iter().filter(|(_, seal)| seal.is_none()).for_each(|(node, _)| self.ask(node));
             tokio::select! {
                 biased;
-                Some(answer) = self.answers.next() => {
-                    self.asked.remove(&answer.node);
-                    if answer.round == self.round
-                        && let Some(seal) = seals.get_mut(answer.node.as_str())
-                    {
-                        *seal = answer.seal;
+                (round, verdict) = rounds.next_ended() => {
+                    if verdict != Verdict::Stale {
+                        failures = 0;
+                    } else if round.began >= failed_at {
+                        (failures, failed_at) = (failures + 1, Instant::now());
                     }
+                    self.set_out_of_touch(failures >= FAILURES_BEFORE_GIVING_UP);
+                    round.waiting.into_iter().for_each(|thread| _ = thread.send(verdict));
                 }
-                Ok(()) = held.changed() => {}
-                () = &mut expired => return Verdict::Stale,
+                () = turn, if has_room => {
+                    let servers = transport.roster().with_role(Role::Prover).count();
+                    period = settings.period(servers, self.requests.swap(0, Relaxed));
+                    due = (due + period).max(Instant::now());
+                    rounds.begin(self.close_door());
+                }
             }
         }
     }
 
-    fn ask(&mut self, node: &str) {
-        if !self.asked.insert(node.into()) {
-            return;
-        }
-        let question = self.transport.peer(node).get("/v1/seal").timeout(QUESTION_TIMEOUT);
-        let (node, round) = (node.to_owned(), self.round);
-        self.answers.push(Box::pin(async move {
-            let bytes = question.bytes(size_of::<u64>()).await.ok();
-            let seal = bytes.and_then(|bytes| bytes[..].try_into().ok()).map(u64::from_be_bytes);
-            if seal.is_none() {
-                sleep(PAUSE_AFTER_ERROR).await;
-            }
-            Answer { node, round, seal }
-        }));
+    /// Whoever arrives after this waits for the next round: answers to this one may be older than
+    /// their request.
+    fn close_door(&self) -> Vec<oneshot::Sender<Verdict>> {
+        let mut waiting = self.waiting.lock();
+        self.begun.fetch_add(1, SeqCst);
+        take(&mut *waiting)
     }
-}
 
-/// The lowest batch that some majority has no seal beyond.
-fn majority_bound(seals: &BTreeMap<&str, Option<u64>>) -> Option<u64> {
-    let mut heard: Vec<u64> = seals.values().flatten().copied().collect();
-    heard.sort_unstable();
-    heard.get(seals.len() / 2).copied()
+    fn set_out_of_touch(&self, is_out_of_touch: bool) {
+        match (self.is_out_of_touch(), is_out_of_touch) {
+            (false, true) => tracing::warn!("stale: behind the ledger, or cut off from most of it"),
+            (true, false) => tracing::info!("fresh again"),
+            _ => return,
+        }
+        self.is_out_of_touch.store(is_out_of_touch, Relaxed);
+    }
 }
 
 #[cfg(test)]

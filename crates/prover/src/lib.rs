@@ -4,14 +4,12 @@
 //! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
 
 mod api;
-mod climb;
 mod freshness;
 mod gate;
 mod handovers;
 mod members;
 mod meters;
 mod page;
-mod party;
 mod prover;
 mod proving;
 mod routing;

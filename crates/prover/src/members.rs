@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, Transport, reply};
 
 use crate::prover::Prover;
-use crate::routing::{SHARES_PATH, serve_share};
+use crate::routing::{serve_shares, share};
 
 pub async fn handle(
     prover: Arc<Prover>,
@@ -15,9 +15,9 @@ pub async fn handle(
 ) -> Result<Response, Refusal> {
     match (request.method(), request.uri().path()) {
         (&Method::GET, "/v1/status") => Ok(reply::json(&prover.status(transport.name()).await)),
-        (&Method::POST, SHARES_PATH) => {
+        (&Method::GET, share::PATH) => {
             caller.require(&[Role::Prover])?;
-            serve_share(prover, request).await
+            serve_shares(prover, request)
         }
         _ => prover.pinned.pins.handle(caller, request).await,
     }

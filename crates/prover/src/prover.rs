@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_feed::{Board, FeedClient, LiveTrust};
 use rootbook_history::{Pins, Standing};
 use rootbook_host::{Host, Lane, Turns, reached};
-use rootbook_protocol::{ProofRequest, SliceRange, Tag};
+use rootbook_protocol::{SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_wire::{NodeStatus, Refusal, Role, State, Transport};
 use tokio::sync::watch;
@@ -17,7 +17,6 @@ use crate::freshness::{ALLOWED_LAG, Freshness, Verdict};
 use crate::gate::Gate;
 use crate::handovers::Handovers;
 use crate::meters::Meters;
-use crate::party::Parties;
 use crate::proving::{Proved, prove, prove_slowly};
 use crate::routing::{Holders, PinnedProofs};
 
@@ -34,7 +33,6 @@ pub struct Prover {
     pub board: Board,
     pub handovers: Handovers,
     pub freshness: Freshness,
-    pub parties: Parties,
     pub holders: Holders,
     pub pinned: PinnedProofs,
     pub trust: LiveTrust,
@@ -64,7 +62,6 @@ impl Prover {
             board,
             handovers: Handovers::default(),
             freshness: Freshness::default(),
-            parties: Parties::default(),
             holders: Holders::new(transport.clone(), settings.routing),
             pinned: PinnedProofs::new(host, pins, settings.pinned_requests_at_once),
             trust,
@@ -154,14 +151,6 @@ impl Prover {
         }
     }
 
-    /// Whether `request` is small, and needs no other server, no pin and no wait for its batch.
-    pub fn is_at_hand(&self, request: &ProofRequest) -> bool {
-        let is_held = |batch| self.reader.window().is_some_and(|held| held.contains(&batch));
-        self.slices.is_none()
-            && request.tags.len() <= INLINE_TAGS
-            && request.batch.is_none_or(is_held)
-    }
-
     /// Whether this server's own slices are enough to prove `tag`.
     pub fn holds(&self, pinned: &Pinned, tag: &Tag) -> bool {
         self.slices.is_none_or(|range| range.contains(pinned.slice_to_prove(&tag.path())))
@@ -197,18 +186,17 @@ impl Prover {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         // Not the compute lane: a flood of these must not delay the next batch.
-        if tags <= INLINE_TAGS { job() } else { self.long_proofs.run(job).await }
+        if tags <= INLINE_TAGS { job() } else { Box::pin(self.long_proofs.run(job)).await }
     }
 
     /// From this server's own slices.
     pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<Proved, Refusal> {
-        let (batch, reader) = (pinned.published().batch(), self.reader.clone());
-        let count = tags.len();
-        let from_memory = move || (prove(&reader, &pinned, &tags), reader, pinned, tags);
-        let (mut proved, reader, pinned, tags) = self.work(count, from_memory).await;
+        let (batch, count) = (pinned.published().batch(), tags.len());
+        let from_memory = move || (prove(&pinned, &tags), pinned, tags);
+        let (mut proved, pinned, tags) = self.work(count, from_memory).await;
         if let Err(ProveError::Slow) = proved {
             reached!("prover: a recent root is proved from its records");
-            proved = self.pinned.in_turn(move || prove_slowly(&reader, &pinned, &tags)).await?;
+            proved = Box::pin(self.pinned.in_turn(move || prove_slowly(&pinned, &tags))).await?;
         }
         proved.map_err(|error| match (error, self.reader.pin(batch)) {
             (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),

@@ -62,7 +62,7 @@ pub struct RoundSettings {
     /// The most of all the roster's proof servers together, shared equally. It keeps any number of
     /// them, however flooded, from taking the processors that roots need.
     pub cluster_per_s: NonZero<u32>,
-    /// The most of this server once it answers 50,000 requests a second. Fewer rounds leave it
+    /// The most of this server once it answers 5,000 requests a second. Fewer rounds leave it
     /// more time for proofs.
     pub busy_per_s: NonZero<u32>,
     /// How long a round waits for a majority, and for this server to come within 2 batches of it.
@@ -82,8 +82,9 @@ impl RoundSettings {
     /// From a round that answers `requests` to the next, on one of `servers`.
     pub(crate) fn period(&self, servers: usize, requests: u32) -> Duration {
         /// Requests that come faster than this make each period longer than the last.
-        const A_REQUEST: Duration = Duration::from_micros(20);
-        let busy = (A_REQUEST * requests).min(Duration::from_secs(1) / self.busy_per_s.get());
+        const A_REQUEST: Duration = Duration::from_micros(200);
+        let busy = A_REQUEST * requests.saturating_sub(1);
+        let busy = busy.min(Duration::from_secs(1) / self.busy_per_s.get());
         let own = busy.max(Duration::from_secs(1) / self.per_s.get());
         own.max(Duration::from_secs(servers as u64) / self.cluster_per_s.get())
     }
@@ -99,14 +100,10 @@ pub struct RoutingSettings {
     pub shun_ms: u64,
     /// How long a holder may be silent. One that is at work on its share says so.
     pub timeout_ms: u64,
-    /// Calls under way to each holder, each on a connection of its own. More wait their turn.
-    /// As many again may be waiting for its disk.
-    pub calls_at_once: NonZero<u8>,
 }
 
 impl Default for RoutingSettings {
     fn default() -> Self {
-        let calls_at_once = const { NonZero::new(64).unwrap() };
-        Self { hedge_ms: 50, shun_ms: 1_000, timeout_ms: 2_000, calls_at_once }
+        Self { hedge_ms: 50, shun_ms: 1_000, timeout_ms: 2_000 }
     }
 }

@@ -213,17 +213,26 @@ impl<R: Kept> Pinned<R> {
     }
 
     /// [`Self::prove`] for each, with their waits for memory overlapped.
-    pub fn prove_all(wanted: &[(&Self, Path)]) -> Vec<Result<Walk<R>, ProveError>> {
-        let begun: Vec<_> =
-            wanted.iter().map(|(pinned, path)| pinned.begin_if_quick(path)).collect();
-        if begun.len() > 1 {
-            rootbook_store::Pinned::scout(begun.iter().flatten().map(|it| (&it.tree, &it.walked)));
+    pub fn prove_all(&self, paths: &[Path]) -> Result<Vec<Walk<R>>, ProveError> {
+        /// More than this would push each other's lines out of the nearest cache.
+        const TOGETHER: usize = 32;
+        let mut walks = Vec::with_capacity(paths.len());
+        for paths in paths.chunks(TOGETHER) {
+            let begun = paths.iter().map(|path| self.begin_if_quick(path));
+            let begun = begun.collect::<Result<Vec<_>, _>>()?;
+            rootbook_store::Pinned::scout(begun.iter().map(|it| (&it.tree, &it.walked)));
+            for (path, begun) in paths.iter().zip(&begun) {
+                walks.push(self.finish(path, begun)?);
+            }
         }
-        wanted
-            .iter()
-            .zip(begun)
-            .map(|((pinned, path), begun)| pinned.finish(path, &begun?))
-            .collect()
+        Ok(walks)
+    }
+
+    /// Asks for the repair of the slice that gave a bad proof of `path`.
+    pub fn report_damage(&self, path: &Path) -> ProveError {
+        let slice = self.slice_to_prove(path);
+        self.reader.report_damage(slice);
+        ProveError::Damaged { slice }
     }
 
     /// [`Self::prove`], even if that says [`ProveError::Slow`]. It may hash a whole slice.

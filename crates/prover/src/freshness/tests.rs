@@ -3,10 +3,10 @@
 use std::num::NonZero;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use rootbook_host::Tcp;
 use rootbook_wire::{Member, Refusal, Roster, reply};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::Mood::{Answering, Delayed, Refusing};
@@ -168,6 +168,21 @@ async fn a_request_never_rides_on_a_round_that_began_before_it() {
     assert_eq!(late.await, fresh(30));
 }
 
+#[tokio::test]
+async fn a_round_does_not_wait_for_the_one_before_but_only_so_many_overlap() {
+    let fixture = Fixture::start(5, &[(5, Delayed); 3], LONG).await;
+    let mut requests = Vec::new();
+    for round in 1..=8 {
+        requests.push(fixture.request());
+        fixture.until_each_was_asked(round).await;
+    }
+    requests.push(fixture.request());
+    sleep(SHORT).await;
+    assert!(fixture.nodes.iter().all(|node| *node.questions.borrow() == 8));
+    fixture.set_all(5, Answering);
+    assert!(join_all(requests).await.into_iter().all(|verdict| verdict.unwrap() == fresh(5)));
+}
+
 /// As for a process that was paused, and finds old answers in its sockets when it wakes.
 #[tokio::test]
 async fn answers_that_missed_their_round_count_for_no_other() {
@@ -178,7 +193,7 @@ async fn answers_that_missed_their_round_count_for_no_other() {
     fixture.set_all(30, Delayed);
     let mut second = std::pin::pin!(fixture.freshness.next_round());
     assert_eq!(second.as_mut().now_or_never(), None);
-    while !fixture.freshness.queue.lock().waiting.is_empty() {
+    while !fixture.freshness.waiting.lock().is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
     // The second request's round is under way when the first one's answers arrive.

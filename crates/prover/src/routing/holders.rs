@@ -4,19 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::Either;
 use parking_lot::Mutex;
 use rootbook_protocol::SliceRange;
-use rootbook_wire::{CallError, Member, Peer, Refusal, Role, Roster, StatusCode, Transport};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use rootbook_wire::{Member, Peer, Refusal, Role, Roster, Transport};
+use thread_local::ThreadLocal;
+use tokio::time::Instant;
 
-use super::share::{Question, Share, after_heartbeats};
+use super::link::Link;
+use super::share::{Question, Share};
 use crate::RoutingSettings;
-use crate::gate::Gate;
-
-/// How many fit in the time that a holder may be silent.
-const HEARTBEATS: u32 = 4;
 
 pub struct Holders {
     pub(super) settings: RoutingSettings,
@@ -36,12 +32,10 @@ impl Holders {
         if !Arc::ptr_eq(&roster, &known.0) {
             let others =
                 roster.with_role(Role::Prover).filter(|it| it.name != self.transport.name());
-            let calls_at_once = self.settings.calls_at_once.get().into();
             let holder = |member: &Member| Holder {
                 peer: self.transport.peer(&member.name),
                 slices: member.slices(),
-                calls: Arc::new(Semaphore::new(calls_at_once)),
-                long_calls: Gate::new(calls_at_once, "calls that wait for a holder's disk"),
+                links: ThreadLocal::new(),
                 silence: Duration::from_millis(self.settings.timeout_ms),
                 shun: Duration::from_millis(self.settings.shun_ms),
                 health: Mutex::default(),
@@ -68,9 +62,8 @@ impl Holders {
 pub(super) struct Holder {
     peer: Peer,
     slices: Option<SliceRange>,
-    calls: Arc<Semaphore>,
-    /// Counted apart, so that roots on disk never keep those in memory waiting.
-    long_calls: Gate,
+    /// One for each thread, so that no answer has to wake another.
+    links: ThreadLocal<Link>,
     silence: Duration,
     shun: Duration,
     health: Mutex<Health>,
@@ -99,34 +92,9 @@ impl Holder {
 
     /// Nothing in the share is checked.
     pub async fn ask(&self, question: &Question) -> Result<Share, Refusal> {
-        let deadline = Instant::now() + self.silence;
-        let place = timeout_at(deadline, self.calls.clone().acquire_owned()).await;
-        let place = place.map_err(|_| Refusal::unavailable("too many calls to it are waiting"))?;
         let may_wait = self.health.lock().stuck_at.is_none();
-        let call = question.call(&self.peer, may_wait, self.silence / HEARTBEATS);
-        let call = call.timeout(deadline.saturating_duration_since(Instant::now()));
-        // A call that is dropped closes its connection. On a task of its own it outlives a faster
-        // rival, so that a slow moment does not turn into a storm of handshakes.
-        let answer = tokio::spawn(async move {
-            let _place = place;
-            match call.send().await? {
-                reply if reply.status() == StatusCode::ACCEPTED => Ok(Either::Right(reply)),
-                reply => reply.bytes(Share::LIMIT_BYTES).await.map(Either::Left),
-            }
-        });
-        let failed = |error| match error {
-            CallError::Refused(refusal) => refusal,
-            error => Refusal::unavailable(error),
-        };
-        let bytes = match answer.await.map_err(Refusal::unavailable)?.map_err(failed)? {
-            Either::Left(bytes) => bytes,
-            // Not on that task, so that the holder drops work that nobody waits for any more.
-            Either::Right(reply) => {
-                let _place = self.long_calls.enter()?;
-                after_heartbeats(reply, self.silence).await.map_err(failed)?
-            }
-        };
-        Share::decode(&bytes, &question.tags).map_err(Refusal::unavailable)
+        let link = self.links.get_or(|| Link::new(self.peer.clone(), self.silence));
+        Share::decode(&link.ask(question, may_wait).await?, &question.tags)
     }
 
     pub fn served(&self, batch: u64) {

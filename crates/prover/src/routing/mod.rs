@@ -5,8 +5,10 @@
 //! A holder answers only from its own slices, so a request takes one hop and cannot loop.
 
 mod holders;
+mod link;
 mod pinned;
-mod share;
+mod serving;
+pub mod share;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +24,7 @@ use tokio::time::sleep;
 use self::holders::Holder;
 pub use self::holders::Holders;
 pub use self::pinned::{PinnedProofs, prove as prove_pinned};
-pub use self::share::{PATH as SHARES_PATH, serve as serve_share};
+pub use self::serving::serve as serve_shares;
 use self::share::{Question, Share};
 use crate::prover::Prover;
 use crate::proving::Proved;
@@ -174,9 +176,7 @@ async fn checked(
     let batch = question.batch;
     let check = move || {
         let holds = match &share {
-            Share::Proved(Proved { answer, entries }) => {
-                answer.batch == batch && answer.verify(&root, entries).is_ok()
-            }
+            Share::Proved(proved) => proved.answer.batch == batch && proved.holds_under(&root),
             Share::Behind { newest } => *newest < batch,
         };
         holds.then_some(share).ok_or_else(|| Refusal::unavailable("its share does not verify"))
@@ -197,5 +197,5 @@ fn join(shares: &[Proved], places: &[usize]) -> Option<Proved> {
     let in_order: BTreeMap<_, _> = places.iter().zip(rows).collect();
     let (entries, balances): (Vec<_>, Vec<Amount>) = in_order.into_values().unzip();
     let answer = ProofAnswer { batch, root, stale: true, balances, proof: Proof::join(&walks) };
-    answer.verify(&root, &entries).is_ok().then_some(Proved { answer, entries })
+    Some(Proved { answer, entries }).filter(|proved| proved.holds_under(&root))
 }

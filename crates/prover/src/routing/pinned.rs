@@ -46,16 +46,15 @@ impl PinnedProofs {
     /// The proof of those `tags` that the disk can prove, and for each tag whether it is one.
     async fn own_share(&self, pin: Arc<Pin>, tags: Vec<Tag>) -> (Option<Proved>, Vec<bool>) {
         let prove = move || {
-            let walks: Vec<_> = tags.iter().map(|tag| pin.prove(&tag.path()).ok()).collect();
+            let walk = |path| Some((path, pin.prove(&path).ok()?));
+            let walks: Vec<_> = tags.iter().map(Tag::path).map(walk).collect();
             let is_proved: Vec<_> = walks.iter().map(Option::is_some).collect();
             let (own, walks): (Vec<Tag>, Vec<_>) =
                 tags.into_iter().zip(walks).filter_map(|(tag, walk)| Some((tag, walk?))).unzip();
-            let mut walks = walks.into_iter();
-            let next = |_: &_| Ok(walks.next().expect("there is a walk for each tag"));
             let header = pin.published().header();
-            match (!own.is_empty()).then(|| checked(header, pin.assets(), &own, next)) {
-                Some(Ok(Some(proved))) => (Some(proved), is_proved),
-                _ => (None, vec![false; is_proved.len()]),
+            match (!own.is_empty()).then(|| checked(header, pin.assets(), &own, walks)).flatten() {
+                Some(proved) => (Some(proved), is_proved),
+                None => (None, vec![false; is_proved.len()]),
             }
         };
         self.reads.run(prove).await

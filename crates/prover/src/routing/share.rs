@@ -1,32 +1,45 @@
-//! What one proof server asks another, on the members' port.
+//! What proof servers say to each other on the stream that `GET /v1/shares` opens.
 //!
 //! ```text
-//! POST /v1/shares?wait_for=N&heartbeat_ms=T    a proof request that names its batch
-//! 200    0x00 ‖ u64 the holder's newest batch, if that is earlier; or
-//!        0x01 ‖ a proof answer ‖ for each tag, u8 length ‖ its asset
-//! 202    if proving takes over T: 0x02 every T, and then the same. A failure breaks it off.
+//! frame    = u32 length ‖ message
+//! question = u64 id ‖ u64 batch to wait for ‖ a request for proofs. The id alone withdraws it.
+//! answer   = u64 id ‖ (0 ‖ u64 newest batch, or 1 ‖ answer ‖ its assets, or 2 ‖ u16 status ‖ text)
 //! ```
-
-use std::io;
-use std::sync::Arc;
-use std::time::Duration;
+//!
+//! Answers come in any order. A holder that is at work on one sends empty frames meanwhile.
 
 use bytes::Bytes;
-use futures::{FutureExt, stream};
-use rootbook_host::reached;
+use rootbook_host::Stream;
 use rootbook_protocol::{Asset, DecodeError, Encoded, ProofAnswer, ProofRequest, Reader, Tag};
-use rootbook_wire::{Call, CallError, Peer, Refusal, Reply, Request, Response, StatusCode};
-use rootbook_wire::{query, read_body, reply};
-use tokio::time::{Instant, timeout};
+use rootbook_wire::{Refusal, StatusCode};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
-use crate::prover::Prover;
 use crate::proving::Proved;
 
 pub const PATH: &str = "/v1/shares";
-const QUESTION_LIMIT_BYTES: usize = 64 * 1024;
-const HEARTBEAT: u8 = 2;
+pub const QUESTION_LIMIT_BYTES: usize = 64 * 1024;
+/// The most tags, each 256 levels down, come to about half of this.
+pub const ANSWER_LIMIT_BYTES: usize = 16 << 20;
+const BEHIND: u8 = 0;
+const PROVED: u8 = 1;
+const REFUSED: u8 = 2;
 
-pub(super) struct Question {
+pub type Frames = Framed<Box<dyn Stream>, LengthDelimitedCodec>;
+
+pub fn frames(stream: Box<dyn Stream>) -> Frames {
+    /// A round's worth of answers is read and written in one call.
+    const BUFFER_BYTES: usize = 64 * 1024;
+    let codec = LengthDelimitedCodec::builder().max_frame_length(ANSWER_LIMIT_BYTES).new_codec();
+    Framed::with_capacity(stream, codec, BUFFER_BYTES)
+}
+
+/// A message's id, and the rest of it.
+pub fn split_id(mut message: Bytes) -> Option<(u64, Bytes)> {
+    let id = u64::from_be_bytes(*message.first_chunk()?);
+    Some((id, message.split_off(size_of::<u64>())))
+}
+
+pub struct Question {
     pub batch: u64,
     /// The earliest batch that would do instead.
     pub at_least: u64,
@@ -34,23 +47,32 @@ pub(super) struct Question {
 }
 
 impl Question {
-    pub fn call(&self, holder: &Peer, may_wait: bool, heartbeat: Duration) -> Call {
-        let wait_for = if may_wait { self.at_least } else { 0 };
-        let request = ProofRequest { batch: Some(self.batch), tags: self.tags.clone() };
-        let path = format!("{PATH}?wait_for={wait_for}&heartbeat_ms={}", heartbeat.as_millis());
-        holder.post(&path, request.encode()).repeatable()
+    /// With `may_wait`, the holder waits briefly for `at_least`.
+    pub fn encode(&self, id: u64, may_wait: bool) -> Bytes {
+        let mut out = Vec::with_capacity(64 + size_of_val(&self.tags[..]));
+        out.extend(id.to_be_bytes());
+        out.extend(if may_wait { self.at_least } else { 0 }.to_be_bytes());
+        ProofRequest { batch: Some(self.batch), tags: self.tags.clone() }.write(&mut out);
+        out.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Refusal> {
+        let unreadable = || Refusal::bad_request("the question cannot be read");
+        let (at_least, request) = bytes.split_first_chunk().ok_or_else(unreadable)?;
+        let request = Some(request).filter(|it| it.len() <= QUESTION_LIMIT_BYTES);
+        let request = ProofRequest::decode(request.ok_or_else(unreadable)?);
+        let ProofRequest { batch, tags } = request.map_err(Refusal::bad_request)?;
+        let batch = batch.ok_or_else(unreadable)?;
+        Ok(Self { batch, at_least: u64::from_be_bytes(*at_least), tags })
     }
 }
 
-pub(super) enum Share {
+pub enum Share {
     Proved(Proved),
     Behind { newest: u64 },
 }
 
 impl Share {
-    /// The most tags, each 256 levels down, come to about half of this.
-    pub const LIMIT_BYTES: usize = 16 << 20;
-
     /// A batch that the holder has reached.
     pub fn batch(&self) -> u64 {
         match self {
@@ -59,23 +81,44 @@ impl Share {
         }
     }
 
-    fn encode(&self) -> Vec<u8> {
-        let mut out = vec![matches!(self, Self::Proved(_)).into()];
-        match self {
-            Self::Behind { newest } => out.extend(newest.to_be_bytes()),
-            Self::Proved(Proved { answer, entries }) => {
+    pub fn encode(id: u64, answer: &Result<Self, Refusal>) -> Bytes {
+        /// A lone proof among some billions of entries fits.
+        const USUAL_BYTES: usize = 1280;
+        let mut out = Vec::with_capacity(USUAL_BYTES);
+        out.extend(id.to_be_bytes());
+        match answer {
+            Ok(Self::Behind { newest }) => {
+                out.push(BEHIND);
+                out.extend(newest.to_be_bytes());
+            }
+            Ok(Self::Proved(Proved { answer, entries })) => {
+                out.push(PROVED);
                 answer.write(&mut out);
                 for name in entries.iter().map(|(_, asset)| asset.as_bytes()) {
                     out.push(name.len() as u8);
                     out.extend(name);
                 }
             }
+            Err(refusal) => {
+                out.push(REFUSED);
+                out.extend(refusal.status.as_u16().to_be_bytes());
+                out.extend(refusal.message.as_bytes());
+            }
         }
-        out
+        out.into()
     }
 
-    pub fn decode(bytes: &[u8], tags: &[Tag]) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(bytes);
+    /// The answer to a question about `tags`, after its id.
+    pub fn decode(bytes: &[u8], tags: &[Tag]) -> Result<Self, Refusal> {
+        if let [REFUSED, high, low, message @ ..] = bytes {
+            let status = StatusCode::from_u16(u16::from_be_bytes([*high, *low]));
+            let message = String::from_utf8_lossy(message);
+            return Err(Refusal::new(status.map_err(Refusal::unavailable)?, message));
+        }
+        Self::read(Reader::new(bytes), tags).map_err(Refusal::unavailable)
+    }
+
+    fn read(mut reader: Reader<'_>, tags: &[Tag]) -> Result<Self, DecodeError> {
         let share = if reader.flag()? {
             let answer = ProofAnswer::read(&mut reader)?;
             let entry = |&tag: &Tag| {
@@ -89,64 +132,5 @@ impl Share {
             Self::Behind { newest: reader.u64()? }
         };
         reader.finish().map(|()| share)
-    }
-}
-
-/// The share that follows the heartbeats of a 202, unless the holder falls silent first.
-pub(super) async fn after_heartbeats(
-    mut reply: Reply,
-    silence: Duration,
-) -> Result<Bytes, CallError> {
-    let mut share = Vec::new();
-    while let Some(chunk) = reply.chunk(silence).await? {
-        let is_heartbeat = |byte: &&u8| share.is_empty() && **byte == HEARTBEAT;
-        share.extend(&chunk[chunk.iter().take_while(is_heartbeat).count()..]);
-        if share.len() > Share::LIMIT_BYTES {
-            return Err(CallError::Malformed("the share is too long".into()));
-        }
-    }
-    Ok(share.into())
-}
-
-/// Answers from this server's own slices, and never asks another.
-pub async fn serve(prover: Arc<Prover>, request: Request) -> Result<Response, Refusal> {
-    prover.require_caught_up()?;
-    let under_way = prover.requests.enter()?;
-    let wait_for = query(request.uri(), "wait_for")?.unwrap_or(0);
-    // A server of release 0.3.0 asks for none.
-    let heartbeat =
-        query(request.uri(), "heartbeat_ms")?.map_or(Duration::MAX, Duration::from_millis);
-    let body = read_body(request, QUESTION_LIMIT_BYTES).await?;
-    let ProofRequest { batch, tags } = ProofRequest::decode(&body).map_err(Refusal::bad_request)?;
-    let batch = batch.ok_or_else(|| Refusal::bad_request("a share is of a named batch"))?;
-
-    prover.wait_if_just_ahead(wait_for, Instant::now() + prover.batch_wait).await;
-    let work = async move {
-        let _under_way = under_way;
-        own_share(&prover, batch, tags).await.map(|share| Bytes::from(share.encode()))
-    };
-    let mut work = work.boxed();
-    if let Ok(share) = timeout(heartbeat, &mut work).await {
-        return share.map(reply::bytes);
-    }
-    reached!("prover: a share takes long");
-    let chunks = stream::unfold(Some(work), move |work| async move {
-        let mut work = work?;
-        Some(match timeout(heartbeat, &mut work).await {
-            Ok(share) => (share.map_err(io::Error::other), None),
-            Err(_) => (Ok(Bytes::from_static(&[HEARTBEAT])), Some(work)),
-        })
-    });
-    Ok(reply::with_status(StatusCode::ACCEPTED, reply::stream(chunks)))
-}
-
-async fn own_share(prover: &Prover, batch: u64, tags: Vec<Tag>) -> Result<Share, Refusal> {
-    let newest = prover.newest()?.published().batch();
-    if newest < batch {
-        Ok(Share::Behind { newest })
-    } else if let (Err(_), Some(pin)) = (prover.reader.pin(batch), prover.pinned.pins.get(batch)) {
-        prover.pinned.share(pin, tags).await.map(Share::Proved)
-    } else {
-        prover.prove(prover.pin(batch)?, tags).await.map(Share::Proved)
     }
 }

@@ -1,9 +1,9 @@
 //! A whole proof server, following a mock ledger, asked over its public port.
 
+mod crowds;
 mod halting;
 mod ledger;
 mod overload;
-mod parties;
 mod ranges;
 mod testimony;
 
@@ -334,7 +334,7 @@ async fn a_flipped_bit_is_never_sent_and_gets_repaired() {
     let tags = request(None, 0..ACCOUNTS).tags;
     let sweep = |reader: &rootbook_replica::Reader| {
         let pinned = reader.pin(3).ok()?;
-        let answers = tags.iter().map(|&tag| proving::prove(reader, &pinned, &[tag]));
+        let answers = tags.iter().map(|&tag| proving::prove(&pinned, &[tag]));
         let sent =
             (0..).zip(answers).filter_map(|(number, answer)| Some((number, answer.ok()?.answer)));
         Some(sent.map(|(number, answer)| check(&ledger, &answer, [number])).count())

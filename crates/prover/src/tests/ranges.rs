@@ -2,10 +2,13 @@
 
 use std::sync::atomic::AtomicBool;
 
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
 use rootbook_host::{Inline, Job, Lane, Workers};
-use rootbook_wire::{Member, Part, Role, Roster, reply};
+use rootbook_wire::{CallError, Member, Part, Peer, Role, Roster};
 
 use super::*;
+use crate::routing::share::{Frames, Question, Share, frames, split_id};
 
 /// `prover-1`, which users ask, holds slice 0. `prover-2` and `prover-3` hold slice 1.
 fn ranged(ledger: &Ledger, name: &str) -> Transport {
@@ -40,17 +43,45 @@ async fn start_on(ledger: &Ledger, number: u16, host: Host, mut settings: Settin
 /// Stands in for `prover-2`, and gives every question the answer that `answer` makes of it.
 async fn impostor<F: Future<Output = Vec<u8>> + Send + 'static>(
     ledger: &Ledger,
-    answer: impl Fn(ProofRequest) -> F + Clone + Send + Sync + 'static,
+    answer: impl Fn(Question) -> F + Clone + Send + Sync + 'static,
 ) {
     let handler = move |_, request| {
         let answer = answer.clone();
-        async move {
-            let body = rootbook_wire::read_body(request, 1 << 20).await?;
-            Ok(reply::bytes(answer(ProofRequest::decode(&body).unwrap()).await))
-        }
+        std::future::ready(rootbook_wire::upgrade(request, async move |stream| {
+            let (sink, frames) = frames(stream).split();
+            let replies = frames.map(|message| {
+                let (id, question) = split_id(message.unwrap().freeze()).unwrap();
+                let share = answer(Question::decode(&question).unwrap());
+                async move { Ok(Bytes::from([&id.to_be_bytes(), &share.await[..]].concat())) }
+            });
+            replies.buffer_unordered(1000).forward(sink).await.unwrap();
+        }))
     };
     let server = ranged(ledger, "prover-2").listen().await.unwrap();
     tokio::spawn(server.serve(handler, CancellationToken::new()));
+}
+
+async fn connect(holder: &Peer) -> Result<Frames, CallError> {
+    holder.upgrade("/v1/shares?heartbeat_ms=50", Duration::from_secs(60)).await.map(frames)
+}
+
+/// The next answer that is not a heartbeat.
+async fn next_answer(frames: &mut Frames) -> (u64, Bytes) {
+    loop {
+        if let Some(answer) = split_id(frames.next().await.unwrap().unwrap().freeze()) {
+            return answer;
+        }
+    }
+}
+
+async fn share_from(holder: Peer, question: Question) -> Vec<u8> {
+    let mut frames = connect(&holder).await.unwrap();
+    frames.send(question.encode(1, true)).await.unwrap();
+    next_answer(&mut frames).await.1.to_vec()
+}
+
+fn question(batch: u64, accounts: impl IntoIterator<Item = u64>) -> Question {
+    Question { batch, at_least: batch, tags: request(None, accounts).tags }
 }
 
 fn accounts_in(slice: usize) -> impl Iterator<Item = u64> + Clone {
@@ -123,14 +154,14 @@ async fn a_holder_that_is_silent_or_lies_is_passed_over() {
         let honest = ranged(&ledger, "prover-2").peer("prover-3");
         let questions = Arc::new(std::sync::atomic::AtomicU64::new(0));
         let counted = questions.clone();
-        impostor(&ledger, move |request| {
+        impostor(&ledger, move |question| {
             counted.fetch_add(1, SeqCst);
-            let call = honest.post("/v1/shares", request.encode());
+            let call = share_from(honest.clone(), question);
             async move {
                 if is_silent {
                     std::future::pending().await
                 }
-                let mut share = call.bytes(1 << 20).await.unwrap().to_vec();
+                let mut share = call.await;
                 // The last byte of the first balance.
                 share[65] ^= 1;
                 share
@@ -150,11 +181,11 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
     let _honest = start(&ledger, 3, patient()).await;
     // The users' server knows only of a holder that is stuck at batch 0.
     let honest = ranged(&ledger, "prover-2").peer("prover-3");
-    impostor(&ledger, move |request| {
-        let call = honest.post("/v1/shares", request.encode());
+    impostor(&ledger, move |question| {
+        let honest = honest.clone();
         async move {
-            match request.batch {
-                Some(0) => call.bytes(1 << 20).await.unwrap().to_vec(),
+            match question.batch {
+                0 => share_from(honest, question).await,
                 _ => vec![0; 9],
             }
         }
@@ -180,13 +211,39 @@ async fn a_holder_that_is_behind_sets_the_root_and_is_stale_from_three_batches_o
 async fn a_holder_never_routes_and_serves_only_proof_servers() {
     let ledger = Ledger::start().await;
     let _servers = [start(&ledger, 1, patient()).await, start(&ledger, 2, patient()).await];
-    let ask = async |caller, slice| {
-        let body = request(Some(0), accounts_in(slice)).encode();
-        let call = ranged(&ledger, caller).peer("prover-1").post("/v1/shares", body);
-        call.send_unchecked().await.unwrap().status().as_u16()
+    let holder = |caller| ranged(&ledger, caller).peer("prover-1");
+    let ask = async |slice| {
+        let answer = share_from(holder("prover-3"), question(0, accounts_in(slice))).await;
+        let share = Share::decode(&answer, &question(0, accounts_in(slice)).tags);
+        share.map(|it| it.batch()).map_err(|refusal| refusal.status.as_u16())
     };
-    let statuses = [ask("prover-3", 0).await, ask("prover-3", 1).await, ask("ledger-1", 0).await];
-    assert_eq!(statuses, [200, 503, 403]);
+    assert_eq!([ask(0).await, ask(1).await], [Ok(0), Err(503)]);
+    let refused = connect(&holder("ledger-1")).await.err();
+    assert!(matches!(refused, Some(CallError::Refused(it)) if it.status.as_u16() == 403));
+}
+
+#[tokio::test]
+async fn a_question_that_waits_holds_up_no_other_and_can_be_withdrawn() {
+    let mut ledger = Ledger::start().await;
+    let settings = Settings { batch_wait_ms: 60_000, requests_at_once: 3, ..patient() };
+    let _holder = start(&ledger, 2, settings).await;
+    let mut frames = connect(&ranged(&ledger, "prover-1").peer("prover-2")).await.unwrap();
+    for (id, batch) in [(1, 1), (2, 1), (3, 0)] {
+        frames.send(question(batch, accounts_in(1).take(1)).encode(id, true)).await.unwrap();
+    }
+    assert_eq!(next_answer(&mut frames).await.0, 3);
+
+    frames.send(Bytes::copy_from_slice(&1u64.to_be_bytes())).await.unwrap();
+    // There is room for these only if the withdrawn one has given up its place.
+    for (id, batch) in [(4, 1), (5, 0)] {
+        frames.send(question(batch, accounts_in(1).take(1)).encode(id, true)).await.unwrap();
+    }
+    let (id, answer) = next_answer(&mut frames).await;
+    assert!(id == 5 && Share::decode(&answer, &question(0, accounts_in(1).take(1)).tags).is_ok());
+    ledger.publish(1).await;
+    let mut late = [next_answer(&mut frames).await.0, next_answer(&mut frames).await.0];
+    late.sort();
+    assert_eq!(late, [2, 4]);
 }
 
 const SILENCE: Duration = Duration::from_millis(500);

@@ -1,4 +1,4 @@
-//! Requests that are answered together each get their own answer, or their own refusal.
+//! Requests that are made together each get their own answer, or their own refusal.
 
 use futures::future::join_all;
 
@@ -25,7 +25,7 @@ async fn a_mixed_crowd_is_answered_as_each_would_be_alone() {
 }
 
 #[tokio::test]
-async fn a_flipped_bit_spoils_only_the_proofs_that_it_would_spoil_alone() {
+async fn a_flipped_bit_spoils_a_list_only_if_it_spoils_one_of_its_tags_alone() {
     let mut ledger = Ledger::start().await;
     ledger.publish(3).await;
     let reader = bare_follower(&ledger);
@@ -33,16 +33,15 @@ async fn a_flipped_bit_spoils_only_the_proofs_that_it_would_spoil_alone() {
 
     reader.flip_bit(&tag(7).path(), 1, 77);
     let tags = request(None, 0..ACCOUNTS).tags;
-    let wanted: Vec<_> = tags.chunks(1).chain(tags.chunks(3)).map(|tags| (&pinned, tags)).collect();
-    let together = proving::prove_together(&wanted);
-    assert!(together.contains(&None) && together.iter().any(Option::is_some));
-    for (answer, (_, tags)) in together.into_iter().zip(wanted) {
-        assert_eq!(answer, proving::prove(&reader, &pinned, tags).ok().map(|alone| alone.answer));
+    let holds = |tags: &[Tag]| proving::prove(&pinned, tags).is_ok();
+    assert!(tags.chunks(1).any(holds) && !tags.chunks(1).all(holds));
+    for list in tags.chunks(3).chain(tags.chunks(50)) {
+        assert!(holds(list) || !list.chunks(1).all(holds));
     }
 }
 
 #[test]
 fn rounds_slow_down_only_for_a_busy_server() {
     let period_us = |requests| RoundSettings::default().period(1, requests).as_micros();
-    assert_eq!([1, 5, 25, 50, u32::MAX].map(period_us), [100, 100, 500, 1_000, 1_000]);
+    assert_eq!([1, 2, 4, 6, u32::MAX].map(period_us), [100, 200, 600, 1_000, 1_000]);
 }

@@ -1,0 +1,140 @@
+//! The rounds of questions to the ledger nodes that are under way.
+//!
+//! They overlap, so a request waits for one round trip and not also for the rest of the one before.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use rootbook_wire::{Role, Transport};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Verdict;
+
+/// The most rounds under way, and the most questions to one node, each on a connection of its own.
+const AT_ONCE: usize = 8;
+/// A question outlives its round, so that a slow node keeps its connection.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
+
+pub struct Rounds {
+    transport: Transport,
+    held: watch::Receiver<Option<u64>>,
+    timeout: Duration,
+    last_number: u64,
+    /// Oldest first.
+    under_way: VecDeque<Round>,
+    /// For each node, the newest round that had begun when each unanswered question was asked.
+    asked: BTreeMap<String, Vec<u64>>,
+    answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+}
+
+pub struct Round {
+    pub began: Instant,
+    pub waiting: Vec<oneshot::Sender<Verdict>>,
+    number: u64,
+    /// What each ledger node has said, when asked after the round began.
+    seals: Vec<(String, Option<u64>)>,
+}
+
+struct Answer {
+    node: String,
+    round: u64,
+    seal: Option<u64>,
+}
+
+impl Rounds {
+    pub fn new(
+        transport: Transport,
+        held: watch::Receiver<Option<u64>>,
+        timeout: Duration,
+    ) -> Self {
+        let (under_way, asked, answers) = Default::default();
+        Self { transport, held, timeout, last_number: 0, under_way, asked, answers }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.under_way.len() < AT_ONCE
+    }
+
+    pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Verdict>>) {
+        let roster = self.transport.roster();
+        let seals = roster.with_role(Role::Ledger).map(|node| (node.name.clone(), None)).collect();
+        self.last_number += 1;
+        let (began, number) = (Instant::now(), self.last_number);
+        self.under_way.push_back(Round { began, waiting, number, seals });
+    }
+
+    /// A round ends as soon as any majority's seals are close enough to the batch that is held. So a
+    /// dead node costs nothing, nor does a deposed leader with seals that will never commit, and in a
+    /// burst the round waits for the batches on their way. Safe to cancel.
+    pub async fn next_ended(&mut self) -> (Round, Verdict) {
+        loop {
+            let held = *self.held.borrow_and_update();
+            let fresh = |(place, round): (usize, &Round)| Some((place, round.fresh(held?)?));
+            if let Some((place, verdict)) = self.under_way.iter().enumerate().find_map(fresh) {
+                return (self.under_way.remove(place).expect("it was just found"), verdict);
+            }
+            self.ask_the_unheard();
+            let deadline = self.under_way.front().map(|oldest| oldest.began + self.timeout);
+            tokio::select! {
+                biased;
+                Some(answer) = self.answers.next() => self.hear(answer),
+                Ok(()) = self.held.changed(), if deadline.is_some() => {}
+                Some(()) = async { sleep_until(deadline?).await.into() } => {
+                    return (self.under_way.pop_front().expect("it had a deadline"), Verdict::Stale);
+                }
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// An answer counts for each round that had begun when it was asked for.
+    fn hear(&mut self, Answer { node, round, seal }: Answer) {
+        let asked = self.asked.get_mut(&node).expect("it was asked");
+        asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
+        let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
+        for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
+            *heard = heard.iter().chain(&seal).min().copied();
+        }
+    }
+
+    fn ask_the_unheard(&mut self) {
+        let Some(newest) = self.under_way.back() else { return };
+        for (node, _) in newest.seals.iter().filter(|(_, seal)| seal.is_none()) {
+            let asked = self.asked.entry(node.clone()).or_default();
+            if asked.len() == AT_ONCE || asked.iter().any(|round| *round >= newest.number) {
+                continue;
+            }
+            let (node, round) = (node.clone(), self.last_number);
+            asked.push(round);
+            let question = self.transport.peer(&node).get("/v1/seal").timeout(QUESTION_TIMEOUT);
+            self.answers.push(Box::pin(async move {
+                let bytes = question.bytes(size_of::<u64>()).await.ok();
+                let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);
+                if seal.is_none() {
+                    sleep(PAUSE_AFTER_ERROR).await;
+                }
+                Answer { node, round, seal }
+            }));
+        }
+    }
+}
+
+impl Round {
+    /// By the lowest batch that some majority has no seal beyond.
+    fn fresh(&self, held: u64) -> Option<Verdict> {
+        let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
+        let is_bound =
+            |bound: &u64| heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2;
+        let ledger_at_most = heard().filter(is_bound).min()?;
+        Some(Verdict::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Verdict::Stale)
+    }
+}
