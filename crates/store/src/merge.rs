@@ -8,12 +8,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rootbook_lanes::{Hashable, Lanes};
+use rootbook_protocol::Path;
 
 use crate::fetch::Entries;
 use crate::prefix::{Prefix, compare, leading_word};
 use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare, checksum_of};
 use crate::state::{Shared, State, Version};
 use crate::{Damage, Error};
+
+/// About this many changes are sorted at a time.
+const PILE: u64 = 4096;
 
 /// One slice's next segment, part-way written.
 pub struct Fold<R> {
@@ -23,7 +27,11 @@ pub struct Fold<R> {
     pub draft: Draft,
     pub index: Index,
     pub next_part: u64,
-    /// The last change to each path, in path order, and how many of them are merged.
+    /// The changes, dealt into piles of `pile_cells` cells each, and the first cell of the next pile.
+    piles: std::vec::IntoIter<Entries<R>>,
+    pile_cells: u32,
+    next_pile: u32,
+    /// The last change to each path in the piles before, in path order, and how many are merged.
     changes: Entries<R>,
     merged: usize,
 }
@@ -42,7 +50,7 @@ impl<R: Hashable> Fold<R> {
             return Err(Error::Io(ErrorKind::StorageFull.into()));
         }
 
-        let changes = last_changes(store.lanes, &state.changes(state.segment.changes, target)?);
+        let (piles, pile_cells) = deal(store.lanes, &state, target)?;
         let (slicing, slice, batch) = (store.slicing, shared.slice, target.batch);
         Ok(Self {
             shared: shared.clone(),
@@ -51,7 +59,10 @@ impl<R: Hashable> Fold<R> {
             draft: Draft::over(&store.disk, Label { form: R::FORM, slicing, slice, batch }, spare)?,
             index: Index::new(state.tree.grid),
             next_part: 0,
-            changes,
+            piles: piles.into_iter(),
+            pile_cells,
+            next_pile: 0,
+            changes: Entries::with_capacity(0),
             merged: 0,
         })
     }
@@ -66,6 +77,16 @@ impl<R: Hashable> Fold<R> {
         let (Segment { piece, index: old_index, .. }, grid) = (&*self.base, self.index.grid);
         let [start, end] =
             [parts.start, parts.end].map(|it| ((it << grid.levels) / self.parts()) as u32);
+        while self.next_pile < end {
+            let pile = self.piles.next().expect("the piles cover every cell");
+            let (sorted, Entries { paths, records }) =
+                (last_changes(&pile.paths, &pile.records), &mut self.changes);
+            paths.drain(..self.merged);
+            records.drain(..self.merged);
+            paths.extend(sorted.paths);
+            records.extend(sorted.records);
+            (self.merged, self.next_pile) = (0, self.next_pile + self.pile_cells);
+        }
         let first = old_index.records_before(start);
         let old = piece.checked(first..old_index.records_before(end))?;
         let bytes_of = |cells: Range<u32>| {
@@ -116,13 +137,32 @@ impl<R: Hashable> Fold<R> {
     }
 }
 
+/// Deals the changes up to `target` into piles by path, each small enough to sort within the cache.
+/// Returns how many cells a pile covers, too.
+fn deal<R: Hashable>(
+    lanes: Lanes,
+    state: &State<R>,
+    target: Version,
+) -> Result<(Vec<Entries<R>>, u32), Damage> {
+    let (grid, all) = (state.tree.grid, state.segment.changes..target.changes);
+    let bits = ((all.end - all.start) / PILE).next_power_of_two().ilog2().min(grid.levels);
+    let room = ((all.end - all.start) >> bits) as usize * 9 / 8;
+    let mut piles = Vec::from_iter((0..1 << bits).map(|_| Entries::with_capacity(room)));
+    for done in all.clone().step_by(PILE as usize) {
+        let records = state.changes(done..all.end.min(done + PILE))?;
+        for (path, record) in R::paths(lanes, &records).iter().zip(&records) {
+            piles[(grid.cell_of(path) >> (grid.levels - bits)) as usize].push(path, record);
+        }
+    }
+    Ok((piles, 1 << (grid.levels - bits)))
+}
+
 fn damaged_index(prefix: Prefix) -> Damage {
     Damage::in_memory(prefix, "the index does not fit the segment")
 }
 
 /// Sorts changes, given oldest first, by path, and keeps the newest for each.
-pub fn last_changes<R: Hashable>(lanes: Lanes, records: &[R]) -> Entries<R> {
-    let paths = R::paths(lanes, records);
+pub fn last_changes<R: Copy>(paths: &[Path], records: &[R]) -> Entries<R> {
     // Each key is the start of a path, and then its place. Plain numbers sort fastest.
     let place_bits = paths.len().next_power_of_two().ilog2();
     let key = |(path, at): (_, u64)| leading_word(path) >> place_bits << place_bits | at;

@@ -99,8 +99,9 @@ impl<R: Hashable> Slice<R> {
         version: Version,
         assets: &AssetList,
     ) -> Result<(), Error> {
+        let records = other.changes(after..version.changes)?;
         let Entries { paths, records } =
-            last_changes(self.shared.store.lanes, &other.changes(after, version)?);
+            last_changes(&R::paths(self.shared.store.lanes, &records), &records);
         if self.stage_records(version.batch, assets, &paths, &records)?.subtree != version.subtree {
             let cause = "a batch gives another hash the second time";
             return Err(Damage::in_memory(self.shared.prefix, cause).into());

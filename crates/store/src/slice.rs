@@ -152,7 +152,8 @@ impl<R: Hashable> Slice<R> {
         if batch <= self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
         }
-        let Entries { paths, records } = last_changes(self.shared.store.lanes, records);
+        let Entries { paths, records } =
+            last_changes(&R::paths(self.shared.store.lanes, records), records);
         self.prepare(assets, &paths)?;
         self.stage_records(batch, assets, &paths, &records)
     }

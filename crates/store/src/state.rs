@@ -12,7 +12,7 @@
 //!
 //! So readers and the writer never wait for each other.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::fence;
@@ -92,9 +92,9 @@ impl<R: Hashable> State<R> {
         self.tree.prefetch_path(cell, 1);
     }
 
-    /// The records of the changes after number `after`, up to the end of `version`.
-    pub fn changes(&self, after: u64, version: Version) -> Result<Vec<R>, Damage> {
-        let records = self.overlay.records(after..version.changes);
+    /// The records of the changes after `numbers.start`, up to and including `numbers.end`.
+    pub fn changes(&self, numbers: Range<u64>) -> Result<Vec<R>, Damage> {
+        let records = self.overlay.records(numbers);
         records.ok_or_else(|| Damage::in_memory(self.tree.grid.slice, "a change is damaged"))
     }
 }
