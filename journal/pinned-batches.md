@@ -134,6 +134,10 @@ Genesis has no earlier pin. The keeper held its segments open, which a restart u
 | Write the pin in `init` | Every load would hash and copy twice as much. |
 | **A hard link to each segment of batch 0, made before folding starts** | It writes nothing, and folding already leaves a file with two names alone. Without hard links the old risk stays. |
 
+I had taken the links to cost nothing. They cost nothing to make, and a whole second copy once every slice has been folded. At 300 million entries on disks of 24 GB
+no node had room for the pin, so the links stayed, and at batch 450 all five ledger nodes were full and rejected every batch for good. 0.3.0 ran on the same disks. Now they go
+when the disk is within four slices of its reserve, which is before the archive starts to prune. Only a run at full size on small disks showed it.
+
 ## What is left
 
 - Each pin is a whole copy, though most entries do not change in a day.

@@ -39,7 +39,9 @@ pub async fn open(
     let of_use_ms = settings.feed.archive.keep_ms.saturating_sub(settings.pins.every_ms);
     let schedule = PinSettings { keep_ms: settings.pins.keep_ms.min(of_use_ms), ..settings.pins };
     let (live, pinning) = ((reader, Duty::Bases), (schedule, settings.feed.client));
-    Ok((pins.clone(), Keeper::new(host, transport.clone(), pins, live, board, pinning)))
+    let reserve = settings.feed.archive.leave_free_bytes.max(settings.consensus.reserve_bytes);
+    let keeper = Keeper::new(host, transport.clone(), pins.clone(), live, board, pinning);
+    Ok((pins, keeper.with_reserve(reserve)))
 }
 
 /// Adds the routes of pins. A node that has halted serves them too, since nobody believes a pin

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_host::{Host, Lane, reached};
-use rootbook_protocol::Slicing;
+use rootbook_protocol::{OpenRecord, Record, Slicing};
 use rootbook_replica::{genesis_segments, release_genesis};
 
+use super::writer::SLICES_LEFT_FREE;
 use crate::rebuild::Stored;
 
 pub struct Genesis {
@@ -41,6 +42,21 @@ impl Genesis {
 
     pub fn segments(&self) -> Vec<Arc<dyn Stored>> {
         self.segments.lock().clone()
+    }
+
+    /// Whether they take room that the live tree needs, or the `reserved_bytes` that new batches do.
+    /// Those that are still `live` segments take none of their own.
+    pub async fn is_in_the_way(&self, live: usize, reserved_bytes: u64) -> bool {
+        let held = self.segments();
+        let Some(most) = held.iter().map(|it| it.count()).max().filter(|_| held.len() > live)
+        else {
+            return false;
+        };
+        let needed =
+            reserved_bytes.saturating_add(SLICES_LEFT_FREE * most * OpenRecord::BYTES as u64);
+        let data = self.host.disk.clone();
+        let free = self.host.workers.run(Lane::Disk, move || data.free_bytes()).await;
+        free.is_ok_and(|free| free < needed)
     }
 
     /// After a failure, the next call tries again.

@@ -70,6 +70,7 @@ pub struct Keeper {
     /// On a ledger node, for each scheduled batch that the last round judged.
     needs: Mutex<BTreeMap<u64, Need>>,
     pub(super) genesis: Genesis,
+    reserved_bytes: u64,
 }
 
 impl Keeper {
@@ -112,7 +113,13 @@ impl Keeper {
             wanted,
             needs,
             genesis,
+            reserved_bytes: 0,
         }
+    }
+
+    /// For a node that takes no batch with less than this free.
+    pub fn with_reserve(self, reserved_bytes: u64) -> Self {
+        Self { reserved_bytes, ..self }
     }
 
     /// Runs until it is dropped.
@@ -130,6 +137,14 @@ impl Keeper {
     /// All that must happen while a batch is recent. It waits for no other proof server.
     async fn tend(&self) {
         loop {
+            // As with the archive, the past gives way before the ledger stops.
+            if self.genesis.is_in_the_way(self.segments(0).len(), self.reserved_bytes).await {
+                tracing::warn!(
+                    "the disk is nearly full, so this node gives up its copy of batch 0"
+                );
+                self.genesis.release().await;
+                self.show_genesis();
+            }
             if let Some((newest, orders_ms)) = self.now().await {
                 let mut schedule = self.schedule.lock().await;
                 let now_ms = or_never(self.schedule_clock.now_ms(orders_ms).await);

@@ -15,7 +15,7 @@ use crate::rebuild::Stored;
 use crate::{PastError, Rebuild};
 
 /// The live store folds only while the disk has room for two slices.
-const SLICES_LEFT_FREE: u64 = 4;
+pub(super) const SLICES_LEFT_FREE: u64 = 4;
 const MOST_DOUBLINGS: u32 = 6;
 
 impl Keeper {

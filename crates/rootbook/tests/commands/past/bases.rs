@@ -55,6 +55,22 @@ fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
     assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
 }
 
+/// With no room for the pin, they once stayed until every batch was rejected, for good.
+#[test]
+fn the_segments_of_genesis_give_way_on_a_disk_that_is_nearly_full() {
+    let shell = cluster(1, "--auditors 0");
+    configure(&shell, "ledger-1", FOLDS_AT_ONCE);
+    configure(&shell, "ledger-1", "settings.pins.leave_free_bytes = 1_000_000_000_000_000_000");
+    let ledger = start(&shell, "ledger-1");
+    fold_past(&shell, &["ledger-1"], 2, 0);
+    ledger.stop(Signal::TERM);
+    assert_eq!(bases(&shell), (vec![], true));
+
+    configure(&shell, "ledger-1", "settings.consensus.reserve_bytes = 1_000_000_000_000_000_000");
+    let _ledger = shell.start("node c/ledger-1");
+    eventually("they have gone", || bases(&shell) == (vec![], false));
+}
+
 pub fn close_on(shell: &Shell, id: u64, day: &str) {
     let submit = format!("submit -c c --id {id} --closed-at 2020-{day}T12:00:00Z -");
     shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
