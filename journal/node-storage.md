@@ -1,5 +1,7 @@
 # Node storage
 
+The segments are still as chosen here, but the copy-on-write tree is gone. See [the in-place engine](in-place-engine.md).
+
 ## The problem
 
 A batch of 50,000 changes replaces about 300,000 nodes, and the last 100 versions must stay provable.

@@ -1,6 +1,6 @@
 # Large batches without a coarse tree
 
-The figures are in the manual, for [the engine](../docs/engine-performance.md#large-batches) and for [whole nodes](../docs/performance.md#a-million-changes-a-second).
+Outlines went with the copy-on-write tree. See [the in-place engine](in-place-engine.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Rehashing
 
+The tree here is the copy-on-write one. Two conclusions below were wrong: pages do cost more than lines, and about 20 ms a batch was that design's limit and no floor. The floor is under 4 ms. See [the in-place engine](in-place-engine.md).
+
 ## The problem
 
 A batch of 50,000 changes to a large tree needs over a million SHA-256 hashes, nearly all of 65 bytes, which

@@ -1,5 +1,7 @@
 # The whole window at any memory size
 
+This went with the copy-on-write tree. See [the in-place engine](in-place-engine.md).
+
 ## The problem
 
 At a million entries, batches of 50,000 and `memory_mib = 780`, a proof server answered 503 for 43 of the latest 100 roots while

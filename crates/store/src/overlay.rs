@@ -71,6 +71,7 @@ impl<R: Record> Overlay<R> {
             |_| (0..CHUNK_CHANGES as usize * Self::WORDS).map(|_| AtomicU64::new(0)).collect();
         let more = (self.capacity()..number).step_by(CHUNK_CHANGES as usize).map(new);
         self.chunks = self.chunks.iter().cloned().chain(more.map(Chunk::Memory)).collect();
+        assert!(self.chunks.len() as u64 * CHUNK_CHANGES < 1 << 31, "a link reaches every change");
     }
 
     pub fn forget_up_to(&mut self, number: u64) {
@@ -194,4 +195,38 @@ impl<R: Record> Overlay<R> {
 #[inline]
 fn seal(number: u64, record: &[u8], link: u32) -> u64 {
     xxh3_64_with_seed(record, number << 32 | u64::from(link)) << 32 | u64::from(link)
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_host::{Disk, MemoryDisk};
+    use rootbook_protocol::{BlindRecord, Path, ValueHash};
+
+    use super::*;
+
+    #[test]
+    fn a_spilled_change_reads_as_before_and_any_flipped_bit_or_cut_is_noticed() {
+        let record = BlindRecord { path: Path([7; 32]), value_hash: ValueHash([9; 32]) };
+        let mut overlay = Overlay::empty();
+        overlay.grow_to(CHUNK_CHANGES);
+        overlay.write(5, &[(&record, Link { previous: 3, is_base: true })]);
+        let (disk, chunk) = (MemoryDisk::new(), overlay.spillable(CHUNK_CHANGES).next().unwrap());
+        let file = disk.create("spilled").unwrap();
+        file.write_at(0, &chunk).unwrap();
+        overlay.spill(&file, 0..chunk.len() as u64);
+
+        let (read, link) = overlay.read(5).unwrap();
+        assert_eq!(
+            (read, link.previous, link.is_base, overlay.memory_bytes()),
+            (record, 3, true, 0)
+        );
+        assert!([0, 4, CHUNK_CHANGES + 1].into_iter().all(|other| overlay.read(other).is_none()));
+        for bit in 4 * 72 * 8..5 * 72 * 8 {
+            disk.flip_bit("spilled", bit);
+            assert!(overlay.read(5).is_none() && overlay.records(4..5).is_none(), "bit {bit}");
+            disk.flip_bit("spilled", bit);
+        }
+        file.resize(5 * 72 - 1).unwrap();
+        assert!(overlay.read(5).is_none());
+    }
 }
