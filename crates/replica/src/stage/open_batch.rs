@@ -18,7 +18,7 @@ use crate::slice::Slice;
 
 /// A slice takes a step once this many rows wait. Smaller steps leave the hashing lanes empty and
 /// rehash the top of the tree more often. Larger ones leave more for the close.
-const STEP_ROWS: usize = 8;
+const STEP_ROWS: usize = 16;
 /// Up to this many of a slice's rows are gathered on the caller's thread, so that the reads from disk
 /// of all slices start at once. More are left for the thread that will work on them.
 const FEW_ROWS: usize = 32;

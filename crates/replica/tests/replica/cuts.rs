@@ -231,8 +231,14 @@ async fn damage_met_in_a_step_is_no_verdict_and_the_batch_goes_in_after_the_repa
     node.replica.reader().flip_bit(&path(rows.last().unwrap()), 256, 300);
 
     let damaged = StageError::Damaged { slice: 1 };
-    node.replica.open(&SECRET, Kind::Changes);
     let overdraft = Row { account: "nobody", ..rows[0] };
+    // In a hurry the tree is left to the close, and only for that batch.
+    node.replica.open(&SECRET, Kind::Changes);
+    node.replica.hurry().ask();
+    assert_eq!(node.replica.apply(&[&[overdraft][..], &rows], read), Ok(()));
+    assert_eq!(node.replica.close().err(), Some(damaged));
+
+    node.replica.open(&SECRET, Kind::Changes);
     assert_eq!(node.replica.apply(&[&[overdraft][..], &rows], read), Err(damaged));
     assert_eq!(node.replica.close().err(), Some(damaged));
     node.repair(&world).await;

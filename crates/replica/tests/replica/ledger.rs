@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use rootbook_client::submit::{Kind, Reason, Row, Sign};
 use rootbook_feed::{Archive, Batch, Pieces as _};
-use rootbook_host::{Host, MemoryDisk};
+use rootbook_host::{Host, Job, Lane, MemoryDisk, Threads, Workers};
 use rootbook_protocol::{Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
 use tokio::sync::watch;
@@ -23,6 +23,23 @@ pub struct Node {
     archive: Archive,
     fold_limit: watch::Sender<u64>,
     _running: DropGuard,
+}
+
+/// Loops run on real threads. Jobs run at once, or the paused clock would jump while they did.
+struct ThreadedLoops(Threads);
+
+impl Workers for ThreadedLoops {
+    fn spawn(&self, _: Lane, job: Job) {
+        job();
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        self.0.for_each(count, task);
+    }
+
+    fn compute_threads(&self) -> usize {
+        self.0.compute_threads()
+    }
 }
 
 pub fn found(chain: &Chain) -> MemoryDisk {
@@ -42,7 +59,8 @@ pub fn found(chain: &Chain) -> MemoryDisk {
 
 impl Node {
     pub async fn start(world: &World, disk: &MemoryDisk, at_least: u64) -> Self {
-        let (host, shutdown) = (host(disk), CancellationToken::new());
+        let workers = Arc::new(ThreadedLoops(Threads::new(3).unwrap()));
+        let (host, shutdown) = (Host { workers, ..host(disk) }, CancellationToken::new());
         let archive = Archive::open(&host, Default::default()).await.unwrap();
         let (writing, stop) = (archive.clone(), shutdown.clone());
         tokio::spawn(async move { writing.run(stop).await });
