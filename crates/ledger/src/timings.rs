@@ -22,7 +22,7 @@ pub enum Stage {
     Logged,
     /// The batches before it were computed, and work on the close began.
     Started,
-    /// Its last rows were applied.
+    /// Its last rows had their tags.
     Tagged,
     /// The header was finished, and its hash reported.
     Computed,
