@@ -311,7 +311,7 @@ and means that the last 345 s of faults met no writes.
 **Two slow answers can fence a submit.** The recorder went on to send one id over and over, each time about 60 ms after the last rejection. Twice its own machine or link stalled for 300 ms:
 the quickest proofs of that moment took 39 to 163 ms, where they had taken 2 to 4. Both tickets of that submit then seem to have come back too late to tell whether the fence or the submit was first.
 So it used ticket 0, as [the manual](../docs/ledger-api.md#outcomes) says, and was `fenced`, with no change of leader. The record does not hold the tickets, so the cause is inferred from those times.
-Nothing was applied, and the next submit was not fenced. **This is not fixed**, since every client has that step, and `FalseReason` still objects to it. The manual now names this case.
+Nothing was applied, and the next submit was not fenced. `FalseReason` objects to it. [It was fixed later](submitting.md#a-slow-ticket-is-not-a-fence), in the step that every client has.
 
 ### The run of `e58a3d3`
 

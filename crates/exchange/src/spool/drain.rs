@@ -1,6 +1,6 @@
 //! Submits a spool's batches in order, several at a time, through any outage.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::Cursor;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,6 +16,7 @@ use rootbook_protocol::Root;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
+use super::times::Times;
 use super::trim::trim;
 use super::{Name, Spool, Stop};
 use crate::Exchange;
@@ -109,6 +110,7 @@ impl Drain {
             tell: &mut tell,
             genesis: Genesis::Unknown,
             highest_id: 0,
+            later_times: BTreeMap::new(),
             ignored: BTreeSet::new(),
             may_be_flagged: true,
         };
@@ -175,6 +177,8 @@ struct Run<'a> {
     genesis: Genesis,
     /// The highest that the ledger was found to have, or has been sent since.
     highest_id: u64,
+    /// Of the batches behind the one being sent, so that each is read once for a listing.
+    later_times: BTreeMap<Name, Times>,
     ignored: BTreeSet<String>,
     may_be_flagged: bool,
 }
@@ -190,6 +194,7 @@ impl Run<'_> {
             let (folder, listed) = (self.drain.spool.stamp_of_folder(), Instant::now());
             if waiting.is_empty() {
                 waiting = self.list()?;
+                self.later_times.clear();
                 waiting.retain(|name| sent.back().is_none_or(|last| name.id > last.name.id));
             }
             while sent.len() < depth
@@ -264,18 +269,25 @@ impl Run<'_> {
         let (spool, mark) = (self.drain.spool.clone(), name.decimal_mark());
         let (file, max_rows, platform) =
             (name.clone(), self.max_rows, self.drain.cluster.platform());
+        let mut later_times = std::mem::take(&mut self.later_times);
         let started = platform.blocking(move || {
             let (contents, times) = spool.read(&file)?;
             // One that cannot be read only sets no limit here. It stops the spool in its turn.
-            let closed_ms = times.close_ms(later.iter().filter_map(|name| spool.times(name).ok()));
+            let times_of = |name: Name| {
+                let times = later_times.remove(&name).or_else(|| spool.times(&name).ok())?;
+                Some((name, times))
+            };
+            let later_times = BTreeMap::from_iter(later.into_iter().filter_map(times_of));
+            let closed_ms = times.close_ms(later_times.values().copied());
             let input = Input::from_stream(Cursor::new(contents)).with_decimal_mark(mark);
             let reader = BatchReader::start(input).map_err(|fault| faulty(file, fault))?;
-            Ok((reader, UNIX_EPOCH + Duration::from_millis(closed_ms)))
+            Ok((reader, UNIX_EPOCH + Duration::from_millis(closed_ms), later_times))
         });
-        let (reader, closed_at) = match started.await? {
+        let (reader, closed_at, later_times) = match started.await? {
             Ok(started) => started,
             Err(stop) => return Ok(Err(stop)),
         };
+        self.later_times = later_times;
         let mut batch = self.exchange.open_batch(name.id, Some(name.after), reader.kind());
         let read = platform.blocking(move || {
             let lines =
