@@ -15,6 +15,7 @@ use super::{FROM_EXCHANGE, FROM_LEADER, HEAD_BYTES, LARGEST_FRAME, Then, dial};
 
 /// Written in a ring, so that no sync has to change the file's size.
 const LOG_BYTES: usize = 64 << 20;
+const PAGE_BYTES: usize = 4096;
 /// How far the slowest node may be behind a leader.
 const QUEUED_FRAMES: usize = 4096;
 
@@ -40,7 +41,7 @@ impl FloorNode {
         let make_log = || -> io::Result<File> {
             let mut log = tempfile::tempfile_in(&self.scratch)?;
             // Small writes, or the page cache may keep it in large pieces and sync those whole.
-            (0..LOG_BYTES / 4096).try_for_each(|_| log.write_all(&[1; 4096]))?;
+            (0..LOG_BYTES / PAGE_BYTES).try_for_each(|_| log.write_all(&[1; PAGE_BYTES]))?;
             log.sync_all().map(|()| log)
         };
         let log = make_log().with_context(|| format!("cannot write in {}", self.scratch.display()));
@@ -132,11 +133,15 @@ fn store(
     log: &File,
     mut synced: impl FnMut() -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut end = 0;
+    let (mut end, mut pages) = (0, Vec::<u8>::new());
     for frame in frames {
-        let start = if end + frame.len() > LOG_BYTES { 0 } else { end };
-        log.write_all_at(&frame, start as u64)?;
-        end = start + frame.len();
+        // Whole pages, or one that has left the page cache would be read first.
+        pages.clear();
+        pages.extend(&frame[HEAD_BYTES..]);
+        pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+        let start = if end + pages.len() > LOG_BYTES { 0 } else { end };
+        log.write_all_at(&pages, start as u64)?;
+        end = start + pages.len();
         if frame[HEAD_BYTES - 1] != Then::Nothing as u8 {
             log.sync_data()?;
         }
