@@ -118,6 +118,7 @@ async fn every_form_and_shape_of_traffic_gives_the_models_books() {
         let run = report(rootbook(folder, &format!("bench cluster -c c --json {load} {shape}")), 0);
         assert_eq!([&run["form"], &run["accounts"]], [form, "long"], "{run}");
         assert_eq!([&run["batches"], &run["rejected"]], [saved, rejected], "{run}");
+        assert!(!run["troubles"].to_string().contains("`submit` said"), "{run}");
         assert_ne!(run["published_by_leader"], serde_json::json!({}), "{run}");
     }
 }

@@ -16,7 +16,7 @@ use rootbook_client::submit::{Kind, Sign};
 use rootbook_exchange::{Balances, Batch, Changes, Exchange, Outcome, Rows};
 use rootbook_protocol::{Account, Amount, Asset, Root};
 use serde::Deserialize;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 use tokio::process::Command;
 
 /// A row, as an exchange holds it.
@@ -39,7 +39,7 @@ pub enum Way {
     Whole,
     /// How long before the close each row happens.
     Streamed(Vec<Duration>),
-    Csv(NamedTempFile),
+    Csv(TempPath),
 }
 
 pub type Submitted = BoxFuture<'static, Outcome>;
@@ -93,7 +93,7 @@ impl Entrance {
         open.close().boxed()
     }
 
-    fn by_command(&self, id: u64, file: NamedTempFile) -> BoxFuture<'static, Result<Outcome>> {
+    fn by_command(&self, id: u64, file: TempPath) -> BoxFuture<'static, Result<Outcome>> {
         #[derive(Deserialize)]
         struct Saved {
             batch: u64,
@@ -102,7 +102,7 @@ impl Entrance {
         let folder = self.folder.clone();
         Box::pin(async move {
             let mut submit = Command::new(std::env::current_exe()?);
-            submit.args(["submit", "--json", "-c"]).arg(folder).arg(file.path());
+            submit.args(["submit", "--json", "-c"]).arg(folder).arg(&file);
             submit.args(["--id", &id.to_string(), "--after", &(id - 1).to_string()]);
             let output = submit.kill_on_drop(true).output().await.context("cannot run `submit`")?;
             if !output.status.success() {
@@ -136,7 +136,8 @@ impl Made {
         }
     }
 
-    pub fn write_csv(&self) -> std::io::Result<NamedTempFile> {
+    /// The file is closed, since `submit` waits for one that is still open for writing.
+    pub fn write_csv(&self) -> std::io::Result<TempPath> {
         let mut file = BufWriter::new(NamedTempFile::with_suffix(".csv")?);
         let column = if self.kind == Kind::Changes { "change" } else { "balance" };
         writeln!(file, "account,asset,{column}")?;
@@ -144,7 +145,7 @@ impl Made {
             let minus = if *sign == Sign::Minus { "-" } else { "" };
             writeln!(file, "{account},{asset},{minus}{amount}")?;
         }
-        Ok(file.into_inner()?)
+        Ok(file.into_inner()?.into_temp_path())
     }
 }
 
