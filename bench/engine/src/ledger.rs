@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use bench_harness::measure::bytes_handed_to_files;
 use rootbook_client::submit::{Kind, Malformed, RowsChunk};
 use rootbook_feed::{Archive, ArchiveSettings, FeedClient, Sources};
 use rootbook_host::{Host, Lane, Pipes, Threads, Workers};
@@ -146,9 +147,18 @@ impl Subject for Ledger {
         Ok(Timing { first_stage, root, durable: None })
     }
 
-    /// The replica's upkeep keeps its own pace. `replay_batches` shows how far behind it is.
-    fn finish_upkeep(&mut self) -> Result<()> {
-        Ok(())
+    /// The replica's upkeep keeps its own pace, and shows that it is done by writing no more.
+    fn finish_upkeep(&mut self) -> Result<Instant> {
+        let (mut written, mut last_write) = (bytes_handed_to_files(), Instant::now());
+        while last_write.elapsed() < Duration::from_secs(2) {
+            std::thread::sleep(Duration::from_millis(20));
+            // Waking the runtime is a write too, of a few bytes.
+            let before = std::mem::replace(&mut written, bytes_handed_to_files());
+            if written > before + 4096 {
+                last_write = Instant::now();
+            }
+        }
+        Ok(last_write)
     }
 
     fn state(&self) -> State {

@@ -20,10 +20,6 @@ use crate::ledger::Ledger;
 use crate::runs::{Run, Subject};
 use crate::tree::Tree;
 
-/// As in the `rootbook` command.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Parser)]
 struct Args {
     #[arg(long)]
@@ -118,6 +114,7 @@ fn main() -> Result<()> {
 }
 
 fn measure(args: &Args, mut subject: impl Subject) -> Result<()> {
+    bench_harness::allocator::keep_freed_memory();
     runs::warm_up(args, &mut subject)?;
     if let Some(limit) = &args.cap {
         std::fs::write(limit, (args.memory_mib << 20).to_string()).context("cannot set the cap")?;

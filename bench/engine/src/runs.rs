@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bench_harness::measure::{Cost, megabytes, memory_mb, milliseconds, percentile};
 use clap::ValueEnum;
 use rootbook_host::Workers;
@@ -25,8 +25,14 @@ pub trait Subject {
     fn draw(&mut self, parts: &[Range<u64>]) -> Result<Self::Batch>;
     /// Commits a batch whose last part arrives at `close`, and the others each a `gap` earlier.
     fn commit(&mut self, batch: Self::Batch, close: Instant, gap: Duration) -> Result<Timing>;
-    /// Waits for the folding and scrubbing that the last batch set off, where that is possible.
-    fn finish_upkeep(&mut self) -> Result<()>;
+    /// Waits for the step of upkeep that the last batch set off, if batches set them off.
+    fn finish_step(&mut self) -> Result<()> {
+        Ok(())
+    }
+    /// Waits until no folding is due, and says when the last of it ended.
+    fn finish_upkeep(&mut self) -> Result<Instant> {
+        self.finish_step().map(|()| Instant::now())
+    }
     fn state(&self) -> State;
     fn workers(&self) -> Arc<dyn Workers>;
 
@@ -90,10 +96,9 @@ impl FromStr for Run {
 pub fn warm_up(args: &Args, subject: &mut impl Subject) -> Result<()> {
     for _ in 0..args.warm_up {
         let batch = subject.draw(&cut(args.changes, 1, 0))?;
-        subject.finish_upkeep()?;
         subject.commit(batch, Instant::now(), Duration::ZERO)?;
     }
-    subject.finish_upkeep()
+    subject.finish_upkeep().map(drop)
 }
 
 pub fn sleep_until(moment: Instant) {
@@ -107,6 +112,8 @@ struct Sample {
     /// Drawing the traffic is left out of both.
     cost: Cost,
     elapsed: Duration,
+    /// Until the last batch was done, with folding perhaps still due.
+    burst: Option<Duration>,
     blocks: Option<u64>,
     replay_batches: u64,
 }
@@ -130,6 +137,11 @@ impl Sample {
         self.timings.push(subject.commit(batch, close, gap)?);
         Ok(())
     }
+
+    fn commit_all<S: Subject>(&mut self, subject: &mut S, batches: Vec<S::Batch>) -> Result<()> {
+        let commit = |batch| self.commit(subject, batch, Instant::now(), Duration::ZERO);
+        batches.into_iter().try_for_each(commit)
+    }
 }
 
 impl Run {
@@ -149,8 +161,11 @@ impl Run {
             }
             Pace::Sustained => sustain(self.draw_all(subject, &whole)?, subject, &mut sample)?,
             Pace::Proofs => {
+                ensure!(args.serves_proofs, "proofs need --serves-proofs");
                 let batches = self.draw_all(subject, &whole)?;
-                report.extend(subject.prove_during(|it| sustain(batches, it, &mut sample))?);
+                let commit_all = |it: &mut S| sample.count(|out| out.commit_all(it, batches));
+                report.extend(subject.prove_during(commit_all)?);
+                subject.finish_upkeep()?;
             }
             Pace::Restart => {
                 report.insert("replay_batches".into(), subject.state().replay_batches.into());
@@ -159,7 +174,7 @@ impl Run {
             }
         }
         sample.blocks = blocks_hashed().zip(blocks_before).map(|(after, before)| after - before);
-        subject.finish_upkeep()?;
+        subject.finish_step()?;
         report.extend(self.describe(args, subject, &sample)?);
         report.retain(|_, value| !value.is_null());
         Ok(report)
@@ -170,7 +185,7 @@ impl Run {
             let batch = subject.draw(&cut(changes, 1, 0))?;
             out.count(|out| {
                 out.commit(subject, batch, Instant::now(), Duration::ZERO)?;
-                subject.finish_upkeep()
+                subject.finish_step()
             })?;
             out.replay_batches = out.replay_batches.max(subject.state().replay_batches);
         }
@@ -213,7 +228,7 @@ impl Run {
         let changes = (batches * args.changes).max(1) as f64;
         let each_change = |total: u64| (100.0 * total as f64 / changes).round() / 100.0;
         let is_flat_out = matches!(self.pace, Pace::Sustained | Pace::BackToBack);
-        let rate = is_flat_out.then(|| (changes / sample.elapsed.as_secs_f64()) as u64);
+        let rate = |time: Duration| (changes / time.as_secs_f64()) as u64;
         let floor = Floor::new(args, state.entries, &*subject.workers())?;
         Ok(fields(json!({
             "batches": batches,
@@ -225,7 +240,8 @@ impl Run {
             "floor_of_digests_ms": milliseconds(floor.digests),
             "durable_p50_ms": durable(50), "durable_p99_ms": durable(99),
             "late": timings.iter().filter(|it| it.durable.unwrap_or(it.root) >= interval).count(),
-            "changes_per_s": rate,
+            "changes_per_s": is_flat_out.then(|| rate(sample.elapsed)),
+            "burst_changes_per_s": sample.burst.map(rate),
             "cpu_ms": milliseconds(cost.cpu / self.batches),
             "blocks_a_change": sample.blocks.map(each_change),
             "floor_blocks_a_change": floor.blocks_a_change.round(),
@@ -248,14 +264,17 @@ fn cut(changes: u64, parts: u32, rush: u64) -> Vec<Range<u64>> {
     (0..parts).map(|part| start(part)..start(part + 1)).collect()
 }
 
-/// The time runs until the upkeep has finished too.
+/// The time runs until folding has caught up. A store owes at most one cycle of folding, so on the
+/// ledger layer, where batches do not wait for it, a longer run than that would flatter the rate.
 fn sustain<S: Subject>(batches: Vec<S::Batch>, subject: &mut S, out: &mut Sample) -> Result<()> {
-    out.count(|out| {
-        for batch in batches {
-            out.commit(subject, batch, Instant::now(), Duration::ZERO)?;
-        }
+    let start = Instant::now();
+    let end = out.count(|out| {
+        out.commit_all(subject, batches)?;
+        out.burst = Some(start.elapsed());
         subject.finish_upkeep()
-    })
+    })?;
+    out.elapsed = end - start;
+    Ok(())
 }
 
 pub fn fields(object: Value) -> Report {

@@ -60,7 +60,7 @@ impl<R: FromUpdate> Subject for Tree<R> {
         })
     }
 
-    fn finish_upkeep(&mut self) -> Result<()> {
+    fn finish_step(&mut self) -> Result<()> {
         self.engine.finish_upkeep()
     }
 

@@ -1,5 +1,6 @@
 //! What the engine's benchmark and the comparison with its peers have in common.
 
+pub mod allocator;
 pub mod measure;
 pub mod rootbook;
 pub mod traffic;

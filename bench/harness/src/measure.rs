@@ -43,6 +43,11 @@ fn read_clock(clock: ClockId) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// The bytes of every write call so far, whether or not they reached a disk.
+pub fn bytes_handed_to_files() -> u64 {
+    proc_number("io", "wchar:")
+}
+
 /// Resident memory, without the page cache.
 pub fn memory_mb() -> f64 {
     megabytes(1024 * proc_number("status", "RssAnon:"))

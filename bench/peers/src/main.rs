@@ -22,9 +22,6 @@ use serde_json::json;
 
 use crate::qmdb::Variant;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const RETAINED_ROOTS: usize = 100;
 
 #[derive(Parser)]
@@ -172,6 +169,7 @@ fn run(args: &Args, name: Name, system: &mut dyn System) -> Result<()> {
     let start = Instant::now();
     system.load(args.entries)?;
     let loading = start.elapsed();
+    bench_harness::allocator::keep_freed_memory();
     let warm_up = args.warm_up.unwrap_or(system.batches().0);
     let batches = args.batches.unwrap_or(system.batches().1).max(1);
 

@@ -19,9 +19,6 @@ use rootbook_protocol::{BlindRecord, OpenRecord};
 
 use crate::trial::{Counts, Plan, Trial};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 #[derive(Parser)]
 struct Args {
     /// How many changes to publish in all.
