@@ -32,6 +32,8 @@ and a batch took 17 to 20 ms against a floor of 5. So the engine misses the aim 
 
 **One bottom.** In the throwaway engine, keeping every hash took 6.7 ms and buckets at depth 27 took 7.9. But that bottom holds the records in memory,
 in blocks that grow and move, so it would be a second engine beside the one that small machines need. Depth 28 takes as much memory, and only changes a number. It was not built.
+Each level doubles the tree for less: with 4.5, 2.2 and 1.1 records a bucket, a batch took 71, 60 and 57 ms of CPU (150 million entries, three processes side by side).
+Without AVX-512 the last level gained about 3%.
 
 **New entries, old hashes.** The plan was to keep each batch's old entries. But a segment may not pass the window, or a restart would lose
 roots, so the overlay already has every change in it. Numbering the changes makes a version one number, and old entries cost nothing more.
