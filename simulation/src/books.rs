@@ -103,8 +103,9 @@ impl Batch {
     pub fn random(random: &mut SmallRng) -> Self {
         let kind = if random.random_bool(0.5) { Kind::Changes } else { Kind::Balances };
         let amounts = if kind == Kind::Changes { -1..8 } else { 0..3 };
+        // The largest gives each slice several steps before the close.
         let (count, sweep) =
-            ([0, 1, 3, 10, 40][random.random_range(0..5)], random.random_bool(0.05));
+            ([0, 1, 3, 10, 40, 200][random.random_range(0..6)], random.random_bool(0.05));
         let row = |_| (random.random_range(1..ENTRIES.len()), random.random_range(amounts.clone()));
         let mut rows: Vec<_> = (0..count).map(row).collect();
         // A second chunk, so that nodes can start on the first while the request is arriving.
