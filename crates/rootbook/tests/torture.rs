@@ -28,11 +28,10 @@ fn saved_as(events: &[Value], batch: u64) -> (usize, usize) {
 type Falsify = fn(&mut Vec<Value>, u64);
 
 /// Each is given the events and the last batch.
-const FALSIFICATIONS: [(&str, Falsify); 7] = [
+const FALSIFICATIONS: [(&str, Falsify); 8] = [
     ("wrong time", |events, _| {
-        let is_handing_over =
-            |it: &&mut Value| it["event"] == "submit" || it["event"] == "under_way";
-        for event in events.iter_mut().filter(is_handing_over) {
+        let is_closing = |it: &&mut Value| it["event"] == "closing" || it["event"] == "closed";
+        for event in events.iter_mut().filter(is_closing) {
             event["at"] = json!(event["at"].as_u64().unwrap() - 1_000_000);
         }
     }),
@@ -43,6 +42,10 @@ const FALSIFICATIONS: [(&str, Falsify); 7] = [
     ("rejected batch applied", |events, last| {
         let (_, answer) = saved_as(events, last);
         events[answer]["outcome"] = json!({ "rejected": { "code": "fenced" } });
+    }),
+    ("unclosed batch applied", |events, last| {
+        let call = events[saved_as(events, last).0]["call"].clone();
+        events.retain(|it| it["event"] != "closing" || it["call"] != call);
     }),
     ("wrong root", |events, last| {
         let (submit, _) = saved_as(events, last);
