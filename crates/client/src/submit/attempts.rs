@@ -126,7 +126,7 @@ impl Submit {
         let may_be_followed = match turn {
             Turn::Now => true,
             Turn::WithLaterLeader => return Step::Again,
-            Turn::BehindRejected { id: after } => match shared.fence(self.id).await {
+            Turn::BehindRejected { id: after } => match self.fence().await {
                 // A saved id can only be a repeat, and its rows are still to be compared.
                 Outcome::Saved { .. } => false,
                 too_low @ Outcome::Rejected(Reason::IdTooLow { .. }) => return Step::Done(too_low),
@@ -156,7 +156,7 @@ impl Submit {
 
     /// Only the log can say "rejected": the id may be saved, or about to be by an earlier submit.
     async fn refuse(&self, reason: Reason) -> Step {
-        match (self.shared.fence(self.id).await, reason) {
+        match (self.fence().await, reason) {
             // Saved since the leader looked. Next time it compares the rows.
             (Outcome::Saved { .. }, Reason::DiskFull) => Step::Again,
             (Outcome::Saved { batch, .. }, _) => {
@@ -164,6 +164,12 @@ impl Submit {
             }
             _ => Step::Done(Outcome::Rejected(reason)),
         }
+    }
+
+    /// It ends everybody's submits of the id, so a batch that may yet be given up waits.
+    async fn fence(&self) -> Outcome {
+        self.outbox.closed.cancelled().await;
+        self.shared.fence(self.id).await
     }
 
     /// The status line comes once the close is in the log, and the body once it is decided.

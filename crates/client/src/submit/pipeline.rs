@@ -69,10 +69,10 @@ impl Pipeline {
             .retain(|running| running.untaken.strong_count() > 0 || running.closed.is_cancelled());
         let last_closed = newest.iter().rposition(|running| running.closed.is_cancelled());
         newest.drain(..last_closed.unwrap_or(0));
-        let before = newest.last().cloned().filter(|previous| {
-            previous.untaken.strong_count() > 0
-                && after.map_or(previous.id < id, |after| after == previous.id)
-        });
+        // Nor must one that this is about to replace.
+        let precedes = |it: &&Running| after.map_or(it.id < id, |after| after == it.id);
+        let before =
+            newest.iter().rfind(precedes).filter(|it| it.untaken.strong_count() > 0).cloned();
         let ((progress, watched), alive) = (watch::channel(Progress::default()), Arc::new(()));
         newest.push(Running { id, closed, progress: watched, untaken: Arc::downgrade(&alive) });
         (Place { progress, before }, Untaken { _alive: alive })

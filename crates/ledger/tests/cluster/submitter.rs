@@ -115,16 +115,39 @@ async fn a_batch_that_passes_the_limit_while_open_is_rejected() {
     let _ = cluster.save(1, DEPOSIT).await;
 }
 
-/// The spool gives up a file at its first bad row, and opens it again once it is mended.
+/// The spool gives up a file at its first bad row, and opens it again once it is mended. And
+/// `batch = open(..)` drops the old one only after it has opened the new.
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_is_opened_again_still_follows_only_the_rows_before_it() {
-    let mut cluster = warm().await;
-    let _ = cluster.save(1, DEPOSIT).await;
-    let other_rows = cluster.submit(1, changes(&[]));
-    open(&cluster, 2).abort();
-    let outcome = open(&cluster, 2).close().await;
-    assert_eq!(outcome, Outcome::Rejected(Reason::AfterRejected { after: 1 }));
-    assert_eq!(other_rows.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+    for is_dropped_first in [true, false] {
+        let mut cluster = warm().await;
+        let _ = cluster.save(1, DEPOSIT).await;
+        let other_rows = cluster.submit(1, changes(&[]));
+        // A ticket from before that rejection would stop the next batch by itself.
+        sleep(100 * MILLISECOND).await;
+        let replaced = Some(open(&cluster, 2)).filter(|_| !is_dropped_first);
+        let batch = open(&cluster, 2);
+        drop(replaced);
+        assert_eq!(batch.close().await, Outcome::Rejected(Reason::AfterRejected { after: 1 }));
+        assert_eq!(other_rows.await, Outcome::Rejected(Reason::SavedWithOtherRows { batch: 1 }));
+    }
+}
+
+/// A refusal asks `outcome`, which would also end the batch that is opened in this one's place.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_never_closed_ends_no_other_submit_of_its_id() {
+    let too_many = DEPOSIT.repeat(MAX_ROWS as usize + 1);
+    for is_behind_a_refusal in [false, true] {
+        let mut cluster = warm().await;
+        let refused = is_behind_a_refusal.then(|| cluster.submit(1, changes(&too_many)));
+        let mut doomed = cluster.submitter.open_batch(2, None, Kind::Changes);
+        push(&mut doomed, if is_behind_a_refusal { DEPOSIT } else { &too_many });
+        let mut other = cluster.desk().open_batch(2, None, Kind::Changes);
+        push(&mut other, DEPOSIT);
+        sleep(500 * MILLISECOND).await;
+        drop((doomed, refused));
+        assert_eq!(other.close().await, cluster.book(2, DEPOSIT));
+    }
 }
 
 /// Two slow answers once got it rejected as `fenced`.
