@@ -133,6 +133,11 @@ impl Consensus {
         newest.filter(|_| !self.node.stopping.is_cancelled())
     }
 
+    /// The newest entry in this node's log, synced or not.
+    pub fn last(&self) -> LogId {
+        self.node.log.look(|state| state.chain.last()).unwrap_or(LogId::GENESIS)
+    }
+
     /// The other voters' roster names. May be empty until the first [`Event::Restore`].
     pub fn peers(&self) -> Vec<String> {
         let mut voters = self.node.log.look(rejoin::presence).voters;

@@ -73,13 +73,14 @@ impl Driver {
     ) -> Result<Self, Halt> {
         let position = checkpoint.applied;
         let state = State::decode(&checkpoint).ok_or(Halt::UnreadableEntry { position })?;
+        let found = node.log.last();
         node.hide_view();
         node.fence_ages.note(position, Instant::now());
         let newest = node.history.restore(&mut replica, state.batch).await?;
         let (voters, reports) = reports::of_all_voters(&node);
         let driver = Self {
             node,
-            machine: Machine::new(position, state, newest.header, voters),
+            machine: Machine::new(position, found, state, newest.header, voters),
             reports,
             reader: replica.reader(),
             hurry: replica.hurry(),
@@ -212,6 +213,7 @@ impl Driver {
                 // Only the end of the term refuses a seal, and the next leader then logs it.
                 drop(node.log.propose(term, Record::Seal(seal).encode()));
             }
+            Action::Cancel { term } => drop(node.log.propose(term, Record::Cancel.encode())),
             Action::Apply { seal, command, candidate } => {
                 self.apply(seal, command, candidate).await?
             }

@@ -100,11 +100,14 @@ impl Pending {
                 self.append(id, *record);
                 self.items.back_mut().into_iter().for_each(|item| item.is_old = true);
             }
-            Record::NewTerm => {
-                let voided = self.items.iter_mut().filter(|item| item.is_old && item.is_unsealed());
-                voided.for_each(|item| item.end = Some(End { index: id.index, sealed: None }));
-            }
+            Record::NewTerm => self.drop_unsealed(id, |item| item.is_old),
+            Record::Cancel => self.drop_unsealed(id, |_| true),
         }
+    }
+
+    fn drop_unsealed(&mut self, id: LogId, is_meant: impl Fn(&Item) -> bool) {
+        let dropped = self.items.iter_mut().filter(|item| item.is_unsealed() && is_meant(item));
+        dropped.for_each(|item| item.end = Some(End { index: id.index, sealed: None }));
     }
 
     fn push(&mut self, id: LogId, command: Command) {

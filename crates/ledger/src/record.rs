@@ -30,6 +30,8 @@ pub enum Record {
     },
     /// Drops the open batch. So does any other batch, fence or change of key.
     Abort,
+    /// Drops every command that has no seal.
+    Cancel,
     Fence {
         id: u64,
     },
@@ -57,6 +59,7 @@ enum Head {
         close: Option<Close>,
     },
     Abort,
+    Cancel,
     Fence {
         id: u64,
     },
@@ -86,7 +89,7 @@ impl Record {
             Self::Rows { close, .. } => close.is_some(),
             Self::Fence { .. } | Self::ChangeKey { .. } => true,
             Self::Old(record) => record.is_command(),
-            Self::NewTerm | Self::Abort | Self::Seal(_) => false,
+            Self::NewTerm | Self::Abort | Self::Cancel | Self::Seal(_) => false,
         }
     }
 
@@ -100,6 +103,7 @@ impl Record {
                 Head::Rows { open, close }
             }
             Self::Abort => Head::Abort,
+            Self::Cancel => Head::Cancel,
             Self::Fence { id } => Head::Fence { id },
             Self::ChangeKey { key } => Head::ChangeKey { key },
             Self::Seal(seal) => Head::Seal(seal),
@@ -119,6 +123,7 @@ impl Record {
         let record = match head {
             Head::Rows { open, close } => Self::Rows { open, chunks: chunks_in(body)?, close },
             Head::Abort => Self::Abort,
+            Head::Cancel => Self::Cancel,
             Head::Fence { id } => Self::Fence { id },
             Head::ChangeKey { key } => Self::ChangeKey { key },
             Head::Seal(seal) => return Some(Self::Seal(seal)),

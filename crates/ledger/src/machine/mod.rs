@@ -73,6 +73,10 @@ pub enum Action {
         term: u64,
         seal: Seal,
     },
+    /// Log a [`Record::Cancel`].
+    Cancel {
+        term: u64,
+    },
     /// The command has taken effect. A new batch comes with its candidate, unless the tree was
     /// restored past it.
     Apply {
@@ -130,13 +134,15 @@ enum Job {
 
 struct Leading {
     term: u64,
-    /// The newest command whose seal it has proposed.
+    /// It has proposed the seal of every command up to here, or cancelled it.
     sealed: LogId,
     takes_requests: bool,
 }
 
 pub struct Machine {
     pending: Pending,
+    /// Where the log ended when the node started.
+    found: LogId,
     last_appended: LogId,
     committed: LogId,
     progress: Progress,
@@ -156,10 +162,12 @@ pub struct Machine {
 
 impl Machine {
     /// From a checkpoint at `applied`, with the tree at `newest`, which may be a later batch.
-    pub fn new(applied: LogId, state: State, newest: Header, voters: usize) -> Self {
+    /// The log ends at `found`.
+    pub fn new(applied: LogId, found: LogId, state: State, newest: Header, voters: usize) -> Self {
         assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
         Self {
             pending: Pending::default(),
+            found,
             last_appended: applied,
             committed: applied,
             progress: Progress { applied, settled: applied, state: Arc::new(state) },
@@ -286,6 +294,13 @@ impl Machine {
         // Until it has read its own first entry, it may not have read all earlier seals.
         let leading = self.leading.as_mut().filter(|it| it.term == self.last_appended.term)?;
         let position = self.pending.unsealed().find(|position| *position > leading.sealed)?;
+        // Old disks may hold a close that lost its batch number to another. Only the exchange may know
+        // of that, and it shows its header when it sends the batch again.
+        if position <= self.found {
+            reached!("ledger: a leader cancels commands from before its start");
+            leading.sealed = self.last_appended;
+            return Some(Action::Cancel { term: leading.term });
+        }
         let result = self.quorum.agreed(position)?;
         if position.term < leading.term {
             reached!("ledger: a leader seals a command of an earlier term");
@@ -333,6 +348,9 @@ impl Machine {
         let settled = self.progress.settled;
         let leading =
             self.leading.as_mut().filter(|it| !it.takes_requests && it.term == settled.term)?;
+        if self.pending.unsealed().any(|position| position <= self.found) {
+            return None;
+        }
         leading.takes_requests = true;
         let live = || self.pending.live();
         let inherited = Inherited {

@@ -36,7 +36,12 @@ fn header(batch: u64) -> Header {
 
 /// One of three voters, at genesis.
 fn machine() -> Machine {
-    Machine::new(LogId::GENESIS, State::at(&header(0), 100), header(0), 3)
+    started(LogId::GENESIS, 0)
+}
+
+/// With a log that ends at `found`, and a tree at `batch`.
+fn started(found: LogId, batch: u64) -> Machine {
+    Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch), 3)
 }
 
 fn rows(position: LogId, id: u64, rows: Range<u32>, closes: bool) -> Event {
@@ -70,6 +75,7 @@ fn after(machine: &mut Machine, events: impl IntoIterator<Item = Event>) -> Vec<
         Action::Discard { .. } => Some("discard".into()),
         Action::Report(report) => Some(format!("report {}", report.position)),
         Action::Seal { seal, .. } => Some(format!("seal {} {:?}", seal.position, seal.result)),
+        Action::Cancel { .. } => Some("cancel".into()),
         Action::Apply { seal, .. } => Some(format!("apply {}", seal.position)),
         Action::Lead { inherited, .. } => Some(format!("lead {}", inherited.commands.len())),
         Action::Show => None,
@@ -139,6 +145,20 @@ fn a_new_leader_seals_what_it_inherits_in_order_and_only_on_a_majoritys_word() {
 }
 
 #[test]
+fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it() {
+    let machine = &mut started(at(1, 1), 0);
+    let positions = [at(1, 1), at(1, 2)];
+    after(machine, positions.map(|position| rows(position, position.index, 0..1, true)));
+    let agreed =
+        positions.into_iter().flat_map(|it| [0, 1].map(|voter| reported(voter, it, RIGHT)));
+    let elected = [Event::Leading(Some(2)), Event::Appended(at(2, 3), Record::NewTerm)];
+    assert_eq!(after(machine, agreed.chain(elected)), ["cancel"]);
+    assert!(after(machine, [Event::Committed(at(2, 3))]).is_empty());
+    assert_eq!(after(machine, [Event::Appended(at(2, 4), Record::Cancel)]), ["lead 0"]);
+    assert_eq!(after(machine, [worked(RIGHT)]), ["report 1@1", "discard"]);
+}
+
+#[test]
 fn a_voter_that_is_lost_no_longer_counts() {
     let machine = &mut machine();
     after(machine, [Event::Leading(Some(1)), rows(at(1, 1), 1, 0..1, true)]);
@@ -158,7 +178,7 @@ fn a_node_halts_rather_than_apply_a_result_that_is_not_its_own() {
 
 #[test]
 fn a_tree_that_was_restored_past_the_checkpoint_reads_on_without_computing() {
-    let machine = &mut Machine::new(LogId::GENESIS, State::at(&header(0), 100), header(1), 3);
+    let machine = &mut started(LogId::GENESIS, 1);
     let result = CommandResult::Publish { id: 1, batch: 1, header: header(1).hash() };
     assert!(
         after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..2, false)]).is_empty()

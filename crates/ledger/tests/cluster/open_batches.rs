@@ -12,7 +12,7 @@ use rootbook_client::submit::api::{
 };
 use rootbook_client::submit::frames::{Close, Frame, Open, SubmitName};
 use rootbook_client::submit::{
-    ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
+    Batch, ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
 };
 use rootbook_wire::{Body, CallError, StatusCode};
 use tokio::task::JoinHandle;
@@ -221,6 +221,59 @@ async fn the_next_leader_seals_a_close_and_answers_without_the_rows() {
     assert_eq!(ticket.held, submit.held(30));
     submit.open.term = ticket.term;
     assert_eq!(submit.finish(submit.begin(&cluster, 0..0).await, 3).await, Ok(saved));
+}
+
+/// Only the exchange knows of the first header, so nothing may be signed before it calls.
+#[tokio::test(start_paused = true)]
+async fn a_close_that_old_disks_bring_back_gets_no_second_header() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.trade(1).await;
+    cluster.expect_all_level().await;
+    let (leader, lost) = (cluster.leader().await, Submit::new(&cluster, 2, &deposits(5, 1)).await);
+    let attempt = lost.begin(&cluster, 0..0).await;
+    cluster.others(leader).into_iter().for_each(|node| cluster.kill(node));
+    attempt.send(Frame::Rows(lost.chunks[0].clone()));
+    attempt.send(Frame::Close(lost.close));
+    sleep(MOMENT).await;
+    cluster.kill(leader);
+    let old_disks = Vec::from_iter(cluster.machines.iter().map(|it| it.disk.image()));
+
+    for node in cluster.others(leader) {
+        let name = cluster.machines[leader].name.clone();
+        cluster.machines[node].settings.consensus.absent_voters = vec![name];
+        cluster.boot(node);
+        cluster.machines[node].settings.consensus.absent_voters.clear();
+    }
+    let exchange = cluster.desk();
+    let saved = exchange.submit(Batch { id: 2, after: Some(1), rows: changes(&deposits(5, 2)) });
+    assert!(matches!(saved.await, Outcome::Saved { batch: 2, .. }));
+    let seen = exchange.newest_header().unwrap();
+    drop(exchange);
+
+    cluster.others(leader).into_iter().for_each(|node| cluster.kill(node));
+    for (machine, image) in cluster.machines.iter_mut().zip(old_disks) {
+        machine.disk = machine.disk.restore(image);
+    }
+    cluster.start_all().await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.expect_all_level().await;
+    cluster.submitter.remember(seen);
+    assert!(matches!(cluster.submit(3, changes(&[])).await, Outcome::Unknown { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn closes_that_a_power_cut_left_unsealed_are_saved_by_their_retries() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::found(voters);
+        cluster.hashing_time = Duration::from_millis(100);
+        cluster.start_all().await;
+        let pipeline = cluster.pipeline(3);
+        sleep(10 * MOMENT).await;
+        cluster.kill_all();
+        cluster.start_all().await;
+        pipeline.await;
+        cluster.expect_all_level().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
