@@ -172,6 +172,18 @@ waited for revoked auditors, which the operator did not name. Both are mended. N
 
 Still lax: once `restore` has been given any `--absent`, it may lose a cosigned batch unnoticed, though never a saved one.
 
+## Open batches
+
+Half of the bursts are now streamed: rows trickle in, one batch in ten is abandoned, some are asked about while open, and a second writer hangs with a batch open,
+also in front of the last batch that must be saved. A batch may apply only after its close. Each step of an open batch is a named point, so faults are aimed at all of them.
+
+The batches were too small at first: a slice takes a step at 16 rows, so hardly any batch had two. One size of 200 rows mended that, and the three planted bugs in
+open batches are caught at seeds 15, 21 and 30.
+
+Of seeds 0 to 599 at `434f4e5`, one failed, and the fault was in the simulator's operator. In seed 532 two auditors from `init` never got genesis through the faults, two that were enrolled
+later did, and then every ledger node restarted. An empty disk is unknown, so the ledger rightly waited. The operator dismissed empty auditors that were enrolled later, and
+not those from `init` that had yet to join. It now dismisses any that has never cosigned, and still none that has cosigned and kept its disk.
+
 ## What it cannot see
 
 [The README](../simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.

@@ -114,6 +114,10 @@ impl Users {
             |name: &String| statuses.iter().flatten().any(|it| it["awaited"][name] == "empty");
         let mut names = self.world.record.lock().replaced.clone();
         names.extend(self.world.notebook.lock().newcomers.clone());
+        // An auditor from `init` that has yet to join is as new as one that was enrolled later.
+        let auditors = cluster.trust()?.auditors.into_iter().map(|auditor| auditor.name);
+        names
+            .extend(auditors.filter(|name| !self.world.record.lock().cosigners.contains_key(name)));
         names.retain(is_empty);
         if !names.is_empty() {
             self.world.record.lock().cosigners.retain(|name, _| !names.contains(name));
