@@ -167,17 +167,17 @@ impl Cluster {
 
     /// Each proof server's name, and a way to its users' port that passes by any proxy.
     pub fn proof_servers(&self) -> Result<Vec<(String, ProofServer)>> {
+        let server = |(name, url): (String, String)| Ok((name, self.proof_server_at(&url)?));
+        self.proof_urls()?.into_iter().map(server).collect()
+    }
+
+    /// One whose certificate comes from the same authority as theirs.
+    pub fn proof_server_at(&self, url: &str) -> Result<ProofServer> {
         let authority = self.terms()?.public_authority;
         let authority = authority.map(|path| files::read(&self.folder(EXCHANGE).0.join(path)));
         let authority =
             authority.transpose().with_context(|| format!("`public_authority` in {TERMS}"))?;
-        let server = |(name, url): (String, String)| {
-            Ok((
-                name,
-                ProofServer::behind_proxy(self.platform.network(), &url, authority.as_deref())?,
-            ))
-        };
-        self.proof_urls()?.into_iter().map(server).collect()
+        Ok(ProofServer::behind_proxy(self.platform.network(), url, authority.as_deref())?)
     }
 
     /// The members that have a folder here.

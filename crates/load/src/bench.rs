@@ -14,6 +14,7 @@ use rootbook_protocol::{Root, Slicing};
 use serde::Serialize;
 use tokio::task::block_in_place;
 
+use crate::bare::Bare;
 use crate::exchange::Exchange;
 use crate::floor::{Floor, FloorNode};
 use crate::local::{Interrupt, Local, Scratch, found};
@@ -49,6 +50,8 @@ pub enum Bench {
     Floor(Floor),
     /// Stand in for a ledger node on its machine, for `bench floor`
     FloorNode(FloorNode),
+    /// Stand in for a proof server that has no work to do, for `bench cluster --bare`
+    Bare(Bare),
 }
 
 #[derive(clap::Args, Debug)]
@@ -90,6 +93,9 @@ impl Bench {
                 eprintln!("ready on {}", node.start()?);
                 let _stopped = interrupt.ends(std::future::pending::<Result<()>>()).await;
                 return Ok(ExitCode::SUCCESS);
+            }
+            Self::Bare(bare) => {
+                return interrupt.ends(bare.serve()).await.map(|()| ExitCode::SUCCESS);
             }
             Self::Init { folder, exchange, plan } => {
                 let made =

@@ -13,7 +13,7 @@ use crate::random::{Purpose, Random};
 /// One account's place for one asset, which may hold a balance or be empty.
 pub type Slot = u32;
 
-const SLOTS_AN_ACCOUNT: u32 = 8;
+pub const SLOTS_AN_ACCOUNT: u32 = 8;
 /// One slot in this many is empty at genesis, which gives 7.5 entries an account.
 const EMPTY_EVERY: u64 = 16;
 const LARGEST: u64 = 3_500_000_000;

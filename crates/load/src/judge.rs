@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use rootbook_client::prove::{FetchError, ProofServer};
 use rootbook_protocol::{Amount, Asset, Attested, Header, Holding, ProofAnswer, ProofRequest};
-use rootbook_protocol::{Root, Secret, Tag, Trust};
+use rootbook_protocol::{Cosignature, Root, Secret, SignedHeader, Tag, Trust, TrustError};
 use tokio::sync::OnceCell;
 
 use crate::exchange::Slot;
@@ -29,6 +29,9 @@ struct Heard {
     root: OnceLock<Root>,
     /// Fetched and checked once, however many proofs rest on it.
     header: OnceCell<Header>,
+    /// Likewise, since a whole check's signatures would cost the generator a millisecond.
+    signed: OnceLock<SignedHeader>,
+    cosignatures: RwLock<Vec<Cosignature>>,
 }
 
 /// Why a question got no good answer.
@@ -44,6 +47,13 @@ pub enum Failure {
     Forgotten(u64),
     #[error("the model had not got as far as batch {0}")]
     Unmodelled(u64),
+}
+
+/// A request, and what its answer is checked against.
+pub struct Asked<'a> {
+    pub request: ProofRequest,
+    slots: &'a [Slot],
+    entries: Vec<(Tag, Asset)>,
 }
 
 /// An answer that verified and matched the model.
@@ -71,21 +81,35 @@ impl Judge {
         batch: Option<u64>,
         slots: &[Slot],
     ) -> Result<Checked, Failure> {
+        let asked = self.ask(batch, slots);
+        self.check(server, &asked, &server.fetch(&asked.request).await?).await
+    }
+
+    pub fn ask<'a>(&self, batch: Option<u64>, slots: &'a [Slot]) -> Asked<'a> {
         let name = |&slot| {
             let entry = self.model.exchange().entry(slot);
             (entry.tag(&self.secret), entry.asset)
         };
         let entries: Vec<(Tag, Asset)> = slots.iter().map(name).collect();
         let request = ProofRequest { batch, tags: entries.iter().map(|&(tag, _)| tag).collect() };
-        let answer = server.fetch(&request).await?;
+        Asked { request, slots, entries }
+    }
+
+    /// `server` is asked for the signed header, unless that has been heard.
+    pub async fn check(
+        &self,
+        server: &ProofServer,
+        Asked { request, slots, entries }: &Asked<'_>,
+        answer: &ProofAnswer,
+    ) -> Result<Checked, Failure> {
         let wrong =
             |what| Failure::Wrong(format!("{} at batch {}: {what}", server.url(), answer.batch));
-        if let Some(asked) = batch.filter(|&asked| asked != answer.batch) {
+        if let Some(asked) = request.batch.filter(|&asked| asked != answer.batch) {
             return Err(wrong(format!("it was asked for batch {asked}")));
         }
         let root = self.signed_root(server, answer.batch).await?;
-        let holdings = answer.verify(&root, &entries).map_err(|error| wrong(error.to_string()))?;
-        self.compare(&answer, slots, &holdings)?;
+        let holdings = answer.verify(&root, entries).map_err(|error| wrong(error.to_string()))?;
+        self.compare(answer, slots, &holdings)?;
         Ok(Checked { batch: answer.batch, stale: answer.stale, holdings })
     }
 
@@ -120,9 +144,11 @@ impl Judge {
     }
 
     async fn signed_root(&self, server: &ProofServer, batch: u64) -> Result<Root, Failure> {
-        let fetch = || async {
-            let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
-            self.check_signature(batch, &attested).map_err(Failure::Wrong)
+        let fetch = || {
+            Box::pin(async {
+                let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
+                self.check_signature(batch, &attested).map_err(Failure::Wrong)
+            })
         };
         Ok(self.heard(batch).header.get_or_try_init(fetch).await?.post_root)
     }
@@ -136,6 +162,28 @@ impl Judge {
             Some(known) if *known != header => Err(format!("batch {batch} has two signed headers")),
             _ => Ok(()),
         }
+    }
+
+    /// Checks every signature, and says whether the trust file demands more of them.
+    pub fn is_cosigned(&self, batch: u64, attested: &Attested) -> Result<bool, String> {
+        let (heard, header) = (self.heard(batch), &attested.header.header);
+        if heard.signed.get() != Some(&attested.header) {
+            self.hear_header(batch, attested)?;
+            let _already_known = heard.signed.set(attested.header);
+        }
+        let known = heard.cosignatures.read();
+        let new = Vec::from_iter(attested.cosignatures.iter().filter(|one| !known.contains(one)));
+        drop(known);
+        for one in new {
+            if !one.is_about(header) || !one.is_signed() {
+                return Err(format!("batch {batch}: {}", TrustError::BadCosignature));
+            }
+            let mut known = heard.cosignatures.write();
+            if !known.contains(one) {
+                known.push(*one);
+            }
+        }
+        Ok(self.trust.count_cosigners(header, &attested.cosignatures).is_ok())
     }
 
     fn check_signature(&self, batch: u64, attested: &Attested) -> Result<Header, String> {

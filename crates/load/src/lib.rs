@@ -21,6 +21,7 @@ mod run;
 mod tally;
 
 // The commands.
+mod bare;
 mod bench;
 mod demo;
 mod floor;

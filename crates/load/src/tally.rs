@@ -61,6 +61,8 @@ pub struct Counts {
     pub unaudited: u64,
     /// Proofs that verified and matched the model.
     pub proofs: u64,
+    /// The bodies of all the answers that they took.
+    pub answer_bytes: u64,
     /// Those that showed an entry to be absent.
     pub absent_proofs: u64,
     /// Those that were asked for by batch number, from anywhere in the window.

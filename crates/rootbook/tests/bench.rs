@@ -165,6 +165,38 @@ fn a_surge_multiplies_the_middle_third_even_on_new_connections() {
     assert_eq!(count("proofs") + count("expired_proofs") + count("failed_proofs"), 50 + 250 + 50);
 }
 
+#[test]
+fn a_whole_check_brings_the_cosignatures_and_a_bare_server_is_asked_as_often() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    report(rootbook(folder, &format!("bench init c --json {SMALL_CLUSTER}")), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(nodes.ready(Duration::from_secs(120)))
+        .unwrap();
+    let mut bare = Command::new(ROOTBOOK);
+    bare.args("bench bare --listen 127.0.0.1:0 --answer-bytes 9000".split(' '));
+    let mut bare = bare.stderr(Stdio::piped()).spawn().unwrap();
+    let mut ready = String::new();
+    BufReader::new(bare.stderr.as_mut().unwrap()).read_line(&mut ready).unwrap();
+    let port = ready.trim().trim_start_matches("ready on port ");
+
+    let bench =
+        "bench cluster -c c --json --seconds 1 --changes 300 --proof-rate 50 --whole-checks";
+    let runs = [bench.into(), format!("{bench} --proofs-only --bare http://127.0.0.1:{port}")];
+    let runs = runs.map(|arguments| rootbook(folder, &arguments));
+    bare.kill().and_then(|()| bare.wait()).unwrap();
+    let [(checks, bytes), (bare_checks, bare_bytes)] = runs.map(|run| {
+        let run = report(run, 0);
+        (run["proofs"].as_u64().unwrap(), run["answer_bytes"].as_u64().unwrap())
+    });
+    // The proof of one entry among 3,000 is under 1,000 bytes, and that of eight is over.
+    assert!(checks > 0 && bytes > checks * 1500, "{checks} {bytes}");
+    assert!(bare_checks > 0 && bare_bytes == bare_checks * 2 * 9000, "{bare_checks} {bare_bytes}");
+}
+
 #[tokio::test]
 async fn a_generator_of_proofs_alone_checks_them_against_the_batches_of_another() {
     let folder = tempfile::tempdir().unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use http::header::{CONNECTION, HOST};
+use http::header::HOST;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, request};
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::TokioIo;
@@ -71,7 +71,6 @@ impl Call {
         let (host, base_path) = peer.location();
         let head = request::Builder::new().method(method).uri([base_path, path].concat());
         let head = head.header(HOST, host);
-        let head = if peer.keeps_alive() { head } else { head.header(CONNECTION, "close") };
         Self { peer, head, body, timeout: DEFAULT_TIMEOUT, repeatable: false }
     }
 

@@ -39,7 +39,6 @@ pub(crate) enum Target {
     Public(Arc<Site>),
 }
 
-#[derive(Clone)]
 pub(crate) struct Site {
     network: Arc<dyn Network>,
     address: String,
@@ -47,7 +46,6 @@ pub(crate) struct Site {
     /// Where a proxy mounts the API, without a closing slash.
     base_path: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
-    keeps_alive: bool,
 }
 
 impl Peer {
@@ -87,7 +85,6 @@ impl Peer {
             authority: uri.port().map_or(host.into(), |port| format!("{host}:{port}")),
             base_path: uri.path().trim_end_matches('/').into(),
             tls,
-            keeps_alive: true,
         };
         Ok(Self::new(url, Target::Public(Arc::new(site)), Arc::default()))
     }
@@ -102,16 +99,12 @@ impl Peer {
         Self { pool: Arc::default(), ..self.clone() }
     }
 
-    /// A public server as a crowd sees it: each call has a new connection and a full handshake.
-    pub fn as_newcomers(&self) -> Self {
-        let Target::Public(site) = &self.target else { return self.dedicated() };
-        let mut site = Site { keeps_alive: false, ..Site::clone(site) };
-        site.tls = site.tls.map(|(connector, name)| (tls::without_resumption(&connector), name));
-        Self { target: Target::Public(Arc::new(site)), ..self.dedicated() }
-    }
-
-    pub(crate) fn keeps_alive(&self) -> bool {
-        !matches!(&self.target, Target::Public(site) if !site.keeps_alive)
+    /// A bare stream to a public server, after a full handshake if it has TLS.
+    pub async fn dial_as_newcomer(&self) -> io::Result<Box<dyn Stream>> {
+        match &self.target {
+            Target::Public(site) => site.dial().await,
+            Target::Member(_) => Err(io::Error::other("a member is no public server")),
+        }
     }
 
     pub fn get(&self, path: &str) -> Call {
@@ -144,7 +137,7 @@ impl Peer {
     }
 
     /// The `Host` header, and what goes before every path.
-    pub(crate) fn location(&self) -> (&str, &str) {
+    pub fn location(&self) -> (&str, &str) {
         match &self.target {
             Target::Member(_) => (&self.name, ""),
             Target::Public(site) => (&site.authority, &site.base_path),

@@ -67,7 +67,8 @@ impl Refusal {
         format!("HTTP/1.1 {}\r\n{headers}: {}\r\n\r\n{body}", self.status, body.len())
     }
 
-    pub(crate) fn decode(status: StatusCode, body: &[u8]) -> Self {
+    /// From a response's status and body.
+    pub fn decode(status: StatusCode, body: &[u8]) -> Self {
         let text = serde_json::from_slice::<ErrorBody>(body)
             .map_or_else(|_| String::from_utf8_lossy(body).into_owned(), |body| body.error);
         let printable = |char: char| if char.is_control() { ' ' } else { char };

@@ -62,13 +62,10 @@ pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector,
             _ = trusted.add_parsable_certificates(rustls_native_certs::load_native_certs().certs)
         }
     }
-    Ok(Arc::new(client_builder().with_root_certificates(trusted).with_no_client_auth()).into())
-}
-
-pub(crate) fn without_resumption(connector: &TlsConnector) -> TlsConnector {
-    let mut client = ClientConfig::clone(connector.config());
+    let mut client = client_builder().with_root_certificates(trusted).with_no_client_auth();
+    // Proof servers give no tickets, and a session that a proxy resumed would link a user's visits.
     client.resumption = Resumption::disabled();
-    Arc::new(client).into()
+    Ok(Arc::new(client).into())
 }
 
 /// The Ed25519 key that the other side proved it holds.

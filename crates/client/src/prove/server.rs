@@ -81,9 +81,9 @@ impl ProofServer {
         Self { peer: self.peer.dedicated(), timeout: self.timeout }
     }
 
-    /// The same server, with a new connection and a full TLS handshake for each call.
-    pub fn as_newcomers(&self) -> Self {
-        Self { peer: self.peer.as_newcomers(), timeout: self.timeout }
+    /// For a caller that speaks HTTP itself.
+    pub fn peer(&self) -> &Peer {
+        &self.peer
     }
 
     pub fn url(&self) -> &str {

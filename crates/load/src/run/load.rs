@@ -65,6 +65,13 @@ pub struct Load {
     /// Ask for each proof on a new connection, with a full handshake if the server has TLS
     #[arg(long)]
     pub new_connections: bool,
+    /// Make each proof a user's whole check: a new connection, a proof of all the account's assets,
+    /// and as many cosignatures as the trust file demands
+    #[arg(long)]
+    pub whole_checks: bool,
+    /// Send the requests to `bench bare` instead, and count its answers as proofs, unchecked
+    #[arg(long, value_name = "URL", requires = "proofs_only")]
+    pub bare: Option<String>,
     /// Multiply the rate of proofs by this, for the middle third of the run
     #[arg(long, value_name = "TIMES", default_value_t = Self::KESTREL.surge)]
     #[arg(value_parser = value_parser!(u32).range(1..=100))]
@@ -116,6 +123,8 @@ impl Load {
         strangers: 5,
         connections: None,
         new_connections: false,
+        whole_checks: false,
+        bare: None,
         surge: 1,
         proofs_only: false,
         start_at: None,
@@ -155,6 +164,10 @@ impl Load {
 
     pub(crate) fn connections(&self) -> u32 {
         self.connections.unwrap_or((self.peak_proof_rate() / 100).max(256))
+    }
+
+    pub(crate) fn keeps_connections(&self) -> bool {
+        !self.new_connections && !self.whole_checks
     }
 
     pub(crate) fn peak_proof_rate(&self) -> u32 {

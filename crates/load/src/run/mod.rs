@@ -4,6 +4,7 @@
 //! and [`closing`] checks what is left when it stops. An [`onlooker`] asks for proofs alone.
 
 mod batches;
+mod caller;
 mod closing;
 mod cosigning;
 mod handing;
@@ -94,6 +95,7 @@ impl Run {
         );
         let mut recipe = Recipe::read(cluster.path())?;
         let servers = chosen_servers(cluster, &load.servers)?;
+        let bare = load.bare.as_deref().map(|url| cluster.proof_server_at(url)).transpose()?;
         ensure!(!servers.is_empty(), "the main job needs a proof server");
         let transport = cluster.transport()?;
         let exchange = Exchange::open(cluster.path())?;
@@ -142,7 +144,7 @@ impl Run {
             let entrance = Entrance { exchange, folder: cluster.path().into() };
             batches::start(&shared, entrance, head.id - head.batch);
         }
-        let user_tallies = proofs::start(&shared)?;
+        let user_tallies = proofs::start(&shared, bare)?;
         shared.tasks.close();
         Ok(Self {
             shared,

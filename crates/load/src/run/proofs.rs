@@ -10,16 +10,18 @@ use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Holding, PROVABLE_ROOTS};
+use rootbook_protocol::{Attested, Encoded, Holding, PROVABLE_ROOTS, ProofAnswer};
+use rootbook_wire::CallError;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Shared;
-use crate::exchange::Slot;
+use super::caller::Caller;
+use crate::exchange::{SLOTS_AN_ACCOUNT, Slot};
 use crate::judge::{Checked, Failure};
 use crate::random::{Purpose, Random};
 use crate::tally::Tally;
@@ -27,6 +29,7 @@ use crate::tally::Tally;
 /// How long after its scheduled time a request is no longer sent.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 const TRY_TIMEOUT: Duration = Duration::from_secs(2);
+const COSIGNING_WAIT_MS: u64 = 1_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a server that failed is passed over while another is left to try.
 const SHUNNED: Duration = Duration::from_millis(250);
@@ -47,10 +50,15 @@ struct Burst {
 }
 
 /// Starts a thread that keeps time, and threads that ask. Returns a tally for each of those.
-pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
+/// They ask `bare` if there is one.
+pub fn start(
+    shared: &Arc<Shared>,
+    bare: Option<ProofServer>,
+) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
     let cores = thread::available_parallelism()?.get() as u32;
     let load = &shared.load;
-    let each = if load.new_connections { CONNECTIONS_A_THREAD } else { PROOFS_A_THREAD };
+    let each = if load.keeps_connections() { PROOFS_A_THREAD } else { CONNECTIONS_A_THREAD };
+    let servers = bare.map_or_else(|| shared.servers.clone(), |bare| vec![bare]);
     let threads = match load.flat_out {
         true => cores,
         false => load.peak_proof_rate().div_ceil(each).min(cores.saturating_sub(1).max(1)),
@@ -61,9 +69,10 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
         let tally = Arc::new(Mutex::default());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (shared, own_tally, running) = (shared.clone(), tally.clone(), shared.tasks.token());
+        let servers = servers.clone();
         thread::Builder::new().name("users".into()).spawn(move || {
             let connections = shared.load.connections().div_ceil(threads) as usize;
-            let users = Rc::new(Users::new(shared.clone(), own_tally, connections));
+            let users = Rc::new(Users::new(shared.clone(), &servers, own_tally, connections));
             LocalSet::new()
                 .block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
             drop(running);
@@ -112,7 +121,7 @@ struct Users {
 struct Route {
     server: ProofServer,
     /// One connection each. They are used in turn, so that none lies idle until it is closed.
-    idle: RefCell<VecDeque<ProofServer>>,
+    idle: RefCell<VecDeque<Caller>>,
     /// A permit for each that is idle.
     connections: Semaphore,
     shunned_until: Cell<Instant>,
@@ -121,41 +130,43 @@ struct Route {
 }
 
 struct Question {
-    slot: Slot,
+    slots: Vec<Slot>,
     batch: Option<u64>,
     first_route: usize,
 }
 
 enum Ending {
     Answered(Checked),
+    Bare,
     Expired,
     Wrong(String),
     Unanswered,
 }
 
 impl Users {
-    fn new(shared: Arc<Shared>, tally: Arc<Mutex<Tally>>, connections: usize) -> Self {
-        let own = match shared.load.new_connections {
-            true => ProofServer::as_newcomers,
-            false => ProofServer::dedicated,
-        };
+    fn new(
+        shared: Arc<Shared>,
+        servers: &[ProofServer],
+        tally: Arc<Mutex<Tally>>,
+        connections: usize,
+    ) -> Self {
         let route = |server: &ProofServer| Route {
             server: server.dedicated().with_timeout(TRY_TIMEOUT),
             idle: RefCell::new(
-                (0..connections).map(|_| own(server).with_timeout(TRY_TIMEOUT)).collect(),
+                (0..connections).map(|_| Caller::new(server.peer().clone())).collect(),
             ),
             connections: Semaphore::new(connections),
             shunned_until: Cell::new(Instant::now()),
             newest: Cell::new(shared.schedule.before),
         };
-        Self { routes: shared.servers.iter().map(route).collect(), shared, tally }
+        Self { routes: servers.iter().map(route).collect(), shared, tally }
     }
 
     async fn serve(self: Rc<Self>, bursts: mpsc::UnboundedReceiver<Burst>) {
         let Shared { load, schedule, .. } = &*self.shared;
         sleep_until((schedule.start - schedule.lead).into()).await;
-        if !load.new_connections {
-            let _the_rest_open_when_used = timeout_at(schedule.start.into(), self.connect()).await;
+        if load.keeps_connections() {
+            self.connect().await;
         }
         match load.flat_out {
             true => self.ask_flat_out().await,
@@ -198,25 +209,36 @@ impl Users {
 
     /// Connections that are kept alive stand for a load balancer's, which are open beforehand.
     async fn connect(&self) {
+        let until = self.shared.schedule.start.into();
         let opening = self.routes.iter().map(|route| async {
-            let idle = route.idle.borrow().clone();
-            stream::iter(&idle).for_each_concurrent(8, |one| one.ready().map(drop)).await;
+            let open = async |_| {
+                let mut caller =
+                    route.idle.borrow_mut().pop_front().expect("there are no users yet");
+                let _it_opens_when_used = timeout_at(until, caller.call("/readyz", &[])).await;
+                route.idle.borrow_mut().push_back(caller);
+            };
+            stream::iter(0..route.connections.available_permits())
+                .for_each_concurrent(8, open)
+                .await;
         });
         join_all(opening).await;
     }
 
     async fn request(&self, number: u64, first_route: usize, due: Instant) {
         let question = self.question(number, first_route, due);
-        let ending = self.ask(&question, due + PATIENCE).await;
+        let (ending, answer_bytes) = self.ask(&question, due + PATIENCE).await;
         let mut tally = self.tally.lock();
         tally.proof.record(due.elapsed());
+        tally.counts.answer_bytes += answer_bytes;
         match ending {
             Ending::Answered(checked) => {
                 tally.counts.proofs += 1;
-                tally.counts.absent_proofs += u64::from(checked.holdings == [Holding::Absent]);
+                tally.counts.absent_proofs +=
+                    u64::from(checked.holdings.contains(&Holding::Absent));
                 tally.counts.old_root_proofs += u64::from(question.batch.is_some());
                 tally.counts.stale_proofs += u64::from(checked.stale);
             }
+            Ending::Bare => tally.counts.proofs += 1,
             Ending::Expired => tally.counts.expired_proofs += 1,
             Ending::Wrong(what) => tally.wrong(what),
             Ending::Unanswered => tally.counts.failed_proofs += 1,
@@ -241,31 +263,39 @@ impl Users {
             let oldest = oldest_provable(expected).min(newest);
             oldest + random.below(newest - oldest + 1)
         });
-        Question { slot, batch, first_route }
+        let first = slot - slot % SLOTS_AN_ACCOUNT;
+        let slots =
+            if load.whole_checks { first..=first + (SLOTS_AN_ACCOUNT - 1) } else { slot..=slot };
+        Question { slots: slots.collect(), batch, first_route }
     }
 
-    /// Tries the servers in turn until one settles the question.
+    /// Tries the servers in turn until one settles the question, and gives the size of its answers.
     ///
     /// No try starts after `deadline`, which bounds a backlog. But none is cut short by it: under
     /// overload every try starts just in time, and all would be thrown away with their connections.
-    async fn ask(&self, question: &Question, deadline: Instant) -> Ending {
+    async fn ask(&self, question: &Question, deadline: Instant) -> (Ending, u64) {
         let mut tries = 0;
         loop {
             let route = &self.routes[(question.first_route + tries) % self.routes.len()];
             let connection = route.connections.acquire().await.expect("it is never closed");
             let now = Instant::now();
             if now > deadline {
-                return Ending::Unanswered;
+                return (Ending::Unanswered, 0);
             }
             tries += 1;
             if tries < self.routes.len() && route.shunned_until.get() > now {
                 continue;
             }
-            let server = route.idle.borrow_mut().pop_front().expect("the permit stands for one");
-            let tried = self.try_once(route, &server, question).await;
-            route.idle.borrow_mut().push_back(server);
+            let mut caller =
+                route.idle.borrow_mut().pop_front().expect("the permit stands for one");
+            let tried = self.try_once(route, &mut caller, question).await;
+            let answer_bytes = caller.take_answer_bytes();
+            if !self.shared.load.keeps_connections() {
+                caller.hang_up();
+            }
+            route.idle.borrow_mut().push_back(caller);
             match tried {
-                Ok(ending) => return ending,
+                Ok(ending) => return (ending, answer_bytes),
                 Err(failure) => self.count(route, &failure),
             }
             drop(connection);
@@ -279,13 +309,17 @@ impl Users {
     async fn try_once(
         &self,
         route: &Route,
-        server: &ProofServer,
+        caller: &mut Caller,
         question: &Question,
     ) -> Result<Ending, Failure> {
-        let Shared { judge, schedule, load, .. } = &*self.shared;
+        let Shared { schedule, load, .. } = &*self.shared;
+        if load.bare.is_some() {
+            self.mimic(caller, question).await.map_err(FetchError::from)?;
+            return Ok(Ending::Bare);
+        }
         let published = self.shared.published();
         let url = route.server.url();
-        match judge.prove(server, question.batch, &[question.slot]).await {
+        match self.prove(route, caller, question).await {
             Ok(Checked { batch, stale: false, .. })
                 if question.batch.is_none() && batch + FRESH_LAG < published =>
             {
@@ -300,7 +334,13 @@ impl Users {
             Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
             Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
                 let oldest = oldest_provable(match load.proofs_only {
-                    true => route.server.root(None, 0, Duration::ZERO).await?.header.header.batch,
+                    true => {
+                        Box::pin(route.server.root(None, 0, Duration::ZERO))
+                            .await?
+                            .header
+                            .header
+                            .batch
+                    }
                     false => schedule.closed_by(Instant::now()),
                 });
                 Ok(match question.batch {
@@ -314,6 +354,51 @@ impl Users {
         }
     }
 
+    async fn prove(
+        &self,
+        route: &Route,
+        caller: &mut Caller,
+        question: &Question,
+    ) -> Result<Checked, Failure> {
+        let Shared { judge, load, .. } = &*self.shared;
+        let asked = judge.ask(question.batch, &question.slots);
+        // As `rootbook prove` and the user's page do.
+        let path = if load.whole_checks { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
+        let answer: ProofAnswer = decoded(caller.call(path, &asked.request.encode()).await)?;
+        if load.whole_checks {
+            Box::pin(self.fetch_cosignatures(caller, answer.batch)).await?;
+        }
+        judge.check(&route.server, &asked, &answer).await
+    }
+
+    async fn fetch_cosignatures(&self, caller: &mut Caller, batch: u64) -> Result<(), Failure> {
+        let judge = &self.shared.judge;
+        let mut wanted = judge.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
+        loop {
+            let path = format!("/v1/roots/{batch}?cosigners={wanted}&wait_ms={COSIGNING_WAIT_MS}");
+            let attested: Attested = decoded(caller.call(&path, &[]).await)?;
+            if judge.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
+                return Ok(());
+            }
+            let held = judge.trust.cosigners(&attested.header.header, &attested.cosignatures);
+            if held < wanted {
+                return Err(FetchError::NotYet(format!("batch {batch} is not cosigned")).into());
+            }
+            // Enough in number, but not of the kinds that the trust file demands.
+            wanted = held + 1;
+        }
+    }
+
+    /// The same calls to a bare server.
+    async fn mimic(&self, caller: &mut Caller, question: &Question) -> Result<(), CallError> {
+        let asked = self.shared.judge.ask(question.batch, &question.slots);
+        caller.call("/v1/proofs", &asked.request.encode()).await?;
+        if self.shared.load.whole_checks {
+            caller.call("/v1/roots/latest", &[]).await?;
+        }
+        Ok(())
+    }
+
     fn count(&self, route: &Route, failure: &Failure) {
         let mut tally = self.tally.lock();
         match failure {
@@ -322,6 +407,10 @@ impl Users {
         }
         tally.trouble(format!("{}: {failure}", route.server.url()));
     }
+}
+
+fn decoded<T: Encoded>(body: Result<&[u8], CallError>) -> Result<T, FetchError> {
+    Ok(T::decode(body?).map_err(|error| CallError::Malformed(error.to_string()))?)
 }
 
 pub fn oldest_provable(newest: u64) -> u64 {
