@@ -50,6 +50,7 @@ pub enum Event {
         answer: Answer,
     },
     Garbled(Garbled),
+    Abandoned(Abandoned),
     Poll(Poll),
     /// A hub's newest signed header, when it changed.
     Head {
@@ -97,7 +98,10 @@ pub struct Rows {
 pub struct Submit {
     pub id: u64,
     pub after: u64,
-    /// It was pipelined behind a submit of `after` that was rejected.
+    pub way: Way,
+    /// Some attempt got as far as its close.
+    pub is_closed: bool,
+    /// It was pipelined behind a submit of `after` that was rejected, or `stream` had to stop at it.
     pub follows_rejected: bool,
     /// It breaks a rule on purpose.
     pub is_faulty: bool,
@@ -110,8 +114,52 @@ pub struct Submit {
     /// That term is later than any that was known when it began.
     pub met_new_leader: bool,
     pub attempts: u32,
+    /// The last term in which an attempt left out rows that the leader held.
+    pub resumed_in: Option<u64>,
     pub span: Span,
     pub answer: Answer,
+}
+
+/// How a batch was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    /// `POST /v1/submit`.
+    Request,
+    /// `POST /v1/batches`, all at once.
+    Whole,
+    /// The same, with the rows spread over time.
+    Streamed,
+    /// `PUT` of CSV, with a ticket.
+    File,
+    /// The same with none, so that any fence on the id stops it.
+    BareFile,
+    Spool,
+    /// `rootbook stream`.
+    Pipe,
+}
+
+/// A batch that was never closed, and what came back.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Abandoned {
+    pub id: u64,
+    pub ending: Ending,
+    pub span: Span,
+    pub status: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Abort,
+    /// The body ends where the close should be.
+    NoClose,
+    HangUp,
+    /// A file that ends between two rows, with fewer than it stated.
+    ShortFile,
+    Silence,
+    /// It is kept alive for longer than silence is borne, and then aborted.
+    Linger,
+    /// The input of `rootbook stream` ends inside it.
+    EndOfPipe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +222,13 @@ pub enum Purpose {
     VerifyReceipt(Entry),
     Drain {
         last_id: u64,
+    },
+    /// The batches after `after` up to `last_id` are sound and closed.
+    Stream {
+        after: u64,
+        last_id: u64,
+        /// The exit code that its input calls for, unless it is killed with its input still open.
+        exit: Option<i32>,
     },
     Pin(u64),
     /// Pins for a day a batch that is already pinned for years.

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use super::{Report, Rule, chain::Chain, model::Model, polls};
 use crate::{
     books::ASSETS,
-    event::{Answer, Event, Poll, Rows, Setup, Span, Submit, Time},
+    event::{Answer, Event, Poll, Rows, Setup, Span, Submit, Time, Way},
     spec::Header,
 };
 
@@ -26,6 +26,7 @@ pub struct Replayed {
 struct Dealings<'a> {
     submits: Vec<&'a Submit>,
     outcomes: Vec<(Span, &'a Answer)>,
+    was_abandoned: bool,
 }
 
 impl Dealings<'_> {
@@ -34,17 +35,33 @@ impl Dealings<'_> {
         let ends_it = |(span, answer): &(Span, &Answer)| {
             is_rejected(answer) && span.began > submit.span.began
         };
-        !is_rejected(&submit.answer)
-            && !submit.follows_rejected
-            && !self.outcomes.iter().any(ends_it)
+        let came_before =
+            |(span, answer): (Span, &Answer)| is_rejected(answer) && span.ended < submit.span.began;
+        let is_fenced = self.outcomes.iter().any(ends_it)
+            || submit.way == Way::BareFile && self.answers().any(came_before);
+        submit.is_closed && !is_rejected(&submit.answer) && !submit.follows_rejected && !is_fenced
+    }
+
+    fn answers(&self) -> impl Iterator<Item = (Span, &Answer)> {
+        let submits = self.submits.iter().map(|submit| (submit.span, &submit.answer));
+        submits.chain(self.outcomes.iter().copied())
+    }
+
+    fn has_saved_rows(&self, submit: &Submit) -> bool {
+        self.applied().is_some_and(|applied| same(&applied.rows, &submit.rows))
     }
 
     fn closes_ms(&self, published_by: Time) -> Vec<u64> {
-        let fits = |submit: &&&Submit| self.may_apply(submit) && submit.span.began < published_by;
+        let fits = |submit: &&&Submit| {
+            self.may_apply(submit)
+                && submit.span.began < published_by
+                && self.has_saved_rows(submit)
+        };
         self.submits.iter().filter(fits).map(|submit| submit.closed_ms).collect()
     }
 
     /// The exchange changes an id's rows only after a rejection, so any survivor has the right ones.
+    /// Rivals under one id each go on until they are answered.
     fn applied(&self) -> Option<&Submit> {
         let survivors = || self.submits.iter().copied().filter(|submit| self.may_apply(submit));
         survivors()
@@ -69,6 +86,7 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
             Event::Outcome { id, span, answer } => {
                 by_id.entry(*id).or_default().outcomes.push((*span, answer));
             }
+            Event::Abandoned(it) => by_id.entry(it.id).or_default().was_abandoned = true,
             Event::Poll(poll) => polls.push(poll),
             Event::Sample(sample) => drop(samples.insert(sample.batch, sample)),
             _ => {}
@@ -112,12 +130,22 @@ pub fn check(story: &[Event], setup: &Setup, chain: &Chain, report: &mut Report)
 
 fn apply(model: &mut Model, dealings: &Dealings, last: &Header, what: &str, report: &mut Report) {
     let Some(submit) = dealings.applied() else {
-        return report.breach(Rule::RejectedBatchApplied, what.into());
+        let was_closed = dealings.submits.iter().any(|submit| submit.is_closed);
+        let was_opened = dealings.was_abandoned || !dealings.submits.is_empty();
+        let is_unclosed = was_opened && !was_closed;
+        let rule =
+            if is_unclosed { Rule::UnclosedBatchApplied } else { Rule::RejectedBatchApplied };
+        return report.breach(rule, what.into());
     };
     if submit.after != last.id {
         report.breach(Rule::OutOfTurn, format!("{what} had to follow id {}", submit.after));
     }
     report.count("batches", 1);
+    report.count(&format!("batches: {:?}", submit.way), 1);
+    if let Some(term) = submit.resumed_in {
+        let leader = if term > submit.term { "a new" } else { "the same" };
+        report.count(&format!("batches carried on under {leader} leader"), 1);
+    }
     report.count("changes", submit.rows.rows.len() as u64);
     match model.net(&submit.rows) {
         Ok(balances) => model.set(balances),
@@ -134,8 +162,7 @@ fn check_answers(
 ) {
     let header = chain.header_of_id(id);
     let was_saved_by = |time| header.is_some_and(|header| chain.known_at(time) >= header.batch);
-    let answers = dealings.submits.iter().map(|submit| &submit.answer);
-    for answer in answers.chain(dealings.outcomes.iter().map(|outcome| outcome.1)) {
+    for (_, answer) in dealings.answers() {
         match answer {
             Answer::Saved { batch, root, .. } => {
                 let kept = header.map(|header| (header.batch, hex::encode(header.post_root)));
@@ -155,12 +182,15 @@ fn check_answers(
     }
     for submit in &dealings.submits {
         let what = || format!("id {id}, at {:?}", submit.span);
-        if submit.ticket == 0 && submit.attempts > 0 {
+        if submit.ticket == 0 && submit.attempts > 0 && submit.way != Way::BareFile {
             report.count("submits with ticket 0", 1);
         }
         let is_repeat = was_saved_by(submit.span.began);
-        let has_saved_rows = || dealings.applied().is_some_and(|it| same(&it.rows, &submit.rows));
+        let has_saved_rows = || dealings.has_saved_rows(submit);
         match &submit.answer {
+            Answer::Saved { .. } if !submit.is_closed => {
+                report.breach(Rule::UnclosedBatchApplied, what());
+            }
             Answer::Saved { .. } if !has_saved_rows() => {
                 report.breach(Rule::SavedWithOtherRows, what());
             }
@@ -207,6 +237,13 @@ fn check_reason(
             "fenced by nothing, with ticket {}",
             submit.ticket
         ),
+        "saved_with_other_rows" => {
+            let is_rival =
+                |it: &&Submit| it.span.began < submit.span.ended && dealings.has_saved_rows(it);
+            ensure!(chain.header_of_id(submit.id).is_some(), "the id was never saved");
+            ensure!(!dealings.has_saved_rows(submit), "these are the rows that were saved");
+            ensure!(dealings.submits.iter().any(is_rival), "no other rows had been sent");
+        }
         // The client's own word for a 507, which nothing outside can confirm.
         "disk_full" => {}
         _ => bail!("rejected as {code}"),
@@ -221,12 +258,19 @@ fn may_be_fenced(submit: &Submit, dealings: &Dealings, polls: &[&Poll]) -> bool 
     if questions.clone().any(|(span, _)| span.ended > began) {
         return true;
     }
+    if submit.way == Way::BareFile {
+        let may_be_rejected = |it: &&Submit| {
+            it.span.began < began && (it.is_faulty || matches!(it.answer, Answer::Rejected { .. }))
+        };
+        return questions.next().is_some() || dealings.submits.iter().any(may_be_rejected);
+    }
     let last_asked = questions.next_back().map(|(span, _)| span.began);
     // A rejection that nobody heard also sets a fence. A ticket of 0 was due to no attempt of ours.
     let may_be_rejected = |it: &Submit| it.is_faulty || last_asked.is_some();
     let was_retried = submit.ticket != 0 && submit.attempts > 1 && submit.is_faulty;
     let was_given_up = dealings.submits.iter().any(|other| {
         other.span.began < began
+            && other.is_closed
             && matches!(other.answer, Answer::Unknown)
             && may_be_rejected(other)
     });

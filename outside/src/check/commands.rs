@@ -23,6 +23,11 @@ pub fn check(command: &Command, facts: &Facts, report: &mut Report) {
     let json: Value = serde_json::from_str(output).unwrap_or_default();
     let (name, rule) = match purpose {
         Purpose::Status => return check_status(&json, &what(), facts, report),
+        Purpose::Stream { exit, .. } => {
+            report.count(if exit.is_some() { "streams" } else { "streams: killed" }, 1);
+            report.require(Rule::StreamBroken, what, check_output(command, &json, facts));
+            return;
+        }
         Purpose::Prove(_) | Purpose::ProvePinned(..) => ("receipts", Rule::WrongReceipt),
         Purpose::VerifyReceipt(_) => ("early receipts that still hold", Rule::WrongReceipt),
         Purpose::Drain { .. } => ("spools drained", Rule::SpoolBroken),
@@ -72,6 +77,13 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
             ensure!(facts.chain.header_of_id(last_id).is_some(), "id {last_id} was not saved");
             ensure!(json["saved"] == 0 || stated()?.id == last_id, "it ended on another id");
         }
+        Purpose::Stream { after, last_id, exit } => {
+            let Command { exit: ended, output, .. } = command;
+            let reached = check_stream(output, after, facts)?;
+            ensure!(reached <= last_id, "id {reached} was unclosed, or came after a stop");
+            ensure!(*ended == exit, "exit {ended:?}: {output}");
+            ensure!(exit.is_none() || reached == last_id, "it ended on id {reached}: {output}");
+        }
         Purpose::Pin(batch) | Purpose::PinAgain(batch) => {
             ensure!(stated()?.batch == batch, "another batch");
             let until_ms = json["until_ms"].as_u64().context("no end")?;
@@ -114,6 +126,18 @@ fn check_output(command: &Command, json: &Value, facts: &Facts) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Each `saved` line must be of the next batch in the history. Gives the last one's id.
+fn check_stream(output: &str, after: u64, facts: &Facts) -> Result<u64> {
+    let mut last = facts.chain.header_of_id(after).context("it follows an unsaved id")?;
+    let lines = output.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    for line in lines.filter(|line| line["outcome"] == "saved") {
+        let header = stated_header(&line, facts)?;
+        ensure!(header.batch == last.batch + 1 && line["id"] == header.id, "out of turn: {line}");
+        last = header;
+    }
+    Ok(last.id)
 }
 
 /// The header with the `batch` and `root` that the JSON gives.

@@ -1,5 +1,6 @@
 //! Holds a record against the promises, with its own books and its own tree.
 
+mod abandoned;
 mod archive;
 mod batches;
 mod chain;
@@ -29,6 +30,8 @@ pub enum Rule {
     SavedBatchLost,
     SecondHeader,
     RejectedBatchApplied,
+    UnclosedBatchApplied,
+    HeldUp,
     OutOfTurn,
     SavedIdCalledRejected,
     SavedWithOtherRows,
@@ -54,6 +57,7 @@ pub enum Rule {
     NoRecovery,
     WrongReceipt,
     SpoolBroken,
+    StreamBroken,
     WrongPin,
     WrongTotals,
     WrongBackup,
@@ -109,6 +113,7 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
             _ => {}
         }
     }
+    abandoned::check(story, &mut report);
     let cosigned = check_cosignatures(story, &facts.chain, &mut report);
     archive::check(story, &facts, &mut report);
     recovery::check(story, &cosigned, &facts, &mut report);

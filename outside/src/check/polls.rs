@@ -30,3 +30,11 @@ pub fn most_stayed(polls: &[&Poll], span: Span, term: u64) -> bool {
     });
     stayed.count() > last.nodes.len() / 2
 }
+
+/// Whether every ledger node was `ready` all through `span`, and all in one term.
+pub fn were_calm(polls: &[&Poll], span: Span) -> bool {
+    let first = polls.partition_point(|poll| poll.span.ended < span.began);
+    let end = polls.partition_point(|poll| poll.span.began < span.ended);
+    let mut terms = polls[first..end].iter().flat_map(|poll| &poll.nodes).map(|it| it.ready_in);
+    terms.next().is_some_and(|term| term.is_some() && terms.all(|other| other == term))
+}

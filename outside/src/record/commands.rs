@@ -57,7 +57,7 @@ async fn execute(mut command: process::Command, limit_ms: u64) -> Result<(Option
     Ok((child.wait().await?.code(), String::from_utf8(output)?))
 }
 
-fn command_line(run: &Run, purpose: Purpose) -> process::Command {
+pub fn command_line(run: &Run, purpose: Purpose) -> process::Command {
     let options = &run.options;
     let file = |name| options.record.join(name);
     let trust = options.cluster.join("trust.json");
@@ -73,6 +73,7 @@ fn command_line(run: &Run, purpose: Purpose) -> process::Command {
             command.arg("verify").arg(receipt_path(run, entry)).arg("--trust").arg(trust)
         }
         Purpose::Drain { .. } => command.args(["spool", "drain", "--delete"]).arg(file("spool")),
+        Purpose::Stream { after, .. } => command.args(["stream", "--after", &after.to_string()]),
         Purpose::Pin(batch) => {
             command.args(["pin", "--keep=7years", "--batch", &batch.to_string()])
         }

@@ -1,10 +1,9 @@
 //! The exchange: a full batch on every tick, and now and then something awkward beside it.
 
 use std::{
-    fmt::Write,
     fs,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -13,20 +12,25 @@ use fastrand::Rng;
 use super::{
     Run, commands,
     ledger::{Batch, Ledger, PATIENCE_MS},
-    pause, wall_clock_ms,
+    loiterer, pause,
+    pipe::{self, Stop},
+    rfc3339, wire,
 };
 use crate::{
     books::{self, Entry},
-    event::{Answer, Event, Purpose, Rows, Submit},
+    event::{Answer, Ending, Event, Purpose, Rows, Submit, Way},
     spec::sha256,
 };
 
 const ROWS_IN_A_SMALL_BATCH: u32 = 50;
 const BATCHES_IN_A_SPOOL: u32 = 10;
+const BATCHES_IN_A_PIPE: u32 = 5;
 /// A race is worth running only for about as long as a submit takes.
 const RACE_MS: u64 = 100;
 /// Far above any id that is saved.
 const FIRST_PROBING_ID: u64 = 1 << 40;
+/// The ways that take a ticket, and so can follow a rejection.
+const WAYS: [Way; 4] = [Way::Request, Way::Whole, Way::Streamed, Way::File];
 
 pub struct Exchange {
     run: Arc<Run>,
@@ -45,6 +49,8 @@ enum Manner {
     Doubting,
     /// Sends a damaged copy first, of which the ledger must keep nothing.
     Garbling,
+    /// First leaves other rows unclosed under the same id.
+    Fickle(Ending),
 }
 
 impl Exchange {
@@ -55,25 +61,43 @@ impl Exchange {
 
     /// Ticks that an outage held up are made good afterwards, as a backlog.
     pub async fn trade(&mut self) -> Result<()> {
-        let mut ticks = tokio::time::interval(Duration::from_millis(self.run.options.period_ms));
+        let period_ms = self.run.options.period_ms;
+        let mut ticks = tokio::time::interval(Duration::from_millis(period_ms));
         for tick in 0.. {
-            ticks.tick().await;
+            let late_ms = ticks.tick().await.elapsed().as_millis() as u64;
             if !self.run.is_loading() {
                 break;
             }
+            // The cycles share no factor, so every way meets every manner and both kinds of row.
+            let endings = [Ending::Abort, Ending::NoClose, Ending::HangUp, Ending::ShortFile];
             let manner = match tick % 8 {
                 1 => Manner::Hasty,
                 3 => Manner::Garbling,
                 5 => Manner::Doubting,
+                7 => Manner::Fickle(endings[tick / 8 % 4]),
                 _ => Manner::Patient,
             };
-            let saved = self.save(self.run.options.changes, tick % 7 == 6, manner).await;
+            let mut batch = self.draw(self.run.options.changes, tick % 7 == 6);
+            batch.way = match tick % 11 {
+                0 | 6 => Way::Request,
+                2 | 8 => Way::Whole,
+                4 => Way::File,
+                10 => Way::BareFile,
+                _ => Way::Streamed,
+            };
+            if batch.way == Way::Streamed {
+                batch.open_ms = (period_ms * 7 / 10).saturating_sub(late_ms).max(period_ms / 5);
+                batch.is_interrupted = tick % 11 == 5;
+            }
+            let saved = self.save(batch, manner).await;
             match tick % 24 {
                 2 | 14 => self.overdraw().await,
                 4 => self.repeat(saved).await,
                 7 => self.skip_a_batch().await,
+                8 => self.pipe(Stop::ALL[tick / 24 % Stop::ALL.len()]).await?,
                 10 | 22 => self.ask_about_the_past().await,
-                16 => drop(self.save(0, false, Manner::Patient).await),
+                12 => self.race_a_rival().await,
+                16 => drop(self.save_new(0).await),
                 19 => self.spool().await?,
                 _ => {}
             }
@@ -82,34 +106,27 @@ impl Exchange {
     }
 
     pub async fn close(&mut self) {
-        self.save(self.run.options.changes, false, Manner::Patient).await;
+        self.save_new(self.run.options.changes).await;
+    }
+
+    async fn save_new(&mut self, row_count: u32) -> Batch {
+        let batch = self.draw(row_count, false);
+        self.save(batch, Manner::Patient).await
     }
 
     /// Sends batches until one is saved. Each has new rows, so that a rejected one would show.
-    async fn save(&mut self, row_count: u32, are_balances: bool, mut manner: Manner) -> Batch {
+    async fn save(&mut self, mut batch: Batch, mut manner: Manner) -> Batch {
+        let Rows { are_balances, ref rows } = batch.rows;
+        // A batch of changes names its first entry twice.
+        let row_count = (rows.len() as u32).saturating_sub((!are_balances).into());
         loop {
-            let batch = self.draw(row_count, are_balances);
-            let delay_ms = self.random.u64(1..RACE_MS);
-            let mut answer = match manner {
-                Manner::Patient => self.ledger.submit(&batch, PATIENCE_MS).await.0,
-                Manner::Hasty => self.ledger.submit(&batch, delay_ms).await.0,
-                Manner::Garbling => {
-                    self.ledger.garble(&batch, self.random.bool(), self.random.usize(..)).await;
-                    self.ledger.submit(&batch, PATIENCE_MS).await.0
-                }
-                Manner::Doubting => {
-                    let doubt = async {
-                        pause(delay_ms / 4 + 1).await;
-                        self.ledger.outcome(batch.id).await
-                    };
-                    tokio::join!(self.ledger.submit(&batch, PATIENCE_MS), doubt).0.0
-                }
-            };
+            let mut answer = self.send(&batch, manner).await;
             while matches!(answer, Answer::Unknown) && self.run.is_patient() {
+                batch.way = self.any_way();
                 answer = if self.random.bool() {
                     self.ledger.outcome(batch.id).await
                 } else {
-                    self.ledger.submit(&batch, PATIENCE_MS).await.0
+                    self.ledger.submit(&batch, PATIENCE_MS).await.answer
                 };
             }
             if matches!(answer, Answer::Saved { .. }) {
@@ -119,21 +136,46 @@ impl Exchange {
             if !self.run.is_patient() {
                 return batch;
             }
-            manner = Manner::Patient;
+            (batch, manner) = (self.draw(row_count, are_balances), Manner::Patient);
         }
+    }
+
+    async fn send(&mut self, batch: &Batch, manner: Manner) -> Answer {
+        let delay_ms = self.random.u64(1..RACE_MS + batch.open_ms);
+        match manner {
+            Manner::Patient => {}
+            Manner::Hasty => return self.ledger.submit(batch, delay_ms).await.answer,
+            Manner::Garbling => {
+                self.ledger.garble(batch, self.random.bool(), self.random.usize(..)).await;
+            }
+            Manner::Doubting => {
+                let doubt = async {
+                    pause(if batch.open_ms > 0 { delay_ms } else { delay_ms / 4 + 1 }).await;
+                    self.ledger.outcome(batch.id).await
+                };
+                return tokio::join!(biased; self.ledger.submit(batch, PATIENCE_MS), doubt)
+                    .0
+                    .answer;
+            }
+            Manner::Fickle(ending) => {
+                let other =
+                    Batch { id: batch.id, ..self.draw(self.run.options.changes / 5, false) };
+                loiterer::abandon(&self.run, &self.ledger, &other, ending).await;
+            }
+        }
+        self.ledger.submit(batch, PATIENCE_MS).await.answer
     }
 
     /// Overdraws, saves that id with other rows, and sends what had been pipelined behind the first.
     async fn overdraw(&mut self) {
-        let mut batch = Batch { is_faulty: true, ..self.draw(ROWS_IN_A_SMALL_BATCH, false) };
-        let row = self.random.usize(..batch.rows.rows.len());
-        let entry = batch.rows.rows[row].0;
-        batch.rows.rows[row].1 -= self.balances[entry.index()] as i128 + (1 << 100);
-        let (answer, effort) = self.ledger.submit(&batch, PATIENCE_MS).await;
-        let saved = self.save(ROWS_IN_A_SMALL_BATCH, false, Manner::Patient).await;
+        let batch = self.draw_overdraft();
+        let Submit { answer, ticket, .. } = self.ledger.submit(&batch, PATIENCE_MS).await;
+        let saved = self.save_new(ROWS_IN_A_SMALL_BATCH).await;
         if matches!(answer, Answer::Rejected { .. }) && saved.id == batch.id {
             let orphan = self.draw(ROWS_IN_A_SMALL_BATCH, false);
-            let orphan = Batch { behind: Some(effort.ticket), is_faulty: true, ..orphan };
+            // A file cannot be pipelined.
+            let way = if orphan.way == Way::File { Way::Request } else { orphan.way };
+            let orphan = Batch { behind: Some(ticket), is_faulty: true, way, ..orphan };
             self.ledger.submit(&orphan, PATIENCE_MS).await;
         }
     }
@@ -141,15 +183,42 @@ impl Exchange {
     /// Sends a saved id again: with its rows in another order, and then with one more unit.
     async fn repeat(&mut self, mut batch: Batch) {
         batch.rows.rows.reverse();
+        (batch.way, batch.open_ms) = (self.any_way(), 0);
         self.ledger.submit(&batch, PATIENCE_MS).await;
         batch.rows.rows[0].1 += 1;
         batch.is_faulty = true;
         self.ledger.submit(&batch, PATIENCE_MS).await;
     }
 
+    /// Two writers stream other rows under one id at once, and each insists on an answer.
+    async fn race_a_rival(&mut self) {
+        let mut draw = || Batch {
+            id: self.last_id + 1,
+            way: Way::Streamed,
+            open_ms: self.random.u64(..self.run.options.period_ms / 10),
+            ..self.draw(self.run.options.changes / 10, false)
+        };
+        let (one, other) = (draw(), draw());
+        let (first, second) = tokio::join!(self.insist(&one), self.insist(&other));
+        if first || second {
+            self.book(if first { &one } else { &other });
+        }
+    }
+
+    /// Whether these very rows are saved.
+    async fn insist(&self, batch: &Batch) -> bool {
+        while self.run.is_patient() {
+            match self.ledger.submit(batch, PATIENCE_MS).await.answer {
+                Answer::Unknown => {}
+                answer => return matches!(answer, Answer::Saved { .. }),
+            }
+        }
+        false
+    }
+
     async fn skip_a_batch(&mut self) {
-        let batch = self.draw(ROWS_IN_A_SMALL_BATCH, false);
-        self.ledger.submit(&out_of_turn(batch.id + 1_000_000, batch.rows), PATIENCE_MS).await;
+        let Batch { id, rows, way, .. } = self.draw(ROWS_IN_A_SMALL_BATCH, false);
+        self.ledger.submit(&out_of_turn(id + 1_000_000, rows, way), PATIENCE_MS).await;
     }
 
     async fn ask_about_the_past(&mut self) {
@@ -160,47 +229,66 @@ impl Exchange {
     async fn spool(&mut self) -> Result<()> {
         let spool = self.run.options.record.join("spool");
         fs::create_dir_all(&spool)?;
-        for place in 0..BATCHES_IN_A_SPOOL {
-            // One is of full size, since the product's own client uploads that while it waits for a ticket.
-            let row_count =
-                if place == 0 { self.run.options.changes } else { ROWS_IN_A_SMALL_BATCH };
-            let batch = self.draw(row_count, false);
-            let mut csv = String::from("account,asset,change\n");
-            for (entry, change) in &batch.rows.rows {
-                let sign = if *change < 0 { "-" } else { "" };
-                let size = books::decimal(change.unsigned_abs());
-                writeln!(csv, "{},{},{sign}{size}", entry.account(), entry.asset())?;
-            }
+        for (batch, submit) in self.book_a_burst(BATCHES_IN_A_SPOOL, Way::Spool) {
             let name = format!("{}.after-{}.csv", batch.id, batch.after);
-            let closed_ms = wall_clock_ms();
-            let closed =
-                humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(closed_ms));
+            let csv = wire::csv(&batch.rows);
             let digest = hex::encode(sha256(&[csv.as_bytes()]));
             fs::write(
                 spool.join(format!("{name}.sha256")),
-                format!("# closed-at {closed}\n{digest}\n"),
+                format!("# closed-at {}\n{digest}\n", rfc3339(submit.closed_ms)),
             )?;
             fs::write(spool.join(name), csv)?;
-            self.book(&batch);
-            self.run.tell(Event::Submit(Submit {
-                id: batch.id,
-                after: batch.after,
-                follows_rejected: false,
-                is_faulty: false,
-                rows: batch.rows,
-                closed_ms,
-                ticket: 0,
-                term: 0,
-                met_new_leader: false,
-                attempts: 0,
-                span: self.run.since(self.run.now()),
-                answer: Answer::Unknown,
-            }));
         }
         let purpose = Purpose::Drain { last_id: self.last_id };
         commands::run_for(&self.run, purpose, self.random.u64(1..RACE_MS)).await;
         commands::run(&self.run, purpose).await;
         Ok(())
+    }
+
+    /// Pipes a burst of batches, kills the command, and pipes the rest with a fault behind them.
+    async fn pipe(&mut self, stop: Stop) -> Result<()> {
+        let (batches, submits): (Vec<_>, Vec<_>) =
+            self.book_a_burst(BATCHES_IN_A_PIPE, Way::Pipe).into_iter().unzip();
+        let faulty = match stop {
+            Stop::Overdraft => self.draw_overdraft(),
+            _ => self.draw(ROWS_IN_A_SMALL_BATCH, false),
+        };
+        // Balances are sound whatever comes before them.
+        let last = self.draw(ROWS_IN_A_SMALL_BATCH, true);
+        let last = Batch { id: faulty.id + 1, after: faulty.id, ..last };
+        let saved = pipe::run(&self.run, &mut self.random, &submits, stop, [faulty, last]).await?;
+        // They are booked, so the run could not go on without those that the command gave up on.
+        for batch in batches.into_iter().skip(saved) {
+            let batch = Batch { way: Way::Whole, ..batch };
+            while !self.insist(&batch).await && self.run.is_patient() {}
+        }
+        Ok(())
+    }
+
+    /// Batches for one of the product's commands to send, of which the first has the full size.
+    fn book_a_burst(&mut self, count: u32, way: Way) -> Vec<(Batch, Submit)> {
+        let book = |place| {
+            let row_count =
+                if place == 0 { self.run.options.changes } else { ROWS_IN_A_SMALL_BATCH };
+            let batch = Batch { way, ..self.draw(row_count, false) };
+            let submit = Submit { is_closed: true, ..batch.begin(&self.run) };
+            self.book(&batch);
+            self.run.tell(Event::Submit(submit.clone()));
+            (batch, submit)
+        };
+        (0..count).map(book).collect()
+    }
+
+    fn any_way(&mut self) -> Way {
+        WAYS[self.random.usize(..WAYS.len())]
+    }
+
+    fn draw_overdraft(&mut self) -> Batch {
+        let mut batch = Batch { is_faulty: true, ..self.draw(ROWS_IN_A_SMALL_BATCH, false) };
+        let row = self.random.usize(..batch.rows.rows.len());
+        let entry = batch.rows.rows[row].0;
+        batch.rows.rows[row].1 -= self.balances[entry.index()] as i128 + (1 << 100);
+        batch
     }
 
     /// Updates, inserts and deletes that the books can bear, under an id that sometimes skips one.
@@ -212,8 +300,12 @@ impl Exchange {
         let mut rows: Vec<_> = entries
             .map(|entry| {
                 let old = self.balances[entry.index()] as i128;
-                let is_deleted = self.random.u8(..15) == 0;
-                let new = if is_deleted { 0 } else { books::amount(&mut self.random) as i128 };
+                let new = match self.random.u8(..15) {
+                    0 => 0,
+                    // Round amounts are packed in another way.
+                    1 => old + 10i128.pow(self.random.u32(..20)),
+                    _ => books::amount(&mut self.random) as i128,
+                };
                 (entry, if are_balances { new } else { new - old })
             })
             .collect();
@@ -227,13 +319,9 @@ impl Exchange {
             *self.run.touched.lock().expect("no holder panics") = touched;
         }
         let id = self.last_id + if self.random.u8(..10) == 0 { 2 } else { 1 };
-        Batch {
-            id,
-            after: self.last_id,
-            behind: None,
-            is_faulty: false,
-            rows: Rows { are_balances, rows },
-        }
+        self.run.drawn_id.store(id, Ordering::Relaxed);
+        let batch = out_of_turn(id, Rows { are_balances, rows }, self.any_way());
+        Batch { after: self.last_id, is_faulty: false, ..batch }
     }
 
     fn book(&mut self, batch: &Batch) {
@@ -255,16 +343,26 @@ pub async fn probe_fences(run: Arc<Run>, ledger: Ledger) {
             continue;
         }
         pause(200).await;
-        let batch = out_of_turn(id, Rows { are_balances: false, rows: Vec::new() });
-        let (answer, effort) = ledger.submit(&batch, PATIENCE_MS).await;
+        let way = WAYS[fastrand::usize(..WAYS.len())];
+        let batch = out_of_turn(id, Rows { are_balances: false, rows: Vec::new() }, way);
+        let Submit { answer, attempts, .. } = ledger.submit(&batch, PATIENCE_MS).await;
         // A call that may yet arrive would excuse every later `fenced` for this id.
-        if effort.attempts > 1 || matches!(answer, Answer::Unknown) {
+        if attempts > 1 || matches!(answer, Answer::Unknown) {
             id += 2;
         }
     }
 }
 
 /// A batch that must follow one which was never sent.
-fn out_of_turn(id: u64, rows: Rows) -> Batch {
-    Batch { id, after: id - 1, behind: None, is_faulty: true, rows }
+pub fn out_of_turn(id: u64, rows: Rows, way: Way) -> Batch {
+    Batch {
+        id,
+        after: id - 1,
+        behind: None,
+        is_faulty: true,
+        rows,
+        way,
+        open_ms: 0,
+        is_interrupted: false,
+    }
 }

@@ -1,13 +1,14 @@
 //! Calls to one server, over connections that are kept for the next call.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Channel, Either, Full};
 use hyper::{Request, Uri, body::Bytes, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -30,7 +31,13 @@ use super::roster::Roster;
 pub const JSON: &str = "application/json";
 pub const BINARY: &str = "application/octet-stream";
 
-type Connection = http1::SendRequest<Full<Bytes>>;
+/// One of a known length, or one in chunked transfer encoding.
+pub type Body = Either<Full<Bytes>, Channel<Bytes, io::Error>>;
+type Connection = http1::SendRequest<Body>;
+
+pub fn whole(bytes: impl Into<Bytes>) -> Body {
+    Either::Left(Full::new(bytes.into()))
+}
 
 pub struct Server {
     pub name: String,
@@ -72,7 +79,7 @@ impl Server {
     }
 
     pub async fn get(&self, path: &str, limit_ms: u64) -> Result<Bytes> {
-        let reply = self.call(Request::get(path), Bytes::new(), limit_ms).await?;
+        let reply = self.call(Request::get(path), whole(""), limit_ms).await?;
         ensure!(reply.status == 200, "status {}", reply.status);
         Ok(reply.body)
     }
@@ -80,16 +87,20 @@ impl Server {
     pub async fn call(
         &self,
         request: hyper::http::request::Builder,
-        body: Bytes,
+        body: Body,
         limit_ms: u64,
     ) -> Result<Reply> {
-        let request = request.header("host", &self.name).body(Full::new(body))?;
+        let is_chunked = matches!(body, Either::Right(_));
+        let request = request.header("host", &self.name).body(body)?;
         timeout(Duration::from_millis(limit_ms), async {
             let mut connection = self.connection().await?;
             let response = connection.send_request(request).await?;
             let status = response.status().as_u16();
             let body = response.collect().await?.to_bytes();
-            self.idle.lock().expect("no holder panics").push(connection);
+            // A refusal may have come while the body was still being sent.
+            if !is_chunked || status == 200 {
+                self.idle.lock().expect("no holder panics").push(connection);
+            }
             Ok(Reply { status, body })
         })
         .await?

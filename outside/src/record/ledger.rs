@@ -9,23 +9,26 @@ use std::{
 };
 
 use anyhow::Result;
-use hyper::{Request, body::Bytes};
+use http_body_util::{Channel, Either};
+use hyper::{Request, http::request::Builder};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{sleep_until, timeout},
+};
 
 use super::{
     Run,
-    http::{BINARY, JSON, Reply},
+    http::{BINARY, Body, JSON, Reply, whole},
     pause, wall_clock_ms,
+    wire::{self, Frames},
 };
-use crate::{
-    event::{Answer, Event, Garbled, Rows, Submit},
-    spec::sha256,
-};
+use crate::event::{Answer, Event, Garbled, Rows, Submit, Way};
 
 pub const PATIENCE_MS: u64 = 30_000;
-const ROWS_IN_A_CHUNK: usize = 512;
+const SILENCE_MS: u64 = 20_000;
+const SLOW_TICKETS: usize = 8;
 
 #[derive(Clone)]
 pub struct Ledger {
@@ -33,8 +36,6 @@ pub struct Ledger {
     newest_term: Arc<AtomicU64>,
     /// The newest saved batch that we were told of, and its header.
     seen: Arc<Mutex<(u64, String)>>,
-    /// Set for the length of one submit, so that each of its attempts gives the same time.
-    closed_ms: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -45,65 +46,91 @@ pub struct Batch {
     pub behind: Option<u64>,
     pub is_faulty: bool,
     pub rows: Rows,
+    pub way: Way,
+    /// How long a streamed batch stays open.
+    pub open_ms: u64,
+    /// Its first connection is broken halfway, so that it carries on over another.
+    pub is_interrupted: bool,
+}
+
+/// A ticket, and who gave it when.
+pub struct Leader {
+    pub node: usize,
+    pub ticket: Ticket,
+    asked: Instant,
+    answered: Instant,
 }
 
 #[derive(Deserialize)]
-struct Ticket {
+pub struct Ticket {
     ticket: u64,
-    term: u64,
+    pub term: u64,
     fenced_ms_ago: Option<u64>,
+    held: Option<Held>,
 }
 
-#[derive(Default)]
-pub struct Effort {
-    pub ticket: u64,
-    term: u64,
-    met_new_leader: bool,
-    pub attempts: u32,
+#[derive(Deserialize)]
+struct Held {
+    submit: String,
+    rows: u32,
+}
+
+impl Batch {
+    /// The record of a submit that has heard nothing yet.
+    pub fn begin(&self, run: &Run) -> Submit {
+        Submit {
+            id: self.id,
+            after: self.after,
+            way: self.way,
+            is_closed: false,
+            follows_rejected: self.behind.is_some(),
+            is_faulty: self.is_faulty,
+            rows: self.rows.clone(),
+            closed_ms: wall_clock_ms() + self.open_ms,
+            ticket: 0,
+            term: 0,
+            met_new_leader: false,
+            attempts: 0,
+            resumed_in: None,
+            span: run.since(run.now()),
+            answer: Answer::Unknown,
+        }
+    }
 }
 
 impl Ledger {
     pub fn new(run: Arc<Run>) -> Self {
-        Self { run, newest_term: Arc::default(), seen: Arc::default(), closed_ms: None }
+        Self { run, newest_term: Arc::default(), seen: Arc::default() }
     }
 
-    pub async fn submit(&self, batch: &Batch, patience_ms: u64) -> (Answer, Effort) {
-        let began = self.run.now();
-        let mut effort = Effort::default();
-        let closed_ms = wall_clock_ms();
-        let dated = Self { closed_ms: Some(closed_ms), ..self.clone() };
-        let attempts = dated.attempt(batch, &mut effort);
-        let answer =
+    pub async fn submit(&self, batch: &Batch, patience_ms: u64) -> Submit {
+        let mut submit = batch.begin(&self.run);
+        let attempts = self.attempt(batch, &mut submit);
+        submit.answer =
             timeout(Duration::from_millis(patience_ms), attempts).await.unwrap_or(Answer::Unknown);
-        let span = self.run.since(began);
-        self.run.tell(Event::Submit(Submit {
-            id: batch.id,
-            after: batch.after,
-            follows_rejected: batch.behind.is_some(),
-            is_faulty: batch.is_faulty,
-            rows: batch.rows.clone(),
-            closed_ms,
-            ticket: effort.ticket,
-            term: effort.term,
-            met_new_leader: effort.met_new_leader,
-            attempts: effort.attempts,
-            span,
-            answer: answer.clone(),
-        }));
-        self.heed(&answer, span.ended - began).await;
-        (answer, effort)
+        submit.span.ended = self.run.now();
+        self.run.tell(Event::Submit(submit.clone()));
+        self.heed(&submit.answer, submit.span.ended - submit.span.began).await;
+        submit
     }
 
-    /// Sends the request once, with a bit flipped in its rows or before them, where `draw` says.
+    /// Sends the batch once, with a bit flipped in its rows or around them, where `draw` says.
     pub async fn garble(&self, batch: &Batch, is_in_rows: bool, draw: usize) {
         let id = batch.id;
         let sending = async {
-            let (leader, Ticket { ticket, term, .. }) = self.find_leader(id, 0).await;
-            let mut parts = encode(batch, ticket, term);
-            let part = &mut parts[usize::from(is_in_rows)];
-            let place = draw % part.len();
-            part[place] ^= 1;
-            self.post_to_leader(leader, term, id, "/v1/submit", BINARY, parts.concat().into()).await
+            let leader = self.find_leader(id, 0).await;
+            let Ticket { ticket, term, .. } = leader.ticket;
+            let (path, mut parts) = match batch.way {
+                Way::Whole | Way::Streamed => {
+                    ("/v1/batches", Frames::cut(batch).parts(batch, ticket, term, wall_clock_ms()))
+                }
+                _ => ("/v1/submit", wire::request(batch, ticket, term).into()),
+            };
+            let mut bytes: Vec<_> =
+                parts.iter_mut().skip(is_in_rows.into()).step_by(2).flatten().collect();
+            let place = draw % bytes.len();
+            *bytes[place] ^= 1;
+            self.call_leader(&leader, id, post(path, BINARY), whole(parts.concat())).await
         };
         if let Ok(Some(Reply { status, body })) =
             timeout(Duration::from_millis(PATIENCE_MS), sending).await
@@ -116,9 +143,9 @@ impl Ledger {
         let began = self.run.now();
         let asking = async {
             loop {
-                let (leader, ticket) = self.find_leader(id, 0).await;
-                let body = json!({ "id": id }).to_string().into();
-                let reply = self.post_to_leader(leader, ticket.term, id, "/v1/outcome", JSON, body);
+                let leader = self.find_leader(id, 0).await;
+                let body = whole(json!({ "id": id }).to_string());
+                let reply = self.call_leader(&leader, id, post("/v1/outcome", JSON), body);
                 match reply.await.as_ref().and_then(read_answer) {
                     Some(answer) => return answer,
                     None => pause(20).await,
@@ -147,29 +174,22 @@ impl Ledger {
         }
     }
 
-    async fn attempt(&self, batch: &Batch, effort: &mut Effort) -> Answer {
+    async fn attempt(&self, batch: &Batch, submit: &mut Submit) -> Answer {
         let began = Instant::now();
-        let known_term = self.newest_term.load(Ordering::Relaxed);
-        let may_be_ended = |ticket: &Ticket| {
-            ticket.fenced_ms_ago.is_some_and(|ms| u128::from(ms) < began.elapsed().as_millis())
+        let Some(mut leader) = self.take_ticket(began, submit).await else {
+            return Answer::Unknown;
         };
-        let (mut leader, mut ticket) = self.find_leader(batch.id, 0).await;
-        if may_be_ended(&ticket) {
-            (leader, ticket) = self.find_leader(batch.id, 0).await;
-        }
-        effort.term = ticket.term;
-        effort.met_new_leader = ticket.term > known_term;
-        effort.ticket = if may_be_ended(&ticket) { 0 } else { ticket.ticket };
+        let frames = matches!(batch.way, Way::Whole | Way::Streamed).then(|| Frames::cut(batch));
         loop {
-            effort.attempts += 1;
-            let body = encode(batch, effort.ticket, ticket.term).concat().into();
-            let reply = self
-                .post_to_leader(leader, ticket.term, batch.id, "/v1/submit", BINARY, body)
-                .await;
+            submit.attempts += 1;
+            let reply = match &frames {
+                Some(frames) => self.send_frames(&leader, batch, frames, began, submit).await,
+                None => self.send_in_one_piece(&leader, batch, submit).await,
+            };
             if let Some(answer) = reply.as_ref().and_then(read_answer) {
                 return answer;
             }
-            if reply.is_some_and(|reply| reply.status == 507) {
+            if reply.as_ref().is_some_and(|reply| reply.status == 507) {
                 // A task of its own, so that the question is recorded even if we hang up.
                 let (ledger, id) = (self.clone(), batch.id);
                 let asking = tokio::spawn(async move { ledger.outcome(id).await });
@@ -178,69 +198,162 @@ impl Ledger {
                 }
             }
             pause(20).await;
-            (leader, ticket) = self.find_leader(batch.id, 0).await;
+            leader = self.find_leader(batch.id, 0).await;
+            // After `retry` or a 409, a batch begins again from row 0.
+            if reply.is_some_and(|reply| matches!(reply.status, 200 | 409)) {
+                leader.ticket.held = None;
+            }
+        }
+    }
+
+    /// Steps 2 and 3. Gives nothing if every call was too slow to tell whether the submit was ended.
+    async fn take_ticket(&self, began: Instant, submit: &mut Submit) -> Option<Leader> {
+        let known_term = self.newest_term.load(Ordering::Relaxed);
+        let ms = |at: Instant| (at - began).as_millis() as u64;
+        let mut first = None;
+        for _ in 0..SLOW_TICKETS {
+            let leader = self.find_leader(submit.id, 0).await;
+            let first = *first.get_or_insert(leader.ticket.ticket);
+            submit.ticket = match leader.ticket.fenced_ms_ago {
+                _ if submit.way == Way::BareFile => 0,
+                None => first,
+                Some(ago) if ago >= ms(leader.answered) => first,
+                Some(ago) if ago <= ms(leader.asked) + 4 => 0,
+                Some(_) => continue,
+            };
+            submit.term = leader.ticket.term;
+            submit.met_new_leader = submit.term > known_term;
+            return Some(leader);
+        }
+        None
+    }
+
+    async fn send_in_one_piece(
+        &self,
+        leader: &Leader,
+        batch: &Batch,
+        submit: &mut Submit,
+    ) -> Option<Reply> {
+        let (request, body) = if batch.way == Way::Request {
+            let parts = wire::request(batch, submit.ticket, leader.ticket.term);
+            (post("/v1/submit", BINARY), parts.concat())
+        } else {
+            let ticket = (batch.way == Way::File).then_some(submit.ticket);
+            (put(batch, ticket), wire::csv(&batch.rows).into())
+        };
+        submit.is_closed = true;
+        let request = request.header("rootbook-time", submit.closed_ms);
+        self.call_leader(leader, batch.id, request, whole(body)).await
+    }
+
+    /// Sends each chunk when it is due, from the first that the leader lacks.
+    async fn send_frames(
+        &self,
+        leader: &Leader,
+        batch: &Batch,
+        frames: &Frames,
+        began: Instant,
+        submit: &mut Submit,
+    ) -> Option<Reply> {
+        let Ticket { term, ref held, .. } = leader.ticket;
+        let held = held.as_ref().filter(|held| held.submit == hex::encode(frames.submit));
+        let held_rows = held.map_or(0, |held| held.rows);
+        if held_rows > 0 {
+            submit.resumed_in = Some(term);
+        }
+        let count = frames.chunks.len() as u32;
+        let (mut sender, body) = Channel::new(2);
+        let writing = async {
+            sender.send_data(frames.open(batch, term).into()).await.ok()?;
+            for (place, chunk) in (1..).zip(&frames.chunks) {
+                if batch.is_interrupted && submit.attempts == 1 && place > count.div_ceil(2) {
+                    return Some(());
+                }
+                if chunk.first_row >= held_rows {
+                    if batch.open_ms > 0 {
+                        let due = Duration::from_millis(batch.open_ms) * place / count;
+                        sleep_until((began + due).into()).await;
+                    }
+                    sender.send_data([&*chunk.head, &chunk.rows].concat().into()).await.ok()?;
+                }
+            }
+            submit.is_closed = true;
+            let close = frames.close(batch, submit.ticket, submit.closed_ms);
+            sender.send_data(close.into()).await.ok()?;
+            drop(sender);
+            None
+        };
+        let request = post("/v1/batches", BINARY);
+        tokio::select! {
+            reply = self.call_leader(leader, batch.id, request, Either::Right(body)) => reply,
+            Some(()) = writing => None,
         }
     }
 
     /// Gives up when a later leader appears, since a paused one closes no connection.
-    async fn post_to_leader(
+    pub async fn call_leader(
         &self,
-        leader: usize,
-        term: u64,
+        leader: &Leader,
         id: u64,
-        path: &str,
-        content_type: &str,
-        body: Bytes,
+        request: Builder,
+        body: Body,
     ) -> Option<Reply> {
         let successor = async {
             pause(150).await;
-            self.find_leader(id, term + 1).await
+            self.find_leader(id, leader.ticket.term + 1).await
         };
         tokio::select! {
-            reply = self.post(leader, path, content_type, body, 20_000) => reply.ok(),
+            reply = self.call(leader.node, request, body, SILENCE_MS) => reply.ok(),
             _ = successor => None,
         }
     }
 
     /// Asks every node for a ticket, round after round, until one of at least this term comes.
-    async fn find_leader(&self, id: u64, least_term: u64) -> (usize, Ticket) {
-        let (found, mut tickets) = mpsc::unbounded_channel();
+    pub async fn find_leader(&self, id: u64, least_term: u64) -> Leader {
+        let (found, mut leaders) = mpsc::unbounded_channel();
         loop {
             let term = self.newest_term.load(Ordering::Relaxed);
             for node in 0..self.run.ledger_count {
                 let (ledger, found) = (self.clone(), found.clone());
                 tokio::spawn(async move {
                     let body = json!({ "id": id, "term": (term > 0).then_some(term) }).to_string();
-                    let reply =
-                        ledger.post(node, "/v1/ticket", JSON, body.into(), 2000).await.ok()?;
-                    let ticket: Ticket = serde_json::from_slice(&reply.body).ok()?;
+                    let asked = Instant::now();
+                    let reply = ledger.call(node, post("/v1/ticket", JSON), whole(body), 2000);
+                    let ticket: Ticket = serde_json::from_slice(&reply.await.ok()?.body).ok()?;
                     let newest = ledger.newest_term.fetch_max(ticket.term, Ordering::Relaxed);
-                    (ticket.term >= newest.max(least_term)).then(|| found.send((node, ticket)))
+                    (ticket.term >= newest.max(least_term)).then(|| {
+                        found.send(Leader { node, ticket, asked, answered: Instant::now() }).ok()
+                    })
                 });
             }
-            if let Ok(Some(leader)) = timeout(Duration::from_millis(100), tickets.recv()).await {
+            if let Ok(Some(leader)) = timeout(Duration::from_millis(100), leaders.recv()).await {
                 return leader;
             }
         }
     }
 
-    async fn post(
+    async fn call(
         &self,
         node: usize,
-        path: &str,
-        content_type: &str,
-        body: Bytes,
+        mut request: Builder,
+        body: Body,
         limit_ms: u64,
     ) -> Result<Reply> {
-        let mut request = Request::post(path).header("content-type", content_type);
-        if let Some(closed_ms) = self.closed_ms {
-            request = request.header("rootbook-time", closed_ms);
-        }
         if let (1.., header) = &*self.seen.lock().expect("no holder panics") {
             request = request.header("rootbook-seen", header);
         }
         self.run.hubs[node].call(request, body, limit_ms).await
     }
+}
+
+pub fn post(path: &str, content_type: &str) -> Builder {
+    Request::post(path).header("content-type", content_type)
+}
+
+pub fn put(batch: &Batch, ticket: Option<u64>) -> Builder {
+    let Batch { id, after, rows, .. } = batch;
+    let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();
+    Request::put(format!("/v1/batches/{id}?after={after}&rows={}{ticket}", rows.rows.len()))
 }
 
 /// A refusal, a body cut short and `retry` are all no answer.
@@ -259,34 +372,4 @@ fn read_answer(reply: &Reply) -> Option<Answer> {
         }),
         _ => None,
     }
-}
-
-/// Gives the head and the table, and then the chunks.
-fn encode(batch: &Batch, ticket: u64, term: u64) -> [Vec<u8>; 2] {
-    let Rows { are_balances, rows } = &batch.rows;
-    let mut table = vec![if *are_balances { 2 } else { 1 }];
-    table.extend((rows.len() as u32).to_be_bytes());
-    let mut chunks = Vec::new();
-    for chunk in rows.chunks(ROWS_IN_A_CHUNK) {
-        let start = chunks.len();
-        for (entry, amount) in chunk {
-            for text in [entry.account(), entry.asset()] {
-                chunks.push(text.len() as u8);
-                chunks.extend(text.as_bytes());
-            }
-            let size = amount.unsigned_abs();
-            let digits = &size.to_be_bytes()[size.leading_zeros() as usize / 8..];
-            chunks.push(digits.len() as u8 | if *amount < 0 { 0x80 } else { 0 });
-            chunks.extend(digits);
-        }
-        table.extend(((chunks.len() - start) as u32).to_be_bytes());
-        table.extend(sha256(&[&chunks[start..]]));
-    }
-    let mut request = b"RBRQ\x01".to_vec();
-    request.extend([batch.id, ticket, term].map(u64::to_be_bytes).concat());
-    request.push(1);
-    request.extend([batch.after, batch.behind.unwrap_or(ticket)].map(u64::to_be_bytes).concat());
-    request.extend(sha256(&[&table]));
-    request.extend(crc32fast::hash(&request).to_be_bytes());
-    [[request, table].concat(), chunks]
 }

@@ -5,9 +5,12 @@ mod commands;
 mod exchange;
 mod http;
 mod ledger;
+mod loiterer;
+mod pipe;
 mod roster;
 mod users;
 mod watch;
+mod wire;
 
 use std::{
     fs,
@@ -99,6 +102,7 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     }
     let ledger = Ledger::new(run.clone());
     let prober = tokio::spawn(exchange::probe_fences(run.clone(), ledger.clone()));
+    let loiterer = tokio::spawn(loiterer::loiter(run.clone(), ledger.clone()));
 
     let mut exchange = Exchange::new(run.clone(), ledger, balances);
     exchange.trade().await?;
@@ -108,6 +112,7 @@ async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     latecomer.shutdown().await;
     run.tell(Event::Closing { at: run.now() });
     exchange.close().await;
+    loiterer.await?;
     keeper.join_all().await;
     closing::inspect(&run, exchange).await
 }
@@ -123,6 +128,8 @@ struct Run {
     provers: Vec<Server>,
     began: Instant,
     newest_batch: AtomicU64,
+    /// The id of the batch that the exchange drew last.
+    drawn_id: AtomicU64,
     pinned_batches: Mutex<Vec<u64>>,
     /// The entries of the first receipts for a balance and for an absence.
     kept_receipts: Mutex<[Option<Entry>; 2]>,
@@ -155,6 +162,7 @@ impl Run {
             provers: provers.collect::<Result<_>>()?,
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
+            drawn_id: AtomicU64::new(1),
             pinned_batches: Mutex::new(if options.no_copies { vec![] } else { vec![0] }),
             kept_receipts: Mutex::default(),
             touched: Mutex::new(vec![Entry(0)]),
@@ -209,6 +217,10 @@ impl Run {
 
 fn wall_clock_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+fn rfc3339(time_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }
 
 async fn pause(ms: u64) {

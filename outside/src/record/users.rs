@@ -12,7 +12,10 @@ use fastrand::Rng;
 use hyper::Request;
 use tokio::sync::Semaphore;
 
-use super::{Run, http::BINARY};
+use super::{
+    Run,
+    http::{BINARY, whole},
+};
 use crate::{
     books::Entry,
     event::Ask,
@@ -109,7 +112,7 @@ pub async fn ask(run: &Run, prover: usize, question: Question) -> (Option<u16>, 
     let request = Request::post(path).header("content-type", BINARY);
 
     let began = run.now();
-    let reply = run.provers[prover].call(request, body.into(), LIMIT_MS).await.ok();
+    let reply = run.provers[prover].call(request, whole(body), LIMIT_MS).await.ok();
     let span = run.since(began);
 
     let status = reply.as_ref().map(|reply| reply.status);

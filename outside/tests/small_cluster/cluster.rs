@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     env,
     fs::File,
+    io::Write,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -37,6 +38,11 @@ impl Cluster {
         init.args(env::var("BASE_PORT").map(|port| format!("--base-port={port}")));
         ensure!(init.status().context("build `rootbook` first")?.success(), "init failed");
         cluster.operate("signing-key add")?;
+        // Small batches are then logged in steps, and carried on, as large ones are.
+        for number in 1..=ROLES[0].1 {
+            let settings = cluster.folder.join(format!("ledger-{number}/node.toml"));
+            writeln!(File::options().append(true).open(settings)?, "\n[settings]\nstep_rows = 16")?;
+        }
         for (role, count) in ROLES {
             (1..=count)
                 .try_for_each(|number| cluster.kill_and_start(&format!("{role}-{number}")))?;

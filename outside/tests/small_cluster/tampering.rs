@@ -2,7 +2,10 @@
 
 use outside::{
     check::Rule::{self, *},
-    event::{Answer, Ask, Command, Event, Garbled, Kept, Poll, Purpose, Span, Submit},
+    event::{
+        Abandoned, Answer, Ask, Command, Ending, Event, Garbled, Kept, Poll, Purpose, Span, Submit,
+        Way,
+    },
 };
 use serde_json::{Value, json};
 
@@ -30,6 +33,60 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             let Submit { id, mut span, .. } = *record.saved()?;
             span.began += 1;
             record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            Some(())
+        }),
+        (RejectedBatchApplied, |record| {
+            // A file with no ticket gets past an earlier `outcome`.
+            let submit = record.saved()?;
+            submit.way = Way::BareFile;
+            let (id, before) = (submit.id, submit.span.began - 1);
+            let span = Span { began: before, ended: before };
+            record.story.push(Event::Outcome { id, span, answer: rejected("fenced") });
+            Some(())
+        }),
+        (UnclosedBatchApplied, |record| record.saved().map(|submit| submit.is_closed = false)),
+        (UnclosedBatchApplied, |record| record.abandoned().map(|it| it.status = Some(200))),
+        (UnclosedBatchApplied, |record| {
+            let id = record.saved()?.id;
+            record.story.retain(|event| !matches!(event, Event::Submit(it) if it.id == id));
+            record.abandoned().map(|it| it.id = id)
+        }),
+        (HeldUp, |record| {
+            let submit = record.saved()?;
+            submit.span.ended += 6_000_000;
+            let span = submit.span;
+            record.calm();
+            record.abandoned().map(|it| (it.ending, it.span) = (Ending::Linger, span))
+        }),
+        (HeldUp, |record| {
+            record.calm();
+            let span = Span { began: 0, ended: 20_000_000 };
+            record.abandoned().map(|it| (it.ending, it.span) = (Ending::Silence, span))
+        }),
+        (FalseReason, |record| record.fence(0, 1).map(|submit| submit.way = Way::BareFile)),
+        (FalseReason, |record| {
+            record.fence(1, 1).map(|submit| submit.answer = rejected("saved_with_other_rows"))
+        }),
+        (FalseReason, |record| {
+            // A batch that was dropped unclosed sets no fence.
+            let mut dropped = record.fence(1, 1)?.clone();
+            (dropped.is_closed, dropped.answer) = (false, Answer::Unknown);
+            dropped.span.began -= 1;
+            record.story.push(Event::Submit(dropped));
+            Some(())
+        }),
+        (StreamBroken, |record| record.stream().map(|it| it.exit = Some(2))),
+        (StreamBroken, |record| record.stream().map(|it| it.output.clear())),
+        (StreamBroken, |record| record.stream().map(|it| it.output = it.output.repeat(2))),
+        (StreamBroken, |record| {
+            record.stream().map(|it| it.output = it.output.replace("\"root\":\"", "\"root\":\"0"))
+        }),
+        (StreamBroken, |record| {
+            // It was killed before any batch had been closed, and yet saved some.
+            let stream = record.stream()?;
+            let Purpose::Stream { after, .. } = stream.purpose else { return None };
+            stream.purpose = Purpose::Stream { after, last_id: after, exit: None };
+            stream.exit = None;
             Some(())
         }),
         (OutOfTurn, |record| record.saved().map(|submit| submit.after += 1)),
@@ -220,6 +277,25 @@ impl Record {
         self.submit(|answer| matches!(answer, Answer::Rejected { code, .. } if code == reason))
     }
 
+    fn abandoned(&mut self) -> Option<&mut Abandoned> {
+        self.story.iter_mut().find_map(|event| match event {
+            Event::Abandoned(abandoned) => Some(abandoned),
+            _ => None,
+        })
+    }
+
+    /// The last `stream` that saved a batch and ended by itself.
+    fn stream(&mut self) -> Option<&mut Command> {
+        let ends =
+            |it| matches!(it, Purpose::Stream { after, last_id, exit: Some(_) } if after < last_id);
+        self.command(ends)
+    }
+
+    /// Takes every fault out of the polls.
+    fn calm(&mut self) {
+        self.polls().flat_map(|poll| &mut poll.nodes).for_each(|node| node.ready_in = Some(1));
+    }
+
     /// The oldest batch that a hub has.
     fn kept(&mut self, hub: &str) -> Option<&mut Kept> {
         self.story.iter_mut().rev().find_map(|event| match event {
@@ -251,6 +327,7 @@ impl Record {
         let like = self.rejected("not_after")?.clone();
         let again = Submit {
             id: 5_000_000,
+            way: Way::Request,
             ticket,
             met_new_leader: true,
             attempts,

@@ -1,0 +1,108 @@
+//! A matching engine that writes to `rootbook stream`.
+
+use std::{process::Stdio, time::Duration};
+
+use anyhow::Result;
+use fastrand::Rng;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
+
+use super::{Run, commands, ledger::Batch, pause, rfc3339, wire};
+use crate::event::{Abandoned, Command, Ending, Event, Purpose, Submit, Way};
+
+const KILL_MS: u64 = 60;
+const LIMIT_MS: u64 = 300_000;
+
+/// What follows the sound batches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    Overdraft,
+    WrongCount,
+    NoClose,
+    Nothing,
+}
+
+impl Stop {
+    pub const ALL: [Self; 4] = [Self::Overdraft, Self::WrongCount, Self::NoClose, Self::Nothing];
+}
+
+/// Kills the command at some byte of `sound`, and starts it again as the manual says. Neither batch
+/// of `tail` may ever be saved. Gives the number of batches that it called saved.
+pub async fn run(
+    run: &Run,
+    random: &mut Rng,
+    sound: &[Submit],
+    stop: Stop,
+    tail: [Batch; 2],
+) -> Result<usize> {
+    let texts: Vec<_> = sound.iter().map(|batch| unclosed(batch) + &close(batch, 0)).collect();
+    let id_of = |count: usize| sound[..count].last().map_or(sound[0].after, |batch| batch.id);
+
+    let closed = random.usize(..sound.len());
+    let cut = &texts[closed].as_bytes()[..random.usize(..texts[closed].len() - 2)];
+    let input = [texts[..closed].concat().as_bytes(), cut].concat();
+    let purpose = Purpose::Stream { after: id_of(0), last_id: id_of(closed), exit: None };
+    let saved = stream(run, purpose, &input, Some(random.u64(..KILL_MS))).await?.min(sound.len());
+
+    let [faulty, last] = tail.map(|batch| Submit {
+        way: Way::Pipe,
+        is_closed: true,
+        is_faulty: true,
+        follows_rejected: true,
+        ..batch.begin(run)
+    });
+    let mut input = texts[saved..].concat();
+    match stop {
+        Stop::Nothing => {}
+        Stop::NoClose => {
+            input += &unclosed(&faulty);
+            let Submit { id, span, .. } = faulty;
+            let abandoned = Abandoned { id, ending: Ending::EndOfPipe, span, status: None };
+            run.tell(Event::Abandoned(abandoned));
+        }
+        Stop::Overdraft | Stop::WrongCount => {
+            input += &(unclosed(&faulty) + &close(&faulty, (stop == Stop::WrongCount).into()));
+            input += &(unclosed(&last) + &close(&last, 0));
+            run.tell(Event::Submit(faulty));
+            run.tell(Event::Submit(last));
+        }
+    }
+    let exit = Some((stop != Stop::Nothing).into());
+    let purpose = Purpose::Stream { after: id_of(saved), last_id: id_of(sound.len()), exit };
+    Ok(saved + stream(run, purpose, input.as_bytes(), None).await?)
+}
+
+/// Ends the input, or else kills the command that long after writing it. Counts the `saved` lines.
+async fn stream(run: &Run, purpose: Purpose, input: &[u8], kill_ms: Option<u64>) -> Result<usize> {
+    let began = run.now();
+    let mut command = commands::command_line(run, purpose);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut child = command.kill_on_drop(true).spawn()?;
+    let mut stdin = child.stdin.take().expect("it is piped");
+    // It may stop before it has read everything.
+    let _ = stdin.write_all(input).await;
+    if let Some(kill_ms) = kill_ms {
+        pause(kill_ms).await;
+    } else {
+        drop(stdin);
+        let _ = timeout(Duration::from_millis(LIMIT_MS), child.wait()).await;
+    }
+    child.start_kill()?;
+    let exit = child.wait().await?.code();
+    let mut output = String::new();
+    child.stdout.take().expect("it is piped").read_to_string(&mut output).await?;
+    let saved = output.matches(r#""outcome":"saved""#).count();
+    run.tell(Event::Command(Command { purpose, span: run.since(began), exit, output }));
+    Ok(saved)
+}
+
+fn unclosed(batch: &Submit) -> String {
+    format!("{{\"open\":{}}}\n{}", batch.id, wire::json_lines(&batch.rows))
+}
+
+fn close(batch: &Submit, miscount: usize) -> String {
+    let (id, rows, time) = (batch.id, batch.rows.rows.len() + miscount, rfc3339(batch.closed_ms));
+    format!("{{\"close\":{id},\"rows\":{rows},\"closed_at\":\"{time}\"}}\n")
+}
