@@ -97,7 +97,7 @@ pub fn roster(text: &str) -> Result<Roster> {
     let roster: Roster = from_toml(text)?;
     for (place, member) in roster.members().iter().enumerate() {
         let field = |name| format!("members[{place}].{name}");
-        let is_server = matches!(member.role, Role::Ledger | Role::Prover | Role::Relay);
+        let is_server = !member.role.is_auditor() && member.role != Role::Exchange;
         match &member.address {
             Some(address) => check_address(&field("address"), address)?,
             None => ensure!(!is_server, "`{}`: {} needs one", field("address"), member.name),

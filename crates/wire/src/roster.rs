@@ -12,6 +12,8 @@ use crate::Refusal;
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
     Ledger,
+    /// Holds a key range of one ledger node's tree. It has neither the secret nor a signing key.
+    Worker,
     Relay,
     Prover,
     OpenAuditor,
@@ -31,6 +33,7 @@ impl Role {
     pub fn kind(self) -> &'static str {
         match self {
             Self::Ledger => "ledger",
+            Self::Worker => "worker",
             Self::Relay => "relay",
             Self::Prover => "prover",
             Self::OpenAuditor | Self::BlindAuditor => "auditor",
@@ -64,7 +67,7 @@ pub struct Member {
     /// Where users reach a proof server, such as `http://127.0.0.1:7100`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub public_url: Option<String>,
-    /// Set for a proof server or an auditor that holds only a key range.
+    /// Set for a worker, and for a proof server or an auditor that holds only a key range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Part>,
 }
@@ -73,7 +76,8 @@ pub struct Member {
 #[serde(deny_unknown_fields)]
 pub struct Part {
     pub slices: SliceRange,
-    /// The auditor that it is a part of, by its name in the trust file.
+    /// The ledger node that it works for, or the auditor that it is a part of, by its name in the
+    /// trust file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub of: Option<String>,
 }
@@ -89,6 +93,11 @@ impl Member {
         self.part.as_ref().and_then(|part| part.of.as_deref()).unwrap_or(&self.name)
     }
 
+    /// The ledger node that it works for, if it is a worker.
+    pub fn head(&self) -> Option<&str> {
+        self.part.as_ref().filter(|_| self.role == Role::Worker)?.of.as_deref()
+    }
+
     /// Refuses with 403 unless the member has one of `roles`.
     pub fn require(&self, roles: &[Role]) -> Result<(), Refusal> {
         if roles.contains(&self.role) {
@@ -102,6 +111,7 @@ impl Member {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct Roster {
+    #[serde(serialize_with = "list_members")]
     members: Vec<Member>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     second_keys: BTreeMap<String, SecondKey>,
@@ -113,6 +123,15 @@ struct Unchecked {
     members: Vec<Member>,
     #[serde(default)]
     second_keys: BTreeMap<String, SecondKey>,
+}
+
+/// Followers of 0.3.0 refuse a role that they do not know, and never dial the exchange. So a worker
+/// is listed with the role `exchange`, and its `part` tells it apart. It has none of those rights.
+fn list_members<S: serde::Serializer>(members: &[Member], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(members.iter().map(|member| match member.role {
+        Role::Worker => Member { role: Role::Exchange, ..member.clone() },
+        _ => member.clone(),
+    }))
 }
 
 /// While a member changes its key it has two, since rosters reach machines at different times.
@@ -127,6 +146,8 @@ pub enum RosterError {
     RepeatedName(String),
     #[error("{0} has the key of another member")]
     RepeatedKey(String),
+    #[error("the worker {0} needs `part.of`, which names its ledger node")]
+    NoHead(String),
 }
 
 impl Roster {
@@ -137,6 +158,9 @@ impl Roster {
                 [name, member.auditor_name()].into_iter().find(|it| !is_dns_label(it))
             {
                 return Err(RosterError::BadName(bad.into()));
+            }
+            if member.role == Role::Worker && member.head().is_none() {
+                return Err(RosterError::NoHead(name.clone()));
             }
             if !names.insert(name) {
                 return Err(RosterError::RepeatedName(name.clone()));
@@ -202,6 +226,11 @@ impl Roster {
         self.members.iter().filter(move |member| member.role == role)
     }
 
+    /// The workers of the ledger node `head`. One that is not split has none.
+    pub fn workers_of(&self, head: &str) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.head() == Some(head))
+    }
+
     pub fn named(&self, name: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
     }
@@ -226,7 +255,12 @@ impl Roster {
 impl TryFrom<Unchecked> for Roster {
     type Error = RosterError;
 
-    fn try_from(unchecked: Unchecked) -> Result<Self, RosterError> {
+    fn try_from(mut unchecked: Unchecked) -> Result<Self, RosterError> {
+        for member in &mut unchecked.members {
+            if member.role == Role::Exchange && member.part.is_some() {
+                member.role = Role::Worker;
+            }
+        }
         let mut roster = Self::new(unchecked.members)?;
         for (name, second) in unchecked.second_keys {
             roster.set_second_key(&name, second.0)?;
