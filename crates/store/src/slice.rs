@@ -13,7 +13,7 @@ use crate::merge::last_changes;
 use crate::prefix::Rising;
 use crate::shelf::Shelf;
 use crate::state::{Retained, Shared, Version};
-use crate::step::{Replaced, step};
+use crate::step::{Replaced, Updates, step};
 use crate::undo::Undo;
 use crate::{Applied, ApplyError, Error, Reader};
 
@@ -103,11 +103,24 @@ impl<R: Hashable> Slice<R> {
         paths: &[Path],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
+        self.apply_abridged(batch, assets, paths, &[], resolver)
+    }
+
+    /// As [`Self::apply`], but a path that is marked in `abridged` has only its first 64 bits, and
+    /// means the entry that begins so. If none is found, or several begin so, `resolver` may get none.
+    pub fn apply_abridged<E>(
+        &mut self,
+        batch: u64,
+        assets: &AssetList,
+        paths: &[Path],
+        abridged: &[bool],
+        resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
+    ) -> Result<Applied<R>, ApplyError<E>> {
         if batch.checked_sub(1) != Some(self.batch()) {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch }.into());
         }
         self.prepare(assets, paths)?;
-        self.stage(batch, assets, paths, resolver)
+        self.stage(batch, assets, Updates { paths, abridged }, resolver)
     }
 
     /// Changes the newest staged version further, by the rules of [`Self::apply`]. It returns this
@@ -119,7 +132,7 @@ impl<R: Hashable> Slice<R> {
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         self.prepare(assets, paths)?;
-        self.step(assets, paths, resolver)
+        self.step(assets, Updates::exactly(paths), resolver)
     }
 
     /// Asks the disk for what updates of these paths will read, without waiting. They may come in any
@@ -170,14 +183,15 @@ impl<R: Hashable> Slice<R> {
         paths: &[Path],
         records: &[R],
     ) -> Result<Applied<R>, Error> {
-        self.stage(batch, assets, paths, setting(records)).map_err(|ApplyError::Store(error)| error)
+        self.stage(batch, assets, Updates::exactly(paths), setting(records))
+            .map_err(|ApplyError::Store(error)| error)
     }
 
     fn stage<E>(
         &mut self,
         batch: u64,
         assets: &AssetList,
-        paths: &[Path],
+        updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         let (version, crowds) =
@@ -186,18 +200,18 @@ impl<R: Hashable> Slice<R> {
         // No version before a leap stays, so nothing will want its old hashes.
         let room = if batch == self.batch() + 1 { self.budget.undo_bytes } else { 0 };
         self.staged.push_back(Staged { retained, steps: Vec::new(), room });
-        self.step(assets, paths, resolver).inspect_err(|_| drop(self.staged.pop_back()))
+        self.step(assets, updates, resolver).inspect_err(|_| drop(self.staged.pop_back()))
     }
 
     fn step<E>(
         &mut self,
         assets: &AssetList,
-        paths: &[Path],
+        updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         let staged = self.staged.back_mut().expect("only a staged version is amended");
         let (changes, replaced) =
-            step(&self.shared, &mut staged.retained, self.budget.crowd, assets, paths, resolver)?;
+            step(&self.shared, &mut staged.retained, self.budget.crowd, assets, updates, resolver)?;
         replaced.into_iter().for_each(|replaced| staged.add(replaced));
         Ok(Applied { subtree: self.subtree(), changes })
     }

@@ -15,7 +15,7 @@ use crate::crowd::{Crowds, has_twins};
 use crate::fetch::{Entries, Fetched, Found, fetch};
 use crate::overlay::Link;
 use crate::plan::Plan;
-use crate::prefix::compare;
+use crate::prefix::{compare, leading_word};
 use crate::state::{Retained, Shared, State};
 use crate::tree::{Head, Tree};
 use crate::undo::Undo;
@@ -41,6 +41,28 @@ pub struct Change<R> {
     pub new: R,
     /// Of `new`. Zeros for a delete.
     pub value_hash: ValueHash,
+}
+
+/// The paths that a step updates.
+#[derive(Clone, Copy)]
+pub struct Updates<'a> {
+    pub paths: &'a [Path],
+    /// Which of them give only their first 64 bits. It is empty if none does.
+    pub abridged: &'a [bool],
+}
+
+impl<'a> Updates<'a> {
+    pub fn exactly(paths: &'a [Path]) -> Self {
+        Self { paths, abridged: &[] }
+    }
+
+    /// Whether update `index` is taken to mean `held`. The paths must still rise if it is.
+    #[inline]
+    fn stands_for(self, index: usize, held: &Path) -> bool {
+        self.abridged.get(index) == Some(&true)
+            && leading_word(held) == leading_word(&self.paths[index])
+            && self.paths.get(index + 1).is_none_or(|next| compare(held, next).is_lt())
+    }
 }
 
 /// All that a step overwrote.
@@ -70,10 +92,10 @@ pub fn step<R: Hashable, E>(
     tip: &mut Retained<R>,
     crowd: usize,
     assets: &AssetList,
-    paths: &[Path],
+    updates: Updates,
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
 ) -> Result<Stepped<R>, ApplyError<E>> {
-    let state = shared.state();
+    let (paths, state) = (updates.paths, shared.state());
     let state = &**state;
     let (lanes, tree) = (shared.store.lanes, &*state.tree);
     let (mut cells, mut starts) = (Vec::with_capacity(paths.len()), Vec::new());
@@ -103,8 +125,8 @@ pub fn step<R: Hashable, E>(
         ask_ahead(first + GROUP);
         step.entries.reserve(fetched.len() + cells.len());
         for (at, found) in fetched.buckets.iter().enumerate() {
-            let updates = starts[first + at]..starts[first + at + 1];
-            step.resolve((cells[at], heads[at]), paths, updates, &fetched, found, &mut resolver)?;
+            let places = starts[first + at]..starts[first + at + 1];
+            step.resolve((cells[at], heads[at]), updates, places, &fetched, found, &mut resolver)?;
         }
         step.finish_group(state, assets)?;
     }
@@ -164,22 +186,25 @@ impl<'a, R: Hashable> Step<'a, R> {
     fn resolve<E>(
         &mut self,
         (cell, head): (u32, Head),
-        paths: &[Path],
-        updates: Range<usize>,
+        updates: Updates,
+        places: Range<usize>,
         fetched: &Fetched<R>,
         found: &Found,
         resolver: &mut impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<(), ApplyError<E>> {
         let (first_entry, first_change) = (self.entries.len(), self.changes.len());
         let mut unmerged = found.entries.clone();
-        for index in updates {
-            let path = paths[index];
+        for index in places {
+            let mut path = updates.paths[index];
             let mut old = if found.is_crowded { self.crowds.get(&path) } else { None };
             while old.is_none() && !unmerged.is_empty() {
                 let (held, record) = fetched.entry(unmerged.start);
                 match compare(held, &path) {
                     Ordering::Less => self.entries.push(held, record),
                     Ordering::Equal => old = Some(*record),
+                    Ordering::Greater if updates.stands_for(index, held) => {
+                        (path, old) = (*held, Some(*record))
+                    }
                     Ordering::Greater => break,
                 }
                 unmerged.start += 1;
