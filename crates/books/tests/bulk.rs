@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use rootbook_books::{Commitment, Dump, Error, Generator, Input, Loading, Sorted, root};
+use rootbook_books::{Commitment, Dump, Error, Generator, Input, Loading, Sorted, root, summarize};
 use rootbook_protocol::{Amount, Asset, Leaf, Secret, Slicing, Subtree, value_hash};
 
 fn secret() -> Secret {
@@ -98,6 +98,20 @@ fn a_duplicate_names_both_lines_however_far_apart() {
 
     let message = root_in_runs_of(50, dump(&"kim,BTC,1\n".repeat(10_000))).unwrap_err().to_string();
     assert!(message.starts_with("line 3: duplicate of line 2"), "{message}");
+}
+
+#[test]
+fn made_up_books_summed_a_range_at_a_time_have_the_summary_of_their_file() {
+    let books = Counting(20_000);
+    for (bits, pass_rows) in [(0, 7_000), (6, 3_000), (8, 900)] {
+        let (slicing, loading) = (Slicing::new(bits).unwrap(), Loading::default());
+        let whole = summarize(dump(&books.csv()), &secret(), slicing, &loading).unwrap();
+        let in_passes = Loading { pass_rows, ..loading };
+        let summary = summarize(Dump::Generated(&books), &secret(), slicing, &in_passes).unwrap();
+        assert_eq!(summary, whole);
+        let subtrees = summary.slices.iter().map(|slice| slice.subtree());
+        assert_eq!(Commitment::of(slicing, subtrees), books.by_definition());
+    }
 }
 
 #[test]

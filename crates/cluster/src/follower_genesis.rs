@@ -21,12 +21,12 @@ pub struct FollowerGenesis {
 }
 
 impl FollowerGenesis {
-    /// `None` for a ledger node.
+    /// `None` for a ledger node or its worker.
     pub fn of(node: &Path) -> Result<Option<Self>> {
         let folder = Folder(node.to_owned());
         let Config { role, name, .. } = Config::read(&folder)?;
         let form = match (role, form_of(role)) {
-            (Role::Ledger, _) => return Ok(None),
+            (Role::Ledger | Role::Worker, _) => return Ok(None),
             (Role::Prover, _) => Form::Open,
             (_, Some(form)) => form,
             (_, None) => bail!("{} is a {role}, which holds no tree", node.display()),
@@ -52,7 +52,8 @@ impl FollowerGenesis {
             bail!("{} is not empty", data.display());
         }
         let disk = OsDisk::lock(&data)?;
-        let sorted = Sorted::new(dump, secret, &Loading { scratch: self.folder.0, ..loading })?;
+        let loading = Loading { scratch: self.folder.0, ..loading };
+        let sorted = Sorted::of_slices(dump, secret, &loading, (slicing, held))?;
         let assets = sorted.assets().clone();
         let counts = sorted.slices(slicing, |slice, runs| {
             if !held.contains(slice) {

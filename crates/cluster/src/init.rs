@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use rootbook_books::{Commitment, Dump, Loading};
+use rootbook_books::{Commitment, Dump, Loading, summarize};
 use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
 use rootbook_wire::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
-use crate::genesis::{self, Charter};
+use crate::genesis::{self, Books, Charter};
 use crate::identity::{dialling_member, trusted_auditor};
 use crate::plan::Plan;
 use crate::seat::Seat;
@@ -160,19 +160,45 @@ impl<'a> Founding<'a> {
             max_rows: self.plan.max_rows,
             voters: voters.collect(),
         };
-        let folders: Vec<_> =
-            charter.voters.iter().map(|name| Folder(self.path.join(name))).collect();
-        if self.plan.no_data {
-            let commitment = rootbook_books::root(dump, &self.secret, loading)?;
-            folders
-                .iter()
-                .try_for_each(|folder| genesis::defer(folder, &charter, commitment.root))?;
-            return Ok(commitment);
+        let Self { plan, secret, trust, .. } = self;
+        let (folder, all) = (|name: &str| Folder(self.path.join(name)), charter.slicing.all());
+        let data = |name: &str| folder(name).file(folder::DATA);
+        // Who holds a ledger node's tree: its workers, or else itself.
+        let holders = |node: &str| {
+            let workers = self.roster.workers_of(node);
+            let held =
+                Vec::from_iter(workers.filter_map(|it| Some((it.slices()?, it.name.clone()))));
+            if held.is_empty() { vec![(all, node.to_owned())] } else { held }
+        };
+        let (first, others) = charter.voters.split_first().expect("a plan has a ledger node");
+        let books = if plan.no_data {
+            let summary = match &plan.summary {
+                Some(known) => known,
+                None => &summarize(dump, secret, charter.slicing, loading)?,
+            };
+            Books::of_summary(summary, trust.ledger, &charter, secret)?
+        } else {
+            let homes = holders(first).into_iter().map(|(range, name)| (range, data(&name)));
+            Books::write(&Vec::from_iter(homes), trust.ledger, &charter, secret, dump, loading)?
+        };
+
+        // A head holds no slices, so its data is never put off.
+        let is_split = plan.ledger_ranges > 1;
+        let mut copies = Vec::new();
+        if is_split || !plan.no_data {
+            books.found(&folder(first), &data(first), &charter)?;
+            copies.extend(others.iter().map(|other| (data(first), data(other))));
         }
-        let original = folders[0].file(folder::DATA);
-        let commitment = genesis::write(&folders[0], &original, &charter, dump, loading)?;
-        let copy = |folder: &Folder| files::copy_folder(&original, &folder.file(folder::DATA));
-        folders[1..].par_iter().try_for_each(copy)?;
-        Ok(commitment)
+        if plan.no_data {
+            for (range, name) in charter.voters.iter().flat_map(|node| holders(node)) {
+                genesis::defer(&folder(&name), &charter, books.commitment(range).root)?;
+            }
+        } else if is_split {
+            let alike =
+                others.iter().flat_map(|other| holders(first).into_iter().zip(holders(other)));
+            copies.extend(alike.map(|((_, original), (_, copy))| (data(&original), data(&copy))));
+        }
+        copies.par_iter().try_for_each(|(from, to)| files::copy_folder(from, to))?;
+        Ok(books.commitment(all))
     }
 }

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
+use rootbook_books::Summary;
 use rootbook_host::{Entropy, SystemEntropy};
 use rootbook_ledger::MAX_ROWS;
 use rootbook_protocol::{Secret, SliceRange, Slicing};
@@ -16,7 +17,7 @@ use crate::seat::Seat;
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
 const OPEN_AUDITOR_EVERY: u16 = 5;
 pub(crate) const MOST_PROVERS: u16 = 200;
-const KINDS: [&str; 4] = ["ledger", "prover", "relay", "auditor"];
+const KINDS: [&str; 5] = ["ledger", "worker", "prover", "relay", "auditor"];
 
 /// The shape of a new cluster. Its fields are the flags of `rootbook init`.
 #[derive(Args, Clone)]
@@ -33,6 +34,9 @@ pub struct Plan {
     /// Auditors with trial keys. Every fifth, from auditor-1, is open
     #[arg(long, value_name = "N", default_value_t = Self::default().auditors)]
     pub auditors: u16,
+    /// Split each ledger node's tree over this many workers. With 1, the node holds it itself
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub ledger_ranges: u16,
     /// Deal the proof servers in turn to this many key ranges. Each holds only its own
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub prover_ranges: u16,
@@ -72,6 +76,9 @@ pub struct Plan {
     /// When the exchange dumped the books, in milliseconds since 1970. By default, now.
     #[arg(skip)]
     pub genesis_time_ms: Option<u64>,
+    /// Of the books, if it is known already. With `no_data` they are then not read.
+    #[arg(skip)]
+    pub summary: Option<Summary>,
 }
 
 impl Default for Plan {
@@ -81,6 +88,7 @@ impl Default for Plan {
             provers: 2,
             relays: 4,
             auditors: 30,
+            ledger_ranges: 1,
             prover_ranges: 1,
             auditor_ranges: 1,
             base_port: None,
@@ -94,6 +102,7 @@ impl Default for Plan {
             no_data: false,
             secret: None,
             genesis_time_ms: None,
+            summary: None,
         }
     }
 }
@@ -102,9 +111,13 @@ impl Default for Plan {
 impl std::fmt::Debug for Plan {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { ledgers, provers, relays, auditors, .. } = self;
+        let workers = match self.ledger_ranges {
+            1 => String::new(),
+            count => format!(" of {count} workers"),
+        };
         write!(
             formatter,
-            "{ledgers} ledgers, {provers} provers, {relays} relays, {auditors} auditors"
+            "{ledgers} ledgers{workers}, {provers} provers, {relays} relays, {auditors} auditors"
         )
     }
 }
@@ -112,28 +125,34 @@ impl std::fmt::Debug for Plan {
 impl Plan {
     pub(crate) fn seats(&self) -> Result<Vec<Seat>> {
         self.check()?;
-        let mut ports = self.first_port()?..=u16::MAX;
         let mut shared_hosts = self.hosts_for(None).into_iter().cycle();
         let mut seats = Vec::new();
-        let counts = [self.ledgers, self.provers, self.relays, self.auditors];
+        let split = if self.ledger_ranges > 1 { self.ledgers } else { 0 };
+        let counts = [self.ledgers, split, self.provers, self.relays, self.auditors];
+        let ledger_ranges = self.ranges(self.ledger_ranges, "--ledger-ranges")?;
         let prover_ranges = self.ranges(self.prover_ranges, "--prover-ranges")?;
         let auditor_ranges = self.ranges(self.auditor_ranges, "--auditor-ranges")?;
+        let mut ports = self.first_port()?..=u16::MAX;
         for (kind, count) in KINDS.into_iter().zip(counts) {
             let mut own_hosts = self.hosts_for(Some(kind)).into_iter().cycle();
             for index in 0..count {
                 let role = match kind {
                     "ledger" => Role::Ledger,
+                    "worker" => Role::Worker,
                     "prover" => Role::Prover,
                     "relay" => Role::Relay,
                     _ if index % OPEN_AUDITOR_EVERY == 0 => Role::OpenAuditor,
                     _ => Role::BlindAuditor,
                 };
                 let ranges = match role {
+                    Role::Worker => &ledger_ranges,
                     Role::Prover => &prover_ranges[usize::from(index) % prover_ranges.len()..][..1],
                     _ if role.is_auditor() => &auditor_ranges,
                     _ => &[None][..],
                 };
-                let name = format!("{kind}-{}", index + 1);
+                let (whole, piece) =
+                    if kind == "worker" { ("ledger", kind) } else { (kind, "part") };
+                let name = format!("{whole}-{}", index + 1);
                 for (number, range) in (1..).zip(ranges) {
                     let host = own_hosts.next().or_else(|| shared_hosts.next());
                     let Some(host) = host.or(self.hosts.is_empty().then_some(LOOPBACK)) else {
@@ -142,7 +161,9 @@ impl Plan {
                     let mut port_if = |wanted: bool| if wanted { ports.next() } else { None };
                     let of = (ranges.len() > 1).then(|| name.clone());
                     seats.push(Seat {
-                        name: of.as_ref().map_or(name.clone(), |of| format!("{of}-part-{number}")),
+                        name: of
+                            .as_ref()
+                            .map_or(name.clone(), |of| format!("{of}-{piece}-{number}")),
                         role,
                         host: host.to_owned(),
                         port: port_if(!role.is_auditor()),
@@ -156,13 +177,13 @@ impl Plan {
             }
         }
         for index in 0..seats.len() {
-            let share = |weight: fn(Role) -> f64| {
+            let share = |weight: fn(&Self, Role) -> f64| {
                 let neighbours = seats.iter().filter(|seat| seat.host == seats[index].host);
-                let total: f64 = neighbours.map(|seat| weight(seat.role)).sum();
-                (weight(seats[index].role) / total * 1e4).round().max(1.0) / 1e4
+                let total: f64 = neighbours.map(|seat| weight(self, seat.role)).sum();
+                (weight(self, seats[index].role) / total * 1e4).round().max(1.0) / 1e4
             };
             (seats[index].share, seats[index].memory_share) =
-                (share(core_weight), share(memory_weight));
+                (share(Self::core_weight), share(Self::memory_weight));
         }
         if let Some(first) = self.monitor_port {
             let end = u16::try_from(usize::from(first) + seats.len());
@@ -220,7 +241,8 @@ impl Plan {
     }
 
     fn first_port(&self) -> Result<u16> {
-        let count = self.ledgers + self.relays + 2 * self.provers;
+        let workers = if self.ledger_ranges > 1 { self.ledgers * self.ledger_ranges } else { 0 };
+        let count = self.ledgers + workers + self.relays + 2 * self.provers;
         if let Some(first) = self.base_port {
             ensure!(
                 first.checked_add(count - 1).is_some(),
@@ -236,23 +258,26 @@ impl Plan {
             .find(|&first| (first..first + count).all(is_free))
             .context("found no free range of ports; give --base-port")
     }
-}
 
-/// Every batch waits for the ledger nodes and users wait for proof servers, so they get the most.
-fn core_weight(role: Role) -> f64 {
-    match role {
-        Role::Ledger => 8.0,
-        Role::Prover => 4.0,
-        _ => 1.0,
+    /// Every batch waits for the ledger nodes and users wait for proof servers, so they get the most.
+    fn core_weight(&self, role: Role) -> f64 {
+        match role {
+            Role::Ledger if self.ledger_ranges > 1 => 4.0,
+            Role::Ledger | Role::Worker => 8.0 / f64::from(self.ledger_ranges),
+            Role::Prover => 4.0,
+            _ => 1.0,
+        }
     }
-}
 
-/// Auditors hold the whole tree too, but not 100 versions of it. Relays hold none.
-fn memory_weight(role: Role) -> f64 {
-    match role {
-        Role::Ledger | Role::Prover => 8.0,
-        Role::Relay => 1.0,
-        _ => 4.0,
+    /// Auditors hold the whole tree too, but not 100 versions of it. Relays and heads hold none.
+    fn memory_weight(&self, role: Role) -> f64 {
+        match role {
+            Role::Ledger if self.ledger_ranges > 1 => 1.0,
+            Role::Ledger | Role::Worker => 8.0 / f64::from(self.ledger_ranges),
+            Role::Prover => 8.0,
+            Role::Relay => 1.0,
+            _ => 4.0,
+        }
     }
 }
 
@@ -301,6 +326,23 @@ mod tests {
         );
         for (prover_ranges, auditor_ranges) in [(0, 1), (5, 1), (1, 0), (1, 65)] {
             assert!(Plan { prover_ranges, auditor_ranges, ..plan.clone() }.seats().is_err());
+        }
+    }
+
+    #[test]
+    fn each_ledger_node_gets_workers_on_the_hosts_that_are_named_for_them() {
+        let hosts = "worker=a,worker=b,worker=c,worker=d,x".split(',').map(String::from).collect();
+        let plan = Plan { ledger_ranges: 2, hosts, ..Plan::default() };
+        let describe = |seat: Seat| {
+            let Part { slices, of } = seat.part?;
+            Some(format!("{} {slices} of {} on {}", seat.name, of?, seat.host))
+        };
+        let workers: Vec<_> = plan.seats().unwrap().into_iter().filter_map(describe).collect();
+        assert_eq!(workers.len(), 6);
+        assert_eq!(workers[0], "ledger-1-worker-1 0-31 of ledger-1 on a");
+        assert_eq!(workers[3], "ledger-2-worker-2 32-63 of ledger-2 on d");
+        for ledger_ranges in [0, 65, u16::MAX] {
+            assert!(Plan { ledger_ranges, ..plan.clone() }.seats().is_err());
         }
     }
 

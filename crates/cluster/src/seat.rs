@@ -70,7 +70,7 @@ impl Seat {
         }
         config.write(folder)?;
         match self.role {
-            Role::Ledger => Ok(()),
+            Role::Ledger | Role::Worker => Ok(()),
             _ => files::make_private_folder(&folder.file(folder::DATA)),
         }
     }

@@ -17,7 +17,7 @@ use tokio::task::block_in_place;
 use crate::bare::Bare;
 use crate::exchange::Exchange;
 use crate::floor::{Floor, FloorNode};
-use crate::local::{Interrupt, Local, Scratch, found};
+use crate::local::{Interrupt, Local, Scratch, found, kept_summary};
 use crate::report::Report;
 use crate::run::{Load, Run};
 use crate::stages::{Sent, Stages, Survey};
@@ -31,6 +31,9 @@ pub enum Bench {
     Init {
         #[arg(value_name = "DIR")]
         folder: PathBuf,
+        /// Keep the books' hashes here, to spare a later `bench init --no-data` the hashing
+        #[arg(long, value_name = "FILE", requires = "no_data")]
+        summary: Option<PathBuf>,
         #[command(flatten)]
         exchange: Exchange,
         #[command(flatten)]
@@ -40,7 +43,7 @@ pub enum Bench {
     Genesis {
         #[arg(value_name = "DIR/NAME")]
         node: PathBuf,
-        /// As given to `bench init`. A ledger node knows it already
+        /// As given to `bench init`. A ledger node or a worker knows it already
         #[arg(long, value_name = "N", default_value_t = Plan::default().slice_bits)]
         slice_bits: u8,
         #[command(flatten)]
@@ -97,7 +100,12 @@ impl Bench {
             Self::Bare(bare) => {
                 return interrupt.ends(bare.serve()).await.map(|()| ExitCode::SUCCESS);
             }
-            Self::Init { folder, exchange, plan } => {
+            Self::Init { folder, summary, exchange, mut plan } => {
+                if let Some(file) = summary {
+                    let slicing = Slicing::new(plan.slice_bits)?;
+                    let kept = || kept_summary(&file, &exchange, slicing, interrupt.loading());
+                    plan.summary = Some(block_in_place(kept)?);
+                }
                 let made =
                     block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
                 (made.root, made.entries)
@@ -113,7 +121,13 @@ impl Bench {
                     print_entries_held(entries, json)?;
                     return Ok(ExitCode::SUCCESS);
                 }
-                let made = block_in_place(|| make_genesis(&node, dump, interrupt.loading()))?;
+                let secret = Some(exchange.secret());
+                let made =
+                    block_in_place(|| make_genesis(&node, secret, dump, interrupt.loading()))?;
+                if made.entries != exchange.entries {
+                    print_entries_held(made.entries, json)?;
+                    return Ok(ExitCode::SUCCESS);
+                }
                 (made.root, made.entries)
             }
         };

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use std::{env, fs};
+use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_books::{Dump, Loading};
+use rootbook_books::{Dump, Loading, Summary, summarize};
 use rootbook_client::status::status;
 use rootbook_cluster::{Cluster, Founded, Plan, Supervisor, init_with, stop_signal};
+use rootbook_protocol::Slicing;
 use rootbook_wire::{Role, State};
 use tempfile::TempDir;
 use tokio::time::Instant;
@@ -30,6 +31,30 @@ pub fn found(folder: &Path, exchange: &Exchange, plan: &Plan, loading: Loading) 
     let founded = init_with(folder, &plan, Dump::Generated(exchange), loading)?;
     Recipe::new(*exchange).write(folder)?;
     Ok(founded)
+}
+
+/// Of the exchange's books: read from `file`, or else worked out and kept there. It blocks.
+pub fn kept_summary(
+    file: &Path,
+    exchange: &Exchange,
+    slicing: Slicing,
+    loading: Loading,
+) -> Result<Summary> {
+    exchange.validate()?;
+    let in_file = || format!("in {}", file.display());
+    match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        text => {
+            let (of, summary): (Exchange, _) =
+                serde_json::from_slice(&text.with_context(in_file)?).with_context(in_file)?;
+            ensure!(of == *exchange, "{} is the summary of other books", file.display());
+            return Ok(summary);
+        }
+    }
+    let loading = Loading { scratch: file.with_file_name("."), ..loading };
+    let summary = summarize(Dump::Generated(exchange), &exchange.secret(), slicing, &loading)?;
+    fs::write(file, serde_json::to_vec(&(exchange, &summary))?).with_context(in_file)?;
+    Ok(summary)
 }
 
 /// Ctrl-C or SIGTERM, caught so that nodes are stopped and their folder is removed.
@@ -93,7 +118,7 @@ impl Scratch {
 /// Swaps each follower's `data/`, which is still empty, for a link into `elsewhere`.
 fn move_followers(cluster: &Cluster, elsewhere: &Path) -> Result<()> {
     let roster = cluster.roster()?;
-    let is_follower = |role| !matches!(role, Role::Ledger | Role::Exchange);
+    let is_follower = |role| !matches!(role, Role::Ledger | Role::Worker | Role::Exchange);
     for member in roster.members().iter().filter(|member| is_follower(member.role)) {
         let (link, data) =
             (cluster.path().join(&member.name).join("data"), elsewhere.join(&member.name));

@@ -9,19 +9,19 @@ mod deal;
 mod progress;
 mod runs;
 mod spill;
+mod summary;
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
-use rootbook_protocol::{Asset, AssetIndex, AssetList, Crown, OpenRecord, Root, Secret, Slicing};
-use rootbook_store::SubtreeHasher;
+use rootbook_protocol::{Asset, AssetIndex, AssetList, OpenRecord, Secret, SliceRange, Slicing};
 
 use crate::{Error, Input};
 pub use runs::{Run, Runs};
 use spill::Pile;
+pub use summary::{Commitment, Summary, SummedSlice, root, summarize};
 
 /// Every balance in the books, each entry once.
 pub enum Dump<'a> {
@@ -46,6 +46,8 @@ pub struct Loading {
     pub scratch: PathBuf,
     /// The most rows that one thread sorts at once, at about 150 bytes each.
     pub run_rows: usize,
+    /// About the most made-up rows that [`summarize`] spills at once.
+    pub pass_rows: u64,
     /// Draws a bar on standard error, if that is a terminal.
     pub show_progress: bool,
     /// Once set, the load soon ends with [`Error::Interrupted`].
@@ -57,6 +59,7 @@ impl Default for Loading {
         Self {
             scratch: std::env::temp_dir(),
             run_rows: 1 << 17,
+            pass_rows: 300_000_000,
             show_progress: false,
             interrupt: Arc::default(),
         }
@@ -80,7 +83,7 @@ pub struct Sorted {
 
 impl Sorted {
     pub fn new(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Self, Error> {
-        Self::of_piles(dump, secret, loading, 0..=u8::MAX)
+        Self::of_slices(dump, secret, loading, (Slicing::DEFAULT, Slicing::DEFAULT.all()))
     }
 
     /// One slice's entries, each with its line. The other rows are read, and not kept.
@@ -90,9 +93,8 @@ impl Sorted {
         loading: &Loading,
         (slicing, slice): (Slicing, usize),
     ) -> Result<(AssetList, Vec<(OpenRecord, u64)>), Error> {
-        let first = slicing.first_path(slice).0[0];
-        let last = first | (0xFF_u16 >> slicing.bits()) as u8;
-        let sorted = Self::of_piles(dump, secret, loading, first..=last)?;
+        let range = SliceRange::new(slice as u8, slice as u8).expect("it ends where it starts");
+        let sorted = Self::of_slices(dump, secret, loading, (slicing, range))?;
         let assets = sorted.assets.clone();
         let piles = sorted.slices(finest_slicing(), |_, runs| {
             let mut entries = Vec::new();
@@ -105,12 +107,15 @@ impl Sorted {
         Ok((assets, piles.concat()))
     }
 
-    fn of_piles(
+    /// Keeps only the rows of a key range. The assets are those of the whole dump all the same.
+    pub fn of_slices(
         dump: Dump,
         secret: &Secret,
         loading: &Loading,
-        kept: RangeInclusive<u8>,
+        (slicing, range): (Slicing, SliceRange),
     ) -> Result<Self, Error> {
+        let [first, last] = [range.first(), range.last()].map(|it| slicing.first_path(it).0[0]);
+        let kept = first..=last | (0xFF_u16 >> slicing.bits()) as u8;
         let (piles, met) = deal::deal(dump, secret, loading, kept)?;
         let mut names = met.names();
         names.sort_unstable();
@@ -161,27 +166,4 @@ fn earliest_fault<T>(results: Vec<Result<T, Error>>) -> Result<Vec<T>, Error> {
     }
     let line = |error: &Error| if let Error::Line { line, .. } = error { *line } else { 0 };
     errors.into_iter().min_by_key(line).map_or(Ok(values), Err)
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Commitment {
-    pub root: Root,
-    pub entries: u64,
-}
-
-/// The root of a dump, with no store.
-pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment, Error> {
-    let sorted = Sorted::new(dump, secret, loading)?;
-    let assets = sorted.assets().clone();
-    let finest = finest_slicing();
-    let slices = sorted.slices(finest, |slice, runs| {
-        let mut hasher = SubtreeHasher::new(finest, slice);
-        for run in runs {
-            let records: Vec<_> = run?.into_iter().map(|(_, record)| record).collect();
-            hasher.push(&records, &assets).expect("runs rise, and their assets are listed");
-        }
-        Ok(hasher.finish())
-    })?;
-    let crown = Crown::new(finest, slices);
-    Ok(Commitment { root: crown.root(), entries: crown.entries() })
 }

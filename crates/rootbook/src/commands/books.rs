@@ -39,6 +39,7 @@ impl Init {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let (needs_genesis, has_hosts) = (self.plan.no_data, !self.plan.hosts.is_empty());
+        let is_split = self.plan.ledger_ranges > 1;
         let genesis_time_ms = self.closed_at.of_genesis()?;
         let (path, plan) = (self.path.clone(), Plan { secret, genesis_time_ms, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
@@ -49,7 +50,12 @@ impl Init {
 
         let urls = Cluster::open(&self.path)?.proof_urls()?.into_iter().map(|(_, url)| url);
         let (urls, path): (Vec<_>, _) = (urls.collect(), self.path.display());
-        let next = if needs_genesis {
+        let next = if needs_genesis && is_split {
+            format!(
+                "Next, for each worker: rootbook genesis {path}/ledger-N-worker-M FILE \
+                 --secret-file {path}/exchange/secret"
+            )
+        } else if needs_genesis {
             format!("Next, on each ledger node's machine: rootbook genesis {path}/ledger-N FILE")
         } else if has_hosts {
             format!(
@@ -71,11 +77,14 @@ impl Init {
 
 #[derive(Args)]
 pub struct Genesis {
-    /// A ledger node's folder
+    /// The folder of a ledger node, or of a worker if it is split
     #[arg(value_name = "DIR/NAME")]
     node: PathBuf,
     /// The books that `init` was given, in any order; - for standard input
     file: PathBuf,
+    /// The ledger secret, for a worker, whose folder has none and is left with none
+    #[arg(long, value_name = "F")]
+    secret_file: Option<PathBuf>,
     #[command(flatten)]
     notation: NotationFlag,
 }
@@ -83,8 +92,10 @@ pub struct Genesis {
 impl Genesis {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let input = self.notation.open(&self.file)?;
-        let make =
-            move |loading| rootbook_cluster::make_genesis(&self.node, Dump::File(input), loading);
+        let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
+        let make = move |loading| {
+            rootbook_cluster::make_genesis(&self.node, secret, Dump::File(input), loading)
+        };
         print(interruptibly(make).await.map_err(|error| in_file(error, &self.file))?, output)
     }
 }

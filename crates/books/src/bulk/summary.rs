@@ -1,0 +1,101 @@
+//! What the first header says of a dump, worked out with no store and no tree.
+
+use rootbook_protocol::{Asset, Crown, Digest, Hash, Root, Secret, Slicing, Subtree, Totals};
+use rootbook_store::SubtreeHasher;
+use serde::{Deserialize, Serialize};
+
+use super::{Dump, Loading, Sorted, finest_slicing};
+use crate::Error;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commitment {
+    pub root: Root,
+    pub entries: u64,
+}
+
+impl Commitment {
+    pub fn of(slicing: Slicing, slices: impl IntoIterator<Item = Subtree>) -> Self {
+        let crown = Crown::new(slicing, slices);
+        Self { root: crown.root(), entries: crown.entries() }
+    }
+}
+
+/// It depends on the dump, the secret and the slicing alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Summary {
+    /// Those with a balance, in byte order.
+    pub assets: Vec<Asset>,
+    pub slices: Vec<SummedSlice>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SummedSlice {
+    hash: Hash,
+    count: u64,
+    /// The digest of its totals, not yet blinded.
+    pub totals: Digest,
+}
+
+impl SummedSlice {
+    pub fn subtree(&self) -> Subtree {
+        Subtree { hash: self.hash, count: self.count }
+    }
+}
+
+/// The root of a dump.
+pub fn root(dump: Dump, secret: &Secret, loading: &Loading) -> Result<Commitment, Error> {
+    let summary = summarize(dump, secret, Slicing::DEFAULT, loading)?;
+    Ok(Commitment::of(Slicing::DEFAULT, summary.slices.iter().map(SummedSlice::subtree)))
+}
+
+/// A file is read once, and all of it spills. Made-up rows are made again for each range of paths,
+/// so that books of any size fit on a small disk.
+pub fn summarize(
+    dump: Dump,
+    secret: &Secret,
+    slicing: Slicing,
+    loading: &Loading,
+) -> Result<Summary, Error> {
+    let finest = finest_slicing();
+    let passes = match dump {
+        Dump::File(input) => vec![Dump::File(input)],
+        Dump::Generated(generator) => {
+            let passes = generator.rows_hint().div_ceil(loading.pass_rows.max(1));
+            let passes = passes.clamp(1, finest.count() as u64);
+            (0..passes).map(|_| Dump::Generated(generator)).collect()
+        }
+    };
+    let ranges = finest.ranges(passes.len()).expect("there are no more passes than piles");
+    let (mut assets, mut piles) = (Vec::new(), Vec::new());
+    for (dump, range) in passes.into_iter().zip(ranges) {
+        let sorted = Sorted::of_slices(dump, secret, loading, (finest, range))?;
+        let list = sorted.assets().clone();
+        let summed = sorted.slices(finest, |pile, runs| {
+            let (mut hasher, mut totals) = (SubtreeHasher::new(finest, pile), Totals::default());
+            for run in runs {
+                let records: Vec<_> = run?.into_iter().map(|(_, record)| record).collect();
+                records.iter().for_each(|record| totals.add(record));
+                hasher.push(&records, &list).expect("runs rise, and their assets are listed");
+            }
+            Ok((hasher.finish(), totals))
+        })?;
+        piles.extend_from_slice(&summed[range.slices()]);
+        assets = list.names();
+    }
+    while piles.len() > slicing.count() {
+        let join = |[(left, totals), (right, more)]: &[(Subtree, Totals); 2]| {
+            let mut totals = totals.clone();
+            totals.merge(more);
+            (Subtree::join(*left, *right), totals)
+        };
+        piles = piles.as_chunks().0.iter().map(join).collect();
+    }
+    let slice = |(Subtree { hash, count }, totals): (Subtree, Totals)| SummedSlice {
+        hash,
+        count,
+        totals: totals.digest(),
+    };
+    Ok(Summary { assets, slices: piles.into_iter().map(slice).collect() })
+}
