@@ -49,6 +49,11 @@ pub struct Budget {
     pub needed_mib: Option<u64>,
 }
 
+/// How much of a `cycle` of folding is waiting at an even pace: half, and the turns that one fold spans.
+pub fn waiting(cycle: u64, slices: u64) -> u64 {
+    cycle.saturating_mul(slices + 4) / (2 * slices)
+}
+
 impl Load {
     /// The fewest levels at which buckets hold up to `halves` / 2 entries on average.
     fn levels_for(self, halves: u64) -> u32 {
@@ -84,8 +89,7 @@ impl Budget {
         // This keeps the bytes written below the bytes changed.
         let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
-        // Half a cycle's changes are waiting, and those of the turns that one fold spans.
-        let bytes_a_change = change_bytes * (load.slices + 4) / (2 * load.slices);
+        let bytes_a_change = waiting(change_bytes, load.slices);
         let [wanted_bytes, most_bytes] = [load.usual_batch, load.largest_batch].map(|batch| {
             let waiting = settings.fold_cycle_batches.saturating_mul(batch);
             waiting.min(thrifty).saturating_mul(bytes_a_change)

@@ -4,17 +4,25 @@
 //! all of them for each batch and for each change, whichever is more.
 //! A segment never passes the window, so that a restart can prove all of it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rootbook_host::{Workers, reached};
 use rootbook_lanes::Hashable;
 
+use crate::budget::waiting;
 use crate::merge::Fold;
 use crate::segment::{Segment, Spare};
+use crate::state::Shared;
 use crate::{Damage, Error, Reader, resize, spill};
 
 /// A replay covers hundreds of batches in moments. Catching up on their age as fast would swamp the
 /// disk just as the node rejoins, so only their changes, which take memory, count in full.
 const MAX_BATCHES_IN_A_STEP: u64 = 8;
+
+/// A step that has written this much starts no further slice, so that it stays short. Only between
+/// steps can changes spill, or more threads be called in.
+const BYTES_IN_A_STEP: u64 = 64 << 20;
 
 /// Enough that few blocks are read twice, few enough to stay in the cache.
 const PARTS_AT_ONCE: u64 = 8;
@@ -33,6 +41,12 @@ enum Pace {
     Full,
 }
 
+/// The segment that a fold replaced, and its file if that can be written over.
+struct Retired<R> {
+    segment: Arc<Segment<R>>,
+    spare: Option<Spare>,
+}
+
 /// Folds the slices of one store. There is one for each store, on a background thread.
 pub struct Folder<R> {
     /// The newest batch and the changes published, at the last step.
@@ -43,13 +57,20 @@ pub struct Folder<R> {
     /// Replaced segments. Freeing a large file is slow, so it must fall to this thread and not to
     /// whichever reader lets go last.
     replaced: Vec<Arc<Segment<R>>>,
-    /// The file that the last fold retired, with its slice, for the next to write over.
-    spare: Option<(usize, Spare)>,
+    /// The files that the last folds retired, by slice, for the next to write over. Each has the name
+    /// of its slice's draft, so a fold of that slice must take that one.
+    spares: BTreeMap<usize, Spare>,
 }
 
 impl<R> Default for Folder<R> {
     fn default() -> Self {
-        Self { seen: None, due: 0.0, under_way: None, replaced: Vec::new(), spare: None }
+        Self {
+            seen: None,
+            due: 0.0,
+            under_way: None,
+            replaced: Vec::new(),
+            spares: BTreeMap::new(),
+        }
     }
 }
 
@@ -61,9 +82,46 @@ impl<R: Hashable> Folder<R> {
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
     pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         self.accrue(slices);
+        let folded = self.work(slices, limit, Pace::Even);
+        self.end_step(slices, folded)
+    }
+
+    /// Whether a quarter more changes are ready to be folded than an even pace would leave. That
+    /// happens when batches take every core, or come faster than one thread can fold.
+    pub fn is_behind(slices: &[Reader<R>], limit: u64) -> bool {
+        let Some(first) = slices.first() else { return false };
+        let (mut entries, mut ready, count) = (0, 0, slices.len() as u64);
+        for state in slices.iter().map(|slice| slice.shared.state()) {
+            entries += state.newest().version.subtree.count;
+            ready += state.foldable(limit).map_or(0, |it| it.changes - state.segment.changes);
+        }
+        let cycle = first.shared.store.budget::<R>(entries / count).changes_in_a_cycle;
+        ready / 5 * 4 > waiting(cycle, count)
+    }
+
+    /// A step for a folder that [is behind](Self::is_behind). It folds a whole slice on each of half
+    /// the compute threads, this one included. Batches have the other half meanwhile, on which they
+    /// make changes more slowly than these fold them.
+    pub fn catch_up(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: u64,
+        workers: &(dyn Workers + 'static),
+    ) -> Result<Folded, (usize, Error)> {
+        reached!("store: folding catches up");
+        self.accrue(slices);
+        let count = workers.compute_threads().div_ceil(2);
+        let folded = self.work_together(slices, limit, workers, count);
+        self.end_step(slices, folded)
+    }
+
+    fn end_step(
+        &mut self,
+        slices: &[Reader<R>],
+        folded: Result<Folded, (usize, Error)>,
+    ) -> Result<Folded, (usize, Error)> {
         // Nor may a spell of errors end in a burst.
-        let folded =
-            self.work(slices, limit, Pace::Even).inspect_err(|_| self.due = self.due.min(1.0));
+        let folded = folded.inspect_err(|_| self.due = self.due.min(1.0));
         let (resized, spilled) = (resize::step(slices), spill::step(slices));
         resized.and(spilled).and(folded)
     }
@@ -72,7 +130,7 @@ impl<R: Hashable> Folder<R> {
     pub fn fold_all(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
         (self.under_way, self.due) = (None, slices.len() as f64);
         let folded = self.work(slices, limit, Pace::Full)?;
-        self.remove_spare().map(|()| folded)
+        self.keep_spares(0).map(|()| folded)
     }
 
     fn accrue(&mut self, slices: &[Reader<R>]) {
@@ -101,40 +159,100 @@ impl<R: Hashable> Folder<R> {
         limit: u64,
         pace: Pace,
     ) -> Result<Folded, (usize, Error)> {
-        // A slice that was opened afresh is another slice, though it has the same file.
-        let is_held = |shared: &_| slices.iter().any(|slice| Arc::ptr_eq(&slice.shared, shared));
-        self.under_way.take_if(|fold| !is_held(&fold.shared));
+        self.let_go(slices);
         let mut folded = Folded::default();
-        self.close_unread();
         while self.due > 0.0 {
             let Some(fold) = self.next_fold(slices, limit)? else {
                 // Time with nothing to fold must not come due later, all at once.
                 self.due = 0.0;
-                self.remove_spare()?;
+                self.keep_spares(0)?;
                 break;
             };
             let slice = fold.shared.slice;
-            let Some(old) = self.advance(fold, &mut folded).map_err(|error| (slice, error))? else {
+            let Some(is_read) = self.advance(fold, &mut folded).map_err(|error| (slice, error))?
+            else {
                 continue;
             };
-            let is_read = Arc::strong_count(&old) > 1;
-            self.replaced.push(old);
-            self.close_unread();
             // A batch or a proof will have let go of the spare file by the next step.
-            if is_read && pace == Pace::Even {
+            if pace == Pace::Even && (is_read || folded.bytes_written >= BYTES_IN_A_STEP) {
                 break;
             }
         }
+        if self.due <= 0.0 {
+            self.keep_spares(usize::from(self.under_way.is_none()))?;
+        }
         Ok(folded)
+    }
+
+    /// Finishes up to `count` folds, each on a thread of its own.
+    fn work_together(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: u64,
+        workers: &(dyn Workers + 'static),
+        count: usize,
+    ) -> Result<Folded, (usize, Error)> {
+        self.let_go(slices);
+        let mut chosen = oldest_first(slices, limit);
+        // A disk with little room still takes one fold at a time.
+        let room = chosen.first().map_or(0, |first| {
+            let free = first.store.disk.free_bytes().unwrap_or(0);
+            let largest = chosen.iter().map(|it| it.state().newest().version.subtree.count).max();
+            free / (2 * largest.unwrap_or(0) * R::BYTES as u64).max(1)
+        });
+        chosen.truncate(count.min(room.max(1) as usize));
+        // A fold under way is of the oldest, unless a repair has brought in an older one.
+        self.under_way.take_if(|fold| chosen.iter().all(|it| it.slice != fold.shared.slice));
+        let mut spares = Vec::from_iter(chosen.iter().map(|it| self.spares.remove(&it.slice)));
+        let turns = chosen.into_iter().zip(&mut spares).map(|(shared, own_spare)| {
+            let begun = self.under_way.take_if(|fold| fold.shared.slice == shared.slice);
+            let spare = begun.is_none().then(|| own_spare.take().or_else(|| self.any_spare()));
+            (shared, begun, spare.flatten())
+        });
+        let outcomes = workers.map(turns, |(shared, begun, spare)| {
+            let whole = || {
+                let mut fold = begun.map_or_else(|| Fold::start(&shared, limit, spare), Ok)?;
+                let (share, bytes) = merge_share(&mut fold, 1.0)?;
+                Ok((share, bytes, install(fold)?))
+            };
+            whole().map_err(|error| (shared.slice, error))
+        });
+        let (mut folded, mut failure) = (Folded::default(), None);
+        for outcome in outcomes {
+            match outcome {
+                Ok((share, bytes, retired)) => {
+                    self.due = (self.due - share).max(0.0);
+                    folded.bytes_written += bytes;
+                    self.retire(retired, &mut folded);
+                }
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        failure.map_or(Ok(folded), Err)
+    }
+
+    fn let_go(&mut self, slices: &[Reader<R>]) {
+        // A slice that was opened afresh is another slice, though it has the same file.
+        let is_held = |shared: &_| slices.iter().any(|slice| Arc::ptr_eq(&slice.shared, shared));
+        self.under_way.take_if(|fold| !is_held(&fold.shared));
+        self.close_unread();
     }
 
     fn close_unread(&mut self) {
         self.replaced.retain(|segment| Arc::strong_count(segment) > 1);
     }
 
-    fn remove_spare(&mut self) -> Result<(), (usize, Error)> {
-        let Some((slice, spare)) = self.spare.take() else { return Ok(()) };
-        spare.remove().map_err(|error| (slice, error.into()))
+    fn any_spare(&mut self) -> Option<Spare> {
+        self.spares.pop_first().map(|(_, spare)| spare)
+    }
+
+    fn keep_spares(&mut self, count: usize) -> Result<(), (usize, Error)> {
+        while self.spares.len() > count
+            && let Some((slice, spare)) = self.spares.pop_first()
+        {
+            spare.remove().map_err(|error| (slice, error.into()))?;
+        }
+        Ok(())
     }
 
     /// The fold under way, or else one of the slice with the oldest segment that can move forward.
@@ -146,68 +264,79 @@ impl<R: Hashable> Folder<R> {
         if self.under_way.is_some() {
             return Ok(self.under_way.take());
         }
-        // A batch that was leapt over has no version to write.
-        let next = |slice: &Reader<R>| {
-            let state = slice.shared.state();
-            let can_move = state.unfolded.get(0)?.batch <= limit.min(*state.retained().start());
-            Some((state.segment.piece.batch(), slice.shared.clone())).filter(|_| can_move)
-        };
-        let oldest = slices.iter().filter_map(next).min_by_key(|&(batch, _)| batch);
-        let Some((_, shared)) = oldest else { return Ok(None) };
-        let spare = self.spare.take().map(|(_, spare)| spare);
+        let Some(shared) = oldest_first(slices, limit).into_iter().next() else { return Ok(None) };
+        let spare = self.spares.remove(&shared.slice).or_else(|| self.any_spare());
         Fold::start(&shared, limit, spare).map(Some).map_err(|error| (shared.slice, error))
     }
 
-    /// Does as much of a fold as is due. If that finishes it, returns the segment that it replaced.
-    fn advance(
-        &mut self,
-        mut fold: Fold<R>,
-        folded: &mut Folded,
-    ) -> Result<Option<Arc<Segment<R>>>, Error> {
-        let parts = fold.parts();
-        let affordable = (self.due * parts as f64).ceil() as u64;
-        let now = fold.next_part..parts.min(fold.next_part + affordable);
-        self.due -= (now.end - now.start) as f64 / parts as f64;
-        for first in now.clone().step_by(PARTS_AT_ONCE as usize) {
-            folded.bytes_written += fold.merge(first..now.end.min(first + PARTS_AT_ONCE))?;
-        }
-        fold.next_part = now.end;
-        if now.end < parts {
+    /// Does as much of a fold as is due. If that finishes it, says whether the segment that it
+    /// replaced is still being read.
+    fn advance(&mut self, mut fold: Fold<R>, folded: &mut Folded) -> Result<Option<bool>, Error> {
+        let (share, bytes) = merge_share(&mut fold, self.due)?;
+        self.due -= share;
+        folded.bytes_written += bytes;
+        if fold.next_part < fold.parts() {
             self.under_way = Some(fold);
             return Ok(None);
         }
-        let old = fold.base.clone();
-        let is_installed = self.finish(fold)?;
-        folded.segments += usize::from(is_installed);
-        Ok(is_installed.then_some(old))
+        Ok(Some(self.retire(install(fold)?, folded)))
     }
 
-    /// Makes the new segment durable, then shows it to readers, unless the slice has been resized.
-    fn finish(&mut self, fold: Fold<R>) -> Result<bool, Error> {
-        let Fold { shared, base, target, draft, index, .. } = fold;
-        let _no_resize = shared.resizing.lock();
-        if !Arc::ptr_eq(&shared.state().segment, &base) {
+    /// Takes what a finished fold left. Returns whether somebody is still reading it.
+    fn retire(&mut self, retired: Option<Retired<R>>, folded: &mut Folded) -> bool {
+        let Some(Retired { segment, spare }) = retired else {
             self.due += 1.0;
-            return Ok(false);
-        }
-        let (piece, file) = draft.finish()?;
-        if piece.count() != target.subtree.count {
-            return Err(
-                Damage::in_memory(shared.prefix, "the changes do not fit the segment").into()
-            );
-        }
-        // Random reads leave a cold file cached in small pages, which writing over it would keep,
-        // at the cost of more reads. And its freed pages are taken again at once.
-        let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
-        self.spare = spare.map(|spare| (shared.slice, spare));
-        let is_cold = shared.store.budget::<R>(piece.count()).is_cold;
-        let segment = Arc::new(Segment::new(piece, index, target.changes, is_cold));
-        shared.update(|state| {
-            let later = state.unfolded.iter_from(0).rev().take_while(|it| it.batch > target.batch);
-            state.unfolded.keep_last(later.count());
-            state.overlay.forget_up_to(target.changes);
-            state.segment = segment;
-        });
-        Ok(true)
+            return false;
+        };
+        folded.segments += 1;
+        self.spares.extend(spare.map(|spare| (segment.piece.slice(), spare)));
+        let is_read = Arc::strong_count(&segment) > 1;
+        self.replaced.push(segment);
+        self.close_unread();
+        is_read
     }
+}
+
+/// The slices whose segments can move forward.
+fn oldest_first<R: Hashable>(slices: &[Reader<R>], limit: u64) -> Vec<Arc<Shared<R>>> {
+    let movable = slices.iter().filter(|slice| slice.shared.state().foldable(limit).is_some());
+    let mut movable = Vec::from_iter(movable.map(|slice| slice.shared.clone()));
+    movable.sort_by_cached_key(|shared| shared.state().segment.piece.batch());
+    movable
+}
+
+/// Merges about this `share` of a slice, or what is left of it. Returns the share and bytes merged.
+fn merge_share<R: Hashable>(fold: &mut Fold<R>, share: f64) -> Result<(f64, u64), Error> {
+    let (parts, mut bytes) = (fold.parts(), 0);
+    let now = fold.next_part..parts.min(fold.next_part + (share * parts as f64).ceil() as u64);
+    for first in now.clone().step_by(PARTS_AT_ONCE as usize) {
+        bytes += fold.merge(first..now.end.min(first + PARTS_AT_ONCE))?;
+    }
+    fold.next_part = now.end;
+    Ok(((now.end - now.start) as f64 / parts as f64, bytes))
+}
+
+/// Makes the new segment durable, then shows it to readers, unless the slice has been resized.
+fn install<R: Hashable>(fold: Fold<R>) -> Result<Option<Retired<R>>, Error> {
+    let Fold { shared, base, target, draft, index, .. } = fold;
+    let _no_resize = shared.resizing.lock();
+    if !Arc::ptr_eq(&shared.state().segment, &base) {
+        return Ok(None);
+    }
+    let (piece, file) = draft.finish()?;
+    if piece.count() != target.subtree.count {
+        return Err(Damage::in_memory(shared.prefix, "the changes do not fit the segment").into());
+    }
+    // Random reads leave a cold file cached in small pages, which writing over it would keep,
+    // at the cost of more reads. And its freed pages are taken again at once.
+    let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
+    let is_cold = shared.store.budget::<R>(piece.count()).is_cold;
+    let segment = Arc::new(Segment::new(piece, index, target.changes, is_cold));
+    shared.update(|state| {
+        let later = state.unfolded.iter_from(0).rev().take_while(|it| it.batch > target.batch);
+        state.unfolded.keep_last(later.count());
+        state.overlay.forget_up_to(target.changes);
+        state.segment = segment;
+    });
+    Ok(Some(Retired { segment: base, spare }))
 }

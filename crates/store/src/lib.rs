@@ -12,7 +12,7 @@
 //! the segment and applies them again. A [`Folder`] rewrites segments in the background so that
 //! this replay stays short. `docs/engine.md` has the formats and costs.
 //!
-//! Every call blocks and uses the calling thread alone. Callers run slices in parallel.
+//! Every call blocks and uses the calling thread alone, but for [`Folder::catch_up`]. Callers run slices in parallel.
 
 mod budget;
 mod build;

@@ -40,9 +40,7 @@ impl<R: Hashable> Fold<R> {
     /// Folds up to `limit` or the start of the window. Some version must lie that early.
     pub fn start(shared: &Arc<Shared<R>>, limit: u64, spare: Option<Spare>) -> Result<Self, Error> {
         let (store, state) = (&shared.store, State::clone(&shared.state()));
-        let latest = limit.min(*state.retained().start());
-        let target = state.unfolded.iter_from(0).rfind(|version| version.batch <= latest);
-        let target = *target.expect("only the folder takes versions off the list");
+        let target = state.foldable(limit).expect("only the folder takes versions off the list");
 
         // A fold that filled the disk would fail anyway, and could take the log down with it.
         let room = store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);

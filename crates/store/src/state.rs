@@ -84,6 +84,13 @@ impl<R: Hashable> State<R> {
         Ok((place, self.window.get(place).ok_or(Error::NotRetained { batch, oldest, newest })?))
     }
 
+    /// The newest version up to batch `limit` that a new segment could hold. A batch that was leapt
+    /// over has no version.
+    pub fn foldable(&self, limit: u64) -> Option<Version> {
+        let latest = limit.min(*self.retained().start());
+        self.unfolded.iter_from(0).rfind(|version| version.batch <= latest).copied()
+    }
+
     /// Asks ahead for all that a proof in `cell` needs and that has a fixed address.
     #[inline]
     pub fn prefetch(&self, cell: u32) {

@@ -1,4 +1,4 @@
-//! Driving the store's folding and scrubbing, at low priority.
+//! Driving the store's folding and scrubbing, at low priority unless folding is behind.
 
 mod lulls;
 
@@ -81,11 +81,18 @@ impl<R: Kept> Upkeep<R> {
     pub async fn run(self, fold_limit: Option<watch::Receiver<u64>>, shutdown: CancellationToken) {
         let forever = async {
             let mut lulls = Lulls::new(self.0.pause, self.0.reader.subscribe());
+            let mut is_catching_up = false;
             loop {
-                lulls.next().await;
+                if !is_catching_up {
+                    lulls.next().await;
+                }
                 let limit = fold_limit.as_ref().map_or(u64::MAX, |limit| *limit.borrow());
                 let (shared, mut crew) = (self.0.clone(), self.0.crew.clone().lock_owned().await);
-                self.0.workers.run(Lane::Background, move || shared.step(&mut crew, limit)).await;
+                // At low priority, folding gets next to nothing of cores that batches keep busy.
+                let is_behind = Folder::is_behind(&shared.sound_slices(), limit);
+                let lane = if is_behind { Lane::Compute } else { Lane::Background };
+                let step = move || shared.step(&mut crew, limit, is_behind);
+                is_catching_up = self.0.workers.run(lane, step).await && is_behind;
             }
         };
         shutdown.run_until_cancelled(forever).await;
@@ -93,12 +100,17 @@ impl<R: Kept> Upkeep<R> {
 }
 
 impl<R: Kept> Shared<R> {
-    fn step(&self, crew: &mut Crew<R>, fold_limit: u64) {
-        // Folding a damaged slice could turn a passing fault in memory into one on disk.
+    /// Folding a damaged slice could turn a passing fault in memory into one on disk.
+    fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
         let damaged = self.reader.damaged_slices();
         let mut slices = self.slices.lock().clone();
         slices.retain(|slice| !damaged.contains(&slice.slice()));
+        slices
+    }
 
+    /// Returns whether it finished a segment.
+    fn step(&self, crew: &mut Crew<R>, fold_limit: u64, is_behind: bool) -> bool {
+        let slices = self.sound_slices();
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
             && !std::mem::replace(&mut crew.has_asked_for_memory, true)
         {
@@ -108,8 +120,13 @@ impl<R: Kept> Shared<R> {
             );
         }
 
-        match crew.folder.step(&slices, fold_limit) {
-            Ok(folded) => crew.is_disk_failing &= folded.segments == 0,
+        let folded = match is_behind {
+            true => crew.folder.catch_up(&slices, fold_limit, &*self.workers),
+            false => crew.folder.step(&slices, fold_limit),
+        };
+        let has_folded = folded.as_ref().is_ok_and(|folded| folded.segments > 0);
+        match folded {
+            Ok(_) => crew.is_disk_failing &= !has_folded,
             Err((slice, Error::Io(error))) => {
                 if !std::mem::replace(&mut crew.is_disk_failing, true) {
                     tracing::warn!(slice, %error, "cannot fold: changes pile up in memory");
@@ -127,5 +144,6 @@ impl<R: Kept> Shared<R> {
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
         self.scrubs.inc_by(crew.scrubber.rounds() - self.scrubs.get());
+        has_folded
     }
 }

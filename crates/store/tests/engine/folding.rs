@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_host::MemoryDisk;
+use rootbook_host::{Disk, MemoryDisk, Threads};
 use rootbook_protocol::{BlindRecord, OpenRecord, Record};
+use rootbook_store::Folder;
 
 use crate::rig::*;
 
@@ -79,4 +80,36 @@ fn a_replay_of_a_whole_cycle_does_not_end_in_a_burst() {
     rig.fold_step();
     (0..200).for_each(|_| rig.commit([]));
     assert_eq!(rig.folder.step(&rig.readers(), u64::MAX).unwrap().segments, 1);
+}
+
+/// Rounds on several threads take turns with lone steps, which leave folds under way and spare files.
+#[test]
+fn a_folder_that_is_behind_catches_up_on_several_threads() {
+    let (rng, disk, mut setup) = (&mut rng(6), Arc::new(MemoryDisk::new()), Setup::new(2, 4, 2));
+    (setup.settings.fold_cycle_batches, setup.settings.fold_cycle_changes) = (600, 1);
+    let (keys, workers) = (keys(rng, 9000), Threads::new(6).unwrap());
+    let mut rig = Rig::<OpenRecord>::on(disk.clone(), &setup, filled(&keys, 1));
+    let is_behind = |rig: &Rig<_>, limit| Folder::is_behind(&rig.readers(), limit);
+    rig.fold_step();
+    for value in 2..40 {
+        rig.commit(filled(&keys[..2000], value));
+        rig.fold_step();
+        assert!(!is_behind(&rig, u64::MAX), "an even pace is not behind");
+    }
+    for rounds in 2..5 {
+        let before = rig.batch();
+        (0..4).for_each(|value| rig.commit(filled(&keys, 100 + value)));
+        assert!(is_behind(&rig, u64::MAX) && !is_behind(&rig, before));
+        for _ in 0..rounds {
+            let folded = rig.folder.catch_up(&rig.readers(), u64::MAX, &workers).unwrap();
+            assert_eq!(folded.segments, 3);
+            rig.commit(updates(rng, &keys, 50, 0.3));
+        }
+        assert!(!is_behind(&rig, u64::MAX));
+        rig.fold_step();
+        assert!(disk.list().unwrap().len() <= 4 + 1, "{:?}", disk.list());
+        rig.assert_readable(rig.batch(), &keys[..20]);
+    }
+    rig.reopen();
+    rig.assert_readable(rig.batch(), &keys[..20]);
 }
