@@ -29,6 +29,14 @@ pub fn count_in<R: Kept>(totals: &mut Totals, records: &[R]) {
     records.iter().filter_map(R::as_open).for_each(|record| totals.add(record));
 }
 
+/// `changes` has the old and new record of each entry that changed.
+pub fn count_changes<R: Kept>(totals: &mut Totals, changes: impl Iterator<Item = (Option<R>, R)>) {
+    for (old, new) in changes {
+        old.iter().filter_map(R::as_open).for_each(|old| totals.remove(old));
+        new.as_open().into_iter().for_each(|new| totals.add(new));
+    }
+}
+
 /// One slice's totals at one batch. In the blind form they stay empty.
 #[derive(Clone)]
 pub struct Books {
@@ -44,7 +52,6 @@ impl Books {
         Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
     }
 
-    /// `changes` has the old and new record of each entry that changed.
     pub fn after<R: Kept>(
         &self,
         changes: impl ExactSizeIterator<Item = (Option<R>, R)>,
@@ -54,10 +61,7 @@ impl Books {
             return Self { blinder, ..self.clone() };
         }
         let mut totals = Totals::clone(&self.totals);
-        for (old, new) in changes {
-            old.iter().filter_map(R::as_open).for_each(|old| totals.remove(old));
-            new.as_open().into_iter().for_each(|new| totals.add(new));
-        }
+        count_changes(&mut totals, changes);
         Self::new(totals, blinder)
     }
 

@@ -17,7 +17,7 @@ pub struct Settings {
     pub pieces_at_once: usize,
     /// A restore crosses the batches before the window in strides of this many bytes of deltas,
     /// which it holds in memory, or its share of them if it has under 64 slices.
-    /// With 0 it replays each. It is never more than a 64th of the memory.
+    /// With 0 it replays each. It is never more than a third of the memory.
     pub stride_bytes: u64,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,
@@ -36,7 +36,7 @@ impl Default for Settings {
         Self {
             slices: None,
             pieces_at_once: 8,
-            stride_bytes: 256 << 20,
+            stride_bytes: 2 << 30,
             retry_ms: 200,
             upkeep_ms: 250,
             scrub_records_per_s: 100_000,
@@ -58,12 +58,15 @@ impl Settings {
         self.store.retained_versions.max(1)
     }
 
-    /// Applying a stride takes several times its size, on top of a store that may be full.
-    pub(crate) fn stride_bytes(&self) -> u64 {
-        match self.store.memory_mib {
-            0 => self.stride_bytes,
-            mib => self.stride_bytes.min(mib.saturating_mul(1 << 20) / 64),
-        }
+    /// A stride's deltas turn into changes that are not yet folded, so the two share their memory.
+    /// Each thread also works in several times one slice's part.
+    pub(crate) fn stride_bytes(&self, unfolded_bytes: u64, threads: usize) -> u64 {
+        let memory = match self.store.memory_mib {
+            0 => return self.stride_bytes,
+            mib => mib.saturating_mul(1 << 20),
+        };
+        let room = (memory / 3).saturating_sub(unfolded_bytes) / (threads.max(4) as u64 + 4) * 8;
+        self.stride_bytes.min(room.max(memory / 64))
     }
 
     pub(crate) fn lanes(&self) -> Lanes {

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, encode_slice};
+use rootbook_protocol::encode_slice;
+use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, Totals};
 use rootbook_store::{ApplyError, Change, Error};
 
-use crate::books::{Books, Kept};
+use crate::books::{Books, Kept, count_changes};
 use crate::edition::Edition;
 
 pub struct Slice<R> {
@@ -112,8 +113,11 @@ impl<R: Kept> Slice<R> {
         blinder: Option<Blinder>,
         records: &[R],
     ) -> Result<(), Error> {
-        let changes = self.tree.leap(batch, assets, records)?.changes;
-        self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
+        let mut totals = Totals::clone(&self.books().totals);
+        self.tree.leap(batch, assets, records, |changes| {
+            count_changes(&mut totals, changes.iter().map(|change| (change.old, change.new)));
+        })?;
+        self.books.push_back(Books::new(totals, blinder));
         Ok(())
     }
 

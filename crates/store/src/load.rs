@@ -19,6 +19,9 @@ use crate::state::{Retained, Shared, State, Version};
 use crate::tree::{EMPTY, Head, Tree};
 use crate::{Error, Flaw, Slice, Store};
 
+/// A few megabytes.
+const READ_AHEAD_RECORDS: u64 = 64 * BLOCK_RECORDS as u64;
+
 /// The paths of records that may come next in a snapshot.
 fn admit<R: Hashable>(
     lanes: Lanes,
@@ -142,6 +145,13 @@ pub fn open<R: Hashable>(
         leaves: Vec::new(),
     };
     for first in (0..count).step_by(BLOCK_RECORDS) {
+        // The kernel reads too little ahead to keep a disk busy. But what is asked for this way it
+        // caches in small pages, which would slow every batch on a segment that stays in memory.
+        if budget.is_cold && first.is_multiple_of(READ_AHEAD_RECORDS) {
+            let start = if first == 0 { 0 } else { first + READ_AHEAD_RECORDS };
+            let [start, end] = [start, first + 2 * READ_AHEAD_RECORDS].map(|it| it.min(count));
+            piece.start_reading(std::iter::once(start as usize..end as usize));
+        }
         let encoded = piece.encoded(first, BLOCK_RECORDS)?;
         let records = Vec::from_iter(encoded.chunks_exact(R::BYTES).map(R::read));
         let paths = admit(lanes, &mut rising, &records).map_err(|error| match error {

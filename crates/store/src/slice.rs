@@ -15,7 +15,10 @@ use crate::shelf::Shelf;
 use crate::state::{Retained, Shared, Version};
 use crate::step::{Replaced, Updates, step};
 use crate::undo::Undo;
-use crate::{Applied, ApplyError, Error, Reader};
+use crate::{Applied, ApplyError, Change, Error, Reader};
+
+/// A leap takes this many paths a step, which bounds its memory and what it asks of the page cache.
+const LEAP_STEP: usize = 8192;
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {
@@ -154,21 +157,33 @@ impl<R: Hashable> Slice<R> {
             .map_err(|ApplyError::Store(error)| error)
     }
 
-    /// Stages a later `batch` in one step, from the records of every delta up to it, oldest first.
+    /// Stages a later `batch` at once, from the records of every delta up to it, oldest first.
     /// The versions in between never exist, and publishing it drops those before.
+    ///
+    /// `inspect` sees what changes, a part at a time. After an error none of it is staged.
     pub fn leap(
         &mut self,
         batch: u64,
         assets: &AssetList,
         records: &[R],
-    ) -> Result<Applied<R>, Error> {
-        if batch <= self.batch() {
-            return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
+        mut inspect: impl FnMut(&[Change<R>]),
+    ) -> Result<(), Error> {
+        let before = self.batch();
+        if batch <= before {
+            return Err(Error::OutOfTurn { expected: before + 1, received: batch });
         }
         let Entries { paths, records } =
             last_changes(&R::paths(self.shared.store.lanes, records), records);
         self.prepare(assets, &paths)?;
-        self.stage_records(batch, assets, &paths, &records)
+        self.stage_records(batch, assets, &[], &[])?;
+        let mut later = paths.chunks(LEAP_STEP).skip(1);
+        for (paths, records) in paths.chunks(LEAP_STEP).zip(records.chunks(LEAP_STEP)) {
+            self.start_reading(later.next().unwrap_or_default());
+            let stepped = self.step(assets, paths, setting(records));
+            let stepped = stepped.map_err(|ApplyError::Store(error)| error);
+            inspect(&stepped.inspect_err(|_| self.discard_after(before))?.changes);
+        }
+        Ok(())
     }
 
     fn prepare(&mut self, assets: &AssetList, paths: &[Path]) -> Result<(), Error> {

@@ -1,5 +1,6 @@
 //! Getting one slice at some batch, checked against that batch's signed slice table.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rootbook_feed::FeedError;
@@ -7,6 +8,7 @@ use rootbook_host::{Lane, Workers};
 use rootbook_protocol::Totals;
 use rootbook_store::{Error, Store};
 
+use super::leap::Leap;
 use super::{Goal, History, PieceReader, Setback};
 use crate::Reader;
 use crate::books::{Books, Kept, count_in};
@@ -20,11 +22,20 @@ pub struct Bases<'a> {
 }
 
 impl Bases<'_> {
-    /// From the node's own disk. A segment that is damaged, or too old to check, counts as missing.
+    /// The batches of those of `slices` that have a segment whose framing is sound.
+    pub async fn segment_batches<R: Kept>(&self, slices: &[usize]) -> BTreeMap<usize, u64> {
+        let (store, slices) = (self.store.clone(), slices.to_vec());
+        let batch = move |slice| Some((slice, store.piece::<R>(slice).ok()?.batch()));
+        self.workers.run(Lane::Disk, move || slices.into_iter().filter_map(batch).collect()).await
+    }
+
+    /// From the node's own disk, and then on by `leap` if that goes well. A segment that is damaged,
+    /// or too old to check, counts as missing.
     pub async fn open<R: Kept>(
         &self,
         slice: usize,
         reader: &Reader<R>,
+        leap: Option<Leap>,
     ) -> Result<Option<Slice<R>>, Setback> {
         let unusable = |cause: &dyn std::fmt::Display| {
             tracing::warn!(slice, %cause, "a segment is of no use, so its slice will be fetched");
@@ -50,19 +61,22 @@ impl Bases<'_> {
             Err(error) => return Err(error.into()),
         };
 
-        let (store, assets) = (self.store.clone(), edition.assets.clone());
+        let store = self.store.clone();
         let build = move || {
             let mut totals = Totals::default();
-            let tree = store.open::<R>(slice, &assets, |records| count_in(&mut totals, records))?;
-            Ok::<_, Error>((tree, totals))
-        };
-        let signed = edition.published.table[slice].subtree;
-        match self.workers.run(Lane::Compute, build).await {
+            let tree = store
+                .open::<R>(slice, &edition.assets, |records| count_in(&mut totals, records))?;
             // The subtree binds every amount, so it vouches for the totals too.
-            Ok((tree, totals)) if (tree.batch(), tree.subtree()) == (batch, signed) => {
-                Ok(Some(Slice::new(tree, Books::new(totals, None), edition)))
+            if (tree.batch(), tree.subtree()) != (batch, edition.published.table[slice].subtree) {
+                return Ok(None);
             }
-            Ok(_) => unusable(&"it is not the slice that the ledger signed"),
+            let mut slice = Slice::new(tree, Books::new(totals, None), edition);
+            let _or_left_to_the_replay = leap.map(|leap| leap.take(&mut slice));
+            Ok(Some(slice))
+        };
+        match self.workers.run(Lane::Compute, build).await {
+            Ok(Some(slice)) => Ok(Some(slice)),
+            Ok(None) => unusable(&"it is not the slice that the ledger signed"),
             Err(error) => unread(error),
         }
     }

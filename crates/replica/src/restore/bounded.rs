@@ -51,6 +51,7 @@ impl Replica {
             tell: &drop,
             without_segment: Default::default(),
             is_outdated: false,
+            failed_leap: 0,
         };
         let (mut reached, mut since) = (0, Instant::now());
         loop {

@@ -21,7 +21,7 @@ pub struct History<'a> {
 }
 
 #[expect(clippy::boxed_local, reason = "the checks give their evidence boxed")]
-fn contradiction(evidence: Box<Evidence>) -> FeedError {
+pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
     FeedError::Contradiction(*evidence)
 }
 

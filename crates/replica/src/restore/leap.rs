@@ -3,58 +3,84 @@
 //! Nobody will read the versions before the window, so a restore need not make them. It applies
 //! only the last change to each path, which hashes each touched node once and not once a batch,
 //! and holds the result against the last batch's signed table, as it would a piece of that batch.
+//!
+//! A leap touches most pages of its segment. Where those are not in memory, each leap costs a read
+//! of the whole ledger. So leaps are long, and the first comes while the slice has just been read.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use rootbook_feed::Batch;
-use rootbook_protocol::decode_slice;
+use rootbook_protocol::{SignedHeader, decode_slice};
 
-use crate::Replica;
 use crate::books::Kept;
+use crate::edition::{Edition, require_link};
 use crate::replay::{Mismatch, require};
 use crate::slice::Slice;
 
 /// How many slices it takes to earn a whole stride.
 const FULL_SLICES: u64 = 64;
 
-/// Batches in a row that have yet to be applied.
+/// Batches in a row that have yet to be applied, as a leap for each slice that lacks any.
 #[derive(Default)]
 pub struct Stride {
-    pub batches: Vec<Batch>,
+    pub leaps: BTreeMap<usize, Leap>,
     bytes: u64,
 }
 
+pub struct Leap {
+    first: SignedHeader,
+    pub landing: Arc<Edition>,
+    /// The slice's part of each delta.
+    deltas: Vec<Bytes>,
+}
+
 impl Stride {
-    pub fn push(&mut self, batch: Batch) {
-        self.bytes += batch.bytes();
-        self.batches.push(batch);
+    /// Adds the next batch, for those of `slices` that are at an earlier one.
+    pub fn push(
+        &mut self,
+        batch: &Batch,
+        edition: &Arc<Edition>,
+        slices: impl Iterator<Item = (usize, u64)>,
+    ) {
+        for (slice, _) in slices.filter(|&(_, at)| at < batch.number()) {
+            let bytes = batch.slice(slice).expect("every slice that is due was fetched");
+            let (first, landing) = (edition.signed(), edition.clone());
+            let leap = Leap { first, landing, deltas: Vec::new() };
+            let leap = self.leaps.entry(slice).or_insert(leap);
+            // A copy, so that neither the other slices' parts nor this outlast their use.
+            leap.deltas.push(Bytes::copy_from_slice(bytes));
+            leap.landing = edition.clone();
+            self.bytes += (bytes.len() + size_of::<Bytes>()) as u64;
+        }
     }
 
-    /// A leap works in many times its slice's bytes, so a few slices may not take the whole limit.
+    /// A leap works in several times its slice's bytes, so a few slices may not take the whole limit.
     pub fn is_full(&self, limit_bytes: u64) -> bool {
-        let slices = self.batches.last().map_or(0, |batch| batch.slices.len() as u64);
-        self.bytes >= limit_bytes / FULL_SLICES * slices.min(FULL_SLICES)
+        self.bytes >= limit_bytes / FULL_SLICES * (self.leaps.len() as u64).min(FULL_SLICES)
     }
 }
 
-impl<R: Kept> Replica<R> {
-    /// Stages the last of `batches` in every slice that is before it. If any differs, none keeps it.
-    pub(super) async fn leap(&mut self, batches: Vec<Batch>) -> Result<(), Vec<(usize, Mismatch)>> {
-        let to = batches.last().expect("a leap has a batch to land on").number();
-        let is_due = move |slice: &Slice<R>| slice.batch() < to;
-        let staged = self.stage_each(is_due, move |slice| leap_slice(slice, &batches)).await;
-        staged.inspect_err(|_| self.discard_after(0))
+impl Leap {
+    /// Publishes the last batch in `slice`, or else leaves it as it was.
+    pub fn take<R: Kept>(self, slice: &mut Slice<R>) -> Result<(), Mismatch> {
+        require(require_link(slice.edition().signed(), self.first).is_ok())?;
+        let Self { landing, deltas, .. } = self;
+        let bytes: usize = deltas.iter().map(Bytes::len).sum();
+        let (mut records, mut blinder) = (Vec::with_capacity(bytes / R::BYTES), None);
+        for bytes in deltas {
+            let (head, changes) = decode_slice::<R>(&bytes).map_err(|_| Mismatch::Differs)?;
+            records.extend(changes);
+            blinder = head.blinder;
+        }
+        slice.leap(landing.batch(), &landing.assets, blinder, &records)?;
+        let is_as_signed = slice.matches(&landing.published.table[slice.number()]);
+        if is_as_signed {
+            slice.publish(&landing)
+        } else {
+            slice.discard_after(0)
+        }
+        require(is_as_signed)
     }
-}
-
-fn leap_slice<R: Kept>(slice: &mut Slice<R>, batches: &[Batch]) -> Result<(), Mismatch> {
-    let due = &batches[batches.partition_point(|batch| batch.number() <= slice.batch())..];
-    let (mut records, mut blinder) = (Vec::new(), None);
-    for batch in due {
-        let bytes = batch.slice(slice.number()).expect("every slice that is due was fetched");
-        let (head, changes) = decode_slice::<R>(bytes).map_err(|_| Mismatch::Differs)?;
-        records.extend(changes);
-        blinder = head.blinder;
-    }
-    let last = due.last().expect("the slice is before the last batch");
-    slice.leap(last.number(), &last.assets, blinder, &records)?;
-    require(slice.matches(&last.published.table[slice.number()]))
 }

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rootbook_feed::{Archive, FeedClient, FeedError};
 use rootbook_host::{Lane, reached};
 use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
@@ -29,6 +30,7 @@ use tokio::time::sleep;
 use base::Bases;
 pub use bounded::Stuck;
 pub use history::History;
+use history::contradiction;
 use leap::Stride;
 pub use piece::PieceReader;
 
@@ -104,6 +106,8 @@ struct Restore<'a, R> {
     /// Slices whose own segment has been tried and is of no use.
     without_segment: BTreeSet<usize>,
     is_outdated: bool,
+    /// A leap to this batch went wrong. Only a single batch can be judged, so it is taken in steps.
+    failed_leap: u64,
 }
 
 impl<R: Kept> Replica<R> {
@@ -141,7 +145,17 @@ impl<R: Kept> Replica<R> {
         let damaged = self.reader.damaged_slices();
         self.slices.retain(|slice, _| !damaged.contains(slice));
         let (without_segment, is_outdated) = (BTreeSet::new(), goal.is_outdated);
-        Restore { replica: self, history, goal, tell, without_segment, is_outdated }.run().await?;
+        Restore {
+            replica: self,
+            history,
+            goal,
+            tell,
+            without_segment,
+            is_outdated,
+            failed_leap: 0,
+        }
+        .run()
+        .await?;
         Ok(damaged)
     }
 
@@ -245,14 +259,54 @@ impl<R: Kept> Restore<'_, R> {
     async fn open_segments(&mut self, bases: &Bases<'_>, range: SliceRange) -> Result<(), Setback> {
         let mut untried = self.missing(range);
         untried.retain(|slice| !self.without_segment.contains(slice));
+        let mut stride = Stride::default();
+        // Whatever else goes wrong here, the replay will meet too, and deal with.
+        if let Err(FeedError::Contradiction(evidence)) =
+            self.first_stride(bases, &untried, &mut stride).await
+        {
+            return Err(Box::new(evidence).into());
+        }
         let reader = &self.replica.reader.clone();
-        let open = |slice| async move { Ok((slice, bases.open(slice, reader).await?)) };
+        let open = |slice| {
+            let leap = stride.leaps.remove(&slice);
+            async move { Ok((slice, bases.open(slice, reader, leap).await?)) }
+        };
         let at_once = bases.workers.compute_threads() + 1;
         gather(untried.into_iter().map(open).collect(), at_once, |(number, opened)| match opened {
             Some(slice) => self.take(slice, range),
             None => _ = self.without_segment.insert(number),
         })
         .await
+    }
+
+    /// Gathers the deltas that the segments of `slices` lack, as far as a leap may go.
+    async fn first_stride(
+        &self,
+        bases: &Bases<'_>,
+        slices: &[usize],
+        stride: &mut Stride,
+    ) -> Result<(), FeedError> {
+        let (end, room) = (self.last_leap(self.goal.batch), self.stride_bytes());
+        let mut behind = bases.segment_batches::<R>(slices).await;
+        behind.retain(|_, &mut batch| batch + 1 < end && room > 0);
+        let (Some(&oldest), Some(range)) = (behind.values().min(), span(behind.keys().copied()))
+        else {
+            return Ok(());
+        };
+        let signed = self.history.published(oldest).await?.signed;
+        self.check_landmarks(signed).map_err(contradiction)?;
+        self.history.archive(oldest).await?;
+        let mut deltas = self.history.after(signed, range);
+        for number in oldest + 1..=end {
+            (self.tell)(format!("reading batch {number} of {end}"));
+            let batch = deltas.next().await?;
+            let edition = self.admit(&batch).map_err(contradiction)?;
+            stride.push(&batch, &edition, behind.iter().map(|(&slice, &at)| (slice, at)));
+            if stride.is_full(room) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// `wanted` has the earliest batch that is of use for each slice.
@@ -307,53 +361,63 @@ impl<R: Kept> Restore<'_, R> {
         self.history.archive(oldest.batch()).await.map_err(Setback::lacking_delta)?;
 
         let behind = self.replica.slices.values().filter(|slice| slice.batch() < target);
-        let behind: Vec<_> = behind.map(|slice| slice.number() as u8).collect();
-        if let (Some(&first), Some(&last)) = (behind.first(), behind.last()) {
-            let range = SliceRange::new(first, last).expect("the slices are in order");
-            let mut deltas = self.history.after(oldest.signed(), range);
-            let mut stride = Stride::default();
-            for number in oldest.batch() + 1..=target {
-                (self.tell)(format!("replaying batch {number} of {target}"));
-                match deltas.next().await {
-                    Ok(batch) => stride.push(batch),
-                    Err(error) => {
-                        self.cross(stride).await?;
-                        return Err(Setback::lacking_delta(error));
-                    }
+        let Some(range) = span(behind.map(Slice::number)) else { return Ok(()) };
+        let mut deltas = self.history.after(oldest.signed(), range);
+        let mut stride = Stride::default();
+        for number in oldest.batch() + 1..=target {
+            (self.tell)(format!("replaying batch {number} of {target}"));
+            let batch = match deltas.next().await {
+                Ok(batch) => batch,
+                Err(error) => {
+                    self.cross(stride).await?;
+                    return Err(Setback::lacking_delta(error));
                 }
-                if number >= self.window_start(target).min(self.goal.last_leap)
-                    || stride.is_full(self.replica.settings.stride_bytes())
-                {
-                    self.cross(std::mem::take(&mut stride)).await?;
-                }
+            };
+            let room = self.stride_bytes();
+            let must_land =
+                number >= self.last_leap(target) || number <= self.failed_leap || room == 0;
+            if must_land && stride.leaps.is_empty() {
+                self.replay_one(&batch).await?;
+                continue;
+            }
+            let slices = self.replica.slices.values().map(|slice| (slice.number(), slice.batch()));
+            stride.push(&batch, &self.admit(&batch)?, slices);
+            if must_land || stride.is_full(room) {
+                self.cross(std::mem::take(&mut stride)).await?;
             }
         }
         Ok(())
     }
 
-    /// The first batch up to `target` that anyone may yet ask for.
-    fn window_start(&self, target: u64) -> u64 {
+    /// Where leaping ends: at the first batch up to `target` that anyone may yet ask for, or sooner.
+    fn last_leap(&self, target: u64) -> u64 {
         let seen = self.history.feed.newest_seen().map_or(0, |signed| signed.header.batch);
         let older = self.replica.settings.retained_versions() as u64 - 1;
-        target.max(seen).saturating_sub(older).min(target)
+        target.max(seen).saturating_sub(older).min(target).min(self.goal.last_leap)
+    }
+
+    fn stride_bytes(&self) -> u64 {
+        let Replica { layout, settings, host, .. } = &*self.replica;
+        let unfolded = layout.as_ref().map_or(0, |layout| layout.store.overlay_bytes());
+        settings.stride_bytes(unfolded, host.workers.compute_threads())
     }
 
     /// Brings the slices to the stride's last batch.
-    async fn cross(&mut self, Stride { batches, .. }: Stride) -> Result<(), Setback> {
-        if let [skipped @ .., last] = &batches[..]
-            && !skipped.is_empty()
-        {
-            skipped.iter().try_for_each(|batch| self.admit(batch).map(drop))?;
-            let edition = self.admit(last)?;
-            if self.replica.leap(batches.clone()).await.is_ok() {
-                self.replica.advance(&edition);
-                return Ok(());
-            }
+    async fn cross(&mut self, Stride { leaps, .. }: Stride) -> Result<(), Setback> {
+        let Some(landing) = leaps.values().next().map(|leap| leap.landing.clone()) else {
+            return Ok(());
+        };
+        self.replica.upkeep.learn_assets(&landing.assets);
+        let leaps = Mutex::new(leaps);
+        let take = move |slice: &mut Slice<R>| {
+            let leap = leaps.lock().remove(&slice.number());
+            leap.map_or(Ok(()), |leap| leap.take(slice))
+        };
+        if self.replica.stage_each(|_| true, take).await.is_err() {
+            self.failed_leap = landing.batch();
+            return Err(Setback::passing("a leap did not give what the ledger signed"));
         }
-        // Only a single batch can be judged, so a leap that goes wrong is taken again in steps.
-        for batch in &batches {
-            self.replay_one(batch).await?;
-        }
+        self.replica.remember(&landing);
         Ok(())
     }
 
@@ -384,6 +448,13 @@ impl<R: Kept> Restore<'_, R> {
             false => Ok(()),
         })
     }
+}
+
+/// The range from the first to the last of some slices, which rise.
+fn span(mut slices: impl Iterator<Item = usize>) -> Option<SliceRange> {
+    let first = slices.next()?;
+    let range = SliceRange::new(first as u8, slices.last().unwrap_or(first) as u8);
+    Some(range.expect("the slices are in order"))
 }
 
 /// Runs `jobs` a few at a time. After a failure it starts no more, so that a source in trouble is

@@ -343,7 +343,7 @@ impl<R: Drawn> Trial<'_, R> {
                     break;
                 } else if batch + 1 < landing {
                     let records = pair.deltas.range(batch + 1..=landing).flat_map(|it| it.1);
-                    slice.leap(landing, assets, &Vec::from_iter(records.copied()))?;
+                    slice.leap(landing, assets, &Vec::from_iter(records.copied()), |_| {})?;
                 } else {
                     slice.apply_records(batch + 1, assets, &pair.deltas[&(batch + 1)])?;
                 }
