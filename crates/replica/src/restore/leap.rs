@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rootbook_feed::Batch;
 use rootbook_protocol::{SignedHeader, decode_slice};
 
@@ -21,6 +21,10 @@ use crate::slice::Slice;
 
 /// How many slices it takes to earn a whole stride.
 const FULL_SLICES: u64 = 64;
+
+/// A slice's deltas are copied into blocks of its own, of up to this size. So the memory that its
+/// leap frees is whole, and can hold the changes that the next slice's leap makes.
+const BLOCK_BYTES: usize = 1 << 20;
 
 /// Batches in a row that have yet to be applied, as a leap for each slice that lacks any.
 #[derive(Default)]
@@ -34,6 +38,8 @@ pub struct Leap {
     pub landing: Arc<Edition>,
     /// The slice's part of each delta.
     deltas: Vec<Bytes>,
+    /// Room for the next.
+    block: BytesMut,
 }
 
 impl Stride {
@@ -47,12 +53,17 @@ impl Stride {
         for (slice, _) in slices.filter(|&(_, at)| at < batch.number()) {
             let bytes = batch.slice(slice).expect("every slice that is due was fetched");
             let (first, landing) = (edition.signed(), edition.clone());
-            let leap = Leap { first, landing, deltas: Vec::new() };
+            let leap = Leap { first, landing, deltas: Vec::new(), block: BytesMut::new() };
             let leap = self.leaps.entry(slice).or_insert(leap);
-            // A copy, so that neither the other slices' parts nor this outlast their use.
-            leap.deltas.push(Bytes::copy_from_slice(bytes));
+            if leap.block.capacity() < bytes.len() {
+                let so_far = leap.deltas.len() * bytes.len();
+                leap.block = BytesMut::with_capacity(so_far.min(BLOCK_BYTES).max(bytes.len()));
+                self.bytes += leap.block.capacity() as u64;
+            }
+            leap.block.extend_from_slice(bytes);
+            leap.deltas.push(leap.block.split().freeze());
             leap.landing = edition.clone();
-            self.bytes += (bytes.len() + size_of::<Bytes>()) as u64;
+            self.bytes += size_of::<Bytes>() as u64;
         }
     }
 
@@ -66,7 +77,8 @@ impl Leap {
     /// Publishes the last batch in `slice`, or else leaves it as it was.
     pub fn take<R: Kept>(self, slice: &mut Slice<R>) -> Result<(), Mismatch> {
         require(require_link(slice.edition().signed(), self.first).is_ok())?;
-        let Self { landing, deltas, .. } = self;
+        let Self { landing, deltas, block, .. } = self;
+        drop(block);
         let bytes: usize = deltas.iter().map(Bytes::len).sum();
         let (mut records, mut blinder) = (Vec::with_capacity(bytes / R::BYTES), None);
         for bytes in deltas {

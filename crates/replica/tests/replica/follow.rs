@@ -110,6 +110,27 @@ async fn strides_of_any_length_land_on_the_same_window() {
     }
 }
 
+/// The first stride is taken as the segments are opened, and may end before some of them begin.
+#[tokio::test(start_paused = true)]
+async fn a_restart_leaps_from_segments_of_any_age_in_strides_of_any_length() {
+    let mut chain = Chain::new(2, 30);
+    chain.grow(60);
+    let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
+    world.hub().pieces = vec![57, 0, 17, 3];
+    let joined = start(&world, &disk, Settings { upkeep_ms: 1 << 30, ..settings(4) });
+    joined.reaches(60).await;
+    settle().await;
+    assert_eq!(joined.reader.oldest_segment(), Some(0));
+    drop(joined);
+    for stride_bytes in [0, 80_000, 320_000, u64::MAX] {
+        let restarted = start(&world, &disk.power_cut(1), Settings { stride_bytes, ..settings(4) });
+        restarted.reaches(60).await;
+        assert_eq!(restarted.reader.window(), Some(57..=60));
+        (57..=60).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
+        assert_eq!(world.hub().pieces_served.len(), 4);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leap_that_lands_on_a_wrong_root_is_traced_to_its_batch() {
     let mut chain = Chain::new(2, 30);
