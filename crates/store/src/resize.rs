@@ -4,8 +4,6 @@
 //! The folder does that in the background, a slice at a time. The writer then applies the last few
 //! batches and takes the result for its own. Where it is little work, the writer does it all.
 
-use std::sync::Arc;
-
 use rootbook_lanes::Hashable;
 use rootbook_protocol::AssetList;
 
@@ -25,7 +23,7 @@ const WORK_IN_A_STEP: u64 = 1 << 20;
 pub enum Resizing<R> {
     #[default]
     No,
-    Wanted(Budget, Arc<AssetList>),
+    Wanted(Budget, AssetList),
     Built(Box<Slice<R>>),
 }
 
@@ -54,12 +52,8 @@ impl<R: Hashable> Slice<R> {
         let mut resized = match std::mem::take(&mut *resizing) {
             Resizing::Built(slice) if slice.is_based_like(&state) => *slice,
             _ if is_easy || is_urgent => reopen(&shared, &state, self.budget, assets)?,
-            Resizing::Wanted(_, known) if known.count() == assets.count() => {
-                *resizing = Resizing::Wanted(self.budget, known);
-                return Ok(());
-            }
             _ => {
-                *resizing = Resizing::Wanted(self.budget, Arc::new(assets.clone()));
+                *resizing = Resizing::Wanted(self.budget, assets.clone());
                 return Ok(());
             }
         };
@@ -134,13 +128,15 @@ pub fn step<R: Hashable>(slices: &[Reader<R>]) -> Result<(), (usize, Error)> {
         let Resizing::Wanted(budget, assets) = &*resizing else { continue };
         let state = State::clone(&shared.state());
         done += work(&state, state.newest().version);
-        let built = reopen(shared, &state, *budget, assets).and_then(|mut slice| {
-            slice.catch_up(&state, assets)?;
-            match slice.catch_up(&shared.state(), assets) {
-                // A batch that came meanwhile named a new asset. The writer knows it.
-                Ok(_) | Err(Error::UnknownAsset { .. }) => Ok(slice),
-                Err(error) => Err(error),
+        let built = reopen(shared, &state, *budget, assets).map(|mut slice| {
+            // By now the list may be too short, or be that of a batch that was undone. The writer
+            // has the right one, goes on from where this stops, and so finds any real damage.
+            let caught_up = slice.catch_up(&state, assets);
+            let caught_up = caught_up.and_then(|_| slice.catch_up(&shared.state(), assets));
+            if caught_up.is_err() {
+                slice.discard_after(0);
             }
+            slice
         });
         *resizing = match built {
             Ok(slice) => Resizing::Built(Box::new(slice)),

@@ -1,6 +1,6 @@
 //! The tree grows deeper and shallower with the slice, under its readers and staged batches.
 
-use rootbook_protocol::BlindRecord;
+use rootbook_protocol::{BlindRecord, OpenRecord};
 
 use crate::rig::*;
 
@@ -65,4 +65,30 @@ fn a_huge_batch_gets_its_tree_at_once_and_a_mass_delete_gives_the_memory_back() 
     assert_eq!(cells(&rig), 4);
     assert!(rig.slices[0].usage().tree + rig.store.overlay_bytes() < 200_000);
     rig.assert_readable(rig.batch(), &keys[..6]);
+}
+
+/// The folder once kept the asset list of the batch that asked for a resize. If that batch was undone
+/// and another gave the same index to another asset, it reported a sound slice as damaged.
+#[test]
+fn a_resize_survives_the_undoing_of_the_batch_that_named_an_asset() {
+    let keys = keys(&mut rng(4), 12_000);
+    let records = |keys: &[_]| Vec::from_iter(keys.iter().map(|&key| OpenRecord::new(key, 1)));
+    let mut rig = Rig::new(&Setup::new(0, 4, 2), records(&keys[..8000]));
+    keys[8000..].chunks(1000).for_each(|keys| rig.commit(records(keys)));
+    let (batch, before) = (rig.batch(), rig.slices[0].usage().index);
+    let [undone, kept] = ["UNDONE", "KEPT"].map(|name| {
+        let mut assets = ASSETS.clone();
+        assets.insert(name.parse().unwrap()).unwrap();
+        assets
+    });
+    let record = OpenRecord { asset: 4, ..OpenRecord::new([7; 32], 1) };
+    let slice = &mut rig.slices[0];
+    slice.apply_records(batch + 1, &undone, &[record]).unwrap();
+    slice.discard_after(batch);
+    let subtree = slice.apply_records(batch + 1, &kept, &[record]).unwrap().subtree;
+    slice.publish(batch + 1).unwrap();
+
+    rig.fold_step();
+    assert_eq!(rig.slices[0].apply_records(batch + 2, &kept, &[]).unwrap().subtree, subtree);
+    assert!(rig.slices[0].usage().index > before);
 }
