@@ -20,10 +20,13 @@ mod ownership;
 mod pipes;
 #[allow(unsafe_code)]
 mod pool;
+#[cfg(test)]
+mod pool_tests;
 mod public;
 mod reached;
 mod read_only_disk;
 mod scheduling;
+mod sync;
 mod turns;
 mod workers;
 

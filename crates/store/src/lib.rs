@@ -12,7 +12,8 @@
 //! the segment and applies them again. A [`Folder`] rewrites segments in the background so that
 //! this replay stays short. `docs/engine.md` has the formats and costs.
 //!
-//! Every call blocks and uses the calling thread alone, but for [`Folder::catch_up`]. Callers run slices in parallel.
+//! Every call blocks and uses the calling thread alone, but for [`Folder::catch_up`]. Callers run
+//! slices in parallel.
 
 mod budget;
 mod build;
@@ -22,6 +23,8 @@ mod fetch;
 mod fold;
 mod load;
 mod merge;
+#[cfg(test)]
+mod model;
 mod overlay;
 mod plan;
 mod prefix;
@@ -37,6 +40,7 @@ mod spill;
 mod state;
 mod step;
 mod store;
+mod sync;
 mod tree;
 mod undo;
 mod view;

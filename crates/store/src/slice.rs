@@ -179,7 +179,7 @@ impl<R: Hashable> Slice<R> {
         let mut later = paths.chunks(LEAP_STEP).skip(1);
         for (paths, records) in paths.chunks(LEAP_STEP).zip(records.chunks(LEAP_STEP)) {
             self.start_reading(later.next().unwrap_or_default());
-            let stepped = self.step(assets, paths, setting(records));
+            let stepped = self.step(assets, Updates::exactly(paths), setting(records));
             let stepped = stepped.map_err(|ApplyError::Store(error)| error);
             inspect(&stepped.inspect_err(|_| self.discard_after(before))?.changes);
         }

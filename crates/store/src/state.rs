@@ -10,14 +10,12 @@
 //! 3. Undoing a step takes its record away, and rebuilding takes the tree away. Both count up the
 //!    epoch, and a reader that sees it change starts again.
 //!
-//! So readers and the writer never wait for each other.
+//! So readers and the writer never wait for each other. `model.rs` checks these rules under loom.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::fence;
 
-use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{Path, Subtree};
@@ -28,6 +26,7 @@ use crate::prefix::Prefix;
 use crate::resize::Resizing;
 use crate::segment::Segment;
 use crate::shelf::Shelf;
+use crate::sync::{ArcSwap, Guard, fence};
 use crate::tree::Tree;
 use crate::undo::Undo;
 use crate::{Damage, Error, Flaw, Store};

@@ -6,7 +6,6 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{self, fence};
 
 use rootbook_lanes::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
@@ -96,7 +95,7 @@ pub fn step<R: Hashable, E>(
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
 ) -> Result<Stepped<R>, ApplyError<E>> {
     let (paths, state) = (updates.paths, shared.state());
-    let state = &**state;
+    let state: &State<R> = &state;
     let (lanes, tree) = (shared.store.lanes, &*state.tree);
     let (mut cells, mut starts) = (Vec::with_capacity(paths.len()), Vec::new());
     for (at, cell) in paths.iter().map(|path| tree.grid.cell_of(path)).enumerate() {
@@ -319,7 +318,6 @@ impl<'a, R: Hashable> Step<'a, R> {
             let cells = &undo.nodes()[group.clone()];
             group.clone().for_each(|at| tree.prefetch_path(undo.nodes()[at], undo.top(at)));
             undo.save(tree, group.clone());
-            fence(atomic::Ordering::Release);
             group.clone().for_each(|at| tree.set_head(undo.nodes()[at], self.heads[at]));
             subtree.hash = Hash(tree.rehash(self.shared.store.lanes, cells, &self.hashes[group]));
         }

@@ -4,12 +4,12 @@
 //! slice's top node, which is not stored. Two siblings share a cache line, and six levels share a
 //! **tile** of about a page, so a path crosses few pages. A bottom tile also holds its cells' heads.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_lanes::{Digest, Lanes};
 
 use crate::prefix::Grid;
+use crate::sync::Word;
 use crate::words::{Line, Lines, prefetch};
 
 pub const FEWEST_LEVELS: u32 = 2;
@@ -96,12 +96,12 @@ impl Tree {
     }
 
     #[inline]
-    fn words(&self, level: u32, node: u32) -> &[AtomicU64; 4] {
+    pub fn words(&self, level: u32, node: u32) -> &[Word; 4] {
         &self.line(level, node >> 1).as_chunks().0[node as usize & 1]
     }
 
     #[inline]
-    fn head_word(&self, cell: u32) -> &AtomicU64 {
+    fn head_word(&self, cell: u32) -> &Word {
         let (tile, within) = (cell as usize >> TILE_LEVELS, cell as usize % (1 << TILE_LEVELS));
         let line = tile * (PAIR_LINES + HEAD_LINES) + PAIR_LINES + within / 8;
         &self.lines.all()[line][within % 8]
@@ -192,7 +192,7 @@ impl Tree {
 }
 
 #[inline]
-fn load(words: &[AtomicU64; 4]) -> Digest {
+fn load(words: &[Word; 4]) -> Digest {
     let mut hash = EMPTY;
     for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(words) {
         *bytes = word.load(Relaxed).to_ne_bytes();
@@ -201,7 +201,7 @@ fn load(words: &[AtomicU64; 4]) -> Digest {
 }
 
 #[inline]
-fn store(words: &[AtomicU64; 4], hash: &Digest) {
+fn store(words: &[Word; 4], hash: &Digest) {
     for (bytes, word) in hash.as_chunks().0.iter().zip(words) {
         word.store(u64::from_ne_bytes(*bytes), Relaxed);
     }

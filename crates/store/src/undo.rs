@@ -4,10 +4,11 @@
 //! that the cell before has too. So the first cell under a node has that node's hash.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Release;
 
 use rootbook_lanes::Digest;
 
+use crate::sync::{OnceLock, fence};
 use crate::tree::Tree;
 use crate::words::prefetch;
 
@@ -88,12 +89,13 @@ impl Undo {
         (0..count).step_by(GROUP).map(move |first| first..count.min(first + GROUP))
     }
 
-    /// Copies a group's hashes from the tree.
+    /// Copies a group's hashes from the tree, before anything that this thread writes next can be seen.
     pub fn save(&self, tree: &Tree, group: Range<usize>) {
         self.fill(group, |at, hashes| {
             let (cell, levels) = (self.nodes[at], self.top(at)..self.levels + 1);
             hashes.extend(levels.map(|level| tree.hash(level, cell >> (self.levels - level))));
         });
+        fence(Release);
     }
 
     #[inline]

@@ -3,14 +3,14 @@
 //! It is only ever reached as atomic words, so a read that races with a write gets old or new
 //! values, never undefined behaviour. [`state`](crate::state) says how readers tell which.
 
-use std::sync::atomic::AtomicU64;
-
 use memmap2::{MmapOptions, MmapRaw};
+
+use crate::sync::Word;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// One cache line.
-pub type Line = [AtomicU64; 8];
+pub type Line = [Word; 8];
 
 /// Lines of zeros, which take memory only once they are written.
 pub struct Lines(MmapRaw);
@@ -64,7 +64,7 @@ mod tests {
         for count in [1, 71, (8 << 20) / 64 + 1] {
             let lines = Lines::new(count);
             assert!(lines.all().len() >= count && size_of_val(lines.all()) <= lines.0.len());
-            assert!(lines.all().as_flattened().iter().all(|word| word.swap(1, Relaxed) == 0));
+            assert!(lines.all().as_flattened().iter().all(|word| word.fetch_xor(1, Relaxed) == 0));
         }
     }
 }
