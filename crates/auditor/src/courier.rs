@@ -66,6 +66,10 @@ impl Outbox {
         Duration::from_millis(self.settings.repost_ms.max(1))
     }
 
+    fn retry_pause(&self) -> Duration {
+        Duration::from_millis(self.settings.feed.retry_ms.max(1))
+    }
+
     pub fn status(&self) -> NodeStatus {
         let Report { state, batch, root, header, detail } = self.report();
         let name = self.transport.name();
@@ -116,6 +120,7 @@ impl Courier {
     async fn run(self) {
         tokio::join!(
             self.send_cosignatures(),
+            self.repost_recent(),
             self.send_older(),
             self.send_reports(),
             self.send_evidence()
@@ -124,16 +129,14 @@ impl Courier {
 
     async fn send_cosignatures(&self) -> Infallible {
         let mut recent = self.outbox.recent.clone();
-        let repost_period = self.outbox.repost_period();
-        let mut repost_at = Instant::now() + repost_period;
         // A shared pool may have no connection idle, and a new one costs two round trips.
         let hub = self.hub.dedicated();
-        let (mut delivered, mut is_repost) = (None, false);
+        let mut delivered = None;
         loop {
-            let unsent = lacking(&recent.borrow_and_update(), delivered, is_repost);
+            let unsent = lacking(&recent.borrow_and_update(), delivered);
             if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
                 delivered = None;
-                sleep(Duration::from_millis(self.outbox.settings.feed.retry_ms.max(1))).await;
+                sleep(self.outbox.retry_pause()).await;
                 continue;
             }
             if unsent
@@ -143,16 +146,22 @@ impl Courier {
                 self.has_gap.notify_one();
             }
             delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
-            is_repost = tokio::select! {
-                biased;
-                () = self.is_back.notified() => true,
-                () = sleep_until(repost_at) => {
-                    repost_at = Instant::now() + repost_period;
-                    true
-                }
-                // The sender goes when the auditor halts, and the hubs still need what it signed.
-                Ok(()) = recent.changed() => false,
-            };
+            // The sender goes when the auditor halts, and the hubs still need what it signed.
+            if recent.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// On another connection than new cosignatures, which would otherwise wait a round trip for it.
+    async fn repost_recent(&self) -> Infallible {
+        loop {
+            let _or_it_is_time =
+                timeout(self.outbox.repost_period(), self.is_back.notified()).await;
+            let provable = || lacking(&self.outbox.recent.borrow(), None);
+            while is_worth_repeating(post_cosignatures(&self.hub, &provable()).await) {
+                sleep(self.outbox.retry_pause()).await;
+            }
         }
     }
 
@@ -213,16 +222,12 @@ impl Courier {
     }
 }
 
-/// All after `delivered`, and for a repost the provable roots' too. A hub that was out of touch
-/// gets only those, so that a long absence does not delay the newest.
-fn lacking(
-    recent: &VecDeque<(Accepted, Cosignature)>,
-    delivered: Option<u64>,
-    is_repost: bool,
-) -> Vec<Cosignature> {
+/// All after `delivered`. A hub that was out of touch gets only the provable roots', so that a long
+/// absence does not delay the newest.
+fn lacking(recent: &VecDeque<(Accepted, Cosignature)>, delivered: Option<u64>) -> Vec<Cosignature> {
     let provable = recent.len().saturating_sub(PROVABLE_ROOTS as usize);
     let new = delivered.map_or(provable, |last| recent.partition_point(|(_, it)| it.batch <= last));
-    recent.range(if is_repost { new.min(provable) } else { new }..).map(|(_, one)| *one).collect()
+    recent.range(new..).map(|(_, one)| *one).collect()
 }
 
 /// A 403 is, since a hub may not have read the roster that admits this auditor yet.

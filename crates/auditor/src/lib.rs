@@ -29,6 +29,8 @@ pub struct Settings {
     pub report_ms: u64,
     /// How often each hub is asked which cosignatures it lacks, and sent the recent ones again.
     pub repost_ms: u64,
+    /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
+    pub short_slices: bool,
     /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
     pub replica: rootbook_replica::Settings,
     pub feed: ClientSettings,
@@ -40,7 +42,7 @@ impl Default for Settings {
             (rootbook_replica::Settings::retaining(1), ClientSettings::default());
         // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
         replica.store.fold_cycle_batches = 700;
-        Self { report_ms: 500, repost_ms: 10_000, replica, feed }
+        Self { report_ms: 500, repost_ms: 10_000, short_slices: true, replica, feed }
     }
 }
 
@@ -92,8 +94,9 @@ impl<R: Kept> Auditor<R> {
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         settings.replica.store.serves_proofs = false;
         let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
-        let follower =
-            Follower::new(host.clone(), feed.clone(), settings.replica.clone()).auditing();
+        let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone())
+            .auditing()
+            .with_short_slices(settings.short_slices);
         let (sender, recent) = watch::channel(VecDeque::new());
         let progress = follower.progress();
         let outbox = Outbox { host, transport, feed, key, progress, recent, settings };

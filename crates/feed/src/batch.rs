@@ -1,9 +1,12 @@
 //! One published batch with its delta.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_protocol::{AssetList, Form, Header, Published, SliceRange};
+
+use crate::Inserts;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -15,13 +18,29 @@ pub struct Batch {
     pub range: SliceRange,
     /// The encoding of each slice in `range`. Genesis has none.
     pub slices: Vec<Bytes>,
+    /// The numbers of those that are [short](crate::ShortSlice), and so not checked. There are none
+    /// unless they were [asked for](crate::FeedClient::follow_short).
+    pub short: BTreeSet<usize>,
+    /// For each slice, if the ledger has told. An archive keeps these in memory alone.
+    pub inserts: Vec<Inserts>,
 }
 
 impl Batch {
     /// A batch as an archive takes it: every slice, in the open form.
     pub fn whole(published: Arc<Published>, assets: Arc<AssetList>, slices: Vec<Bytes>) -> Self {
         let range = published.header().slicing.all();
-        Self { published, assets, form: Form::Open, range, slices }
+        Self::new(published, assets, Form::Open, range, slices)
+    }
+
+    pub(crate) fn new(
+        published: Arc<Published>,
+        assets: Arc<AssetList>,
+        form: Form,
+        range: SliceRange,
+        slices: Vec<Bytes>,
+    ) -> Self {
+        let (short, inserts) = Default::default();
+        Self { published, assets, form, range, slices, short, inserts }
     }
 
     pub fn header(&self) -> &Header {
@@ -43,7 +62,9 @@ impl Batch {
     }
 
     pub(crate) fn is_whole(&self) -> bool {
-        self.form == Form::Open && self.slices.len() == slice_count(self.header())
+        self.form == Form::Open
+            && self.short.is_empty()
+            && self.slices.len() == slice_count(self.header())
     }
 
     /// Roughly what it takes in memory or on disk.

@@ -20,6 +20,10 @@ pub(crate) fn head_frame(batch: u64) -> [Bytes; 2] {
     frame(FrameKind::Head, batch.to_be_bytes().to_vec())
 }
 
+pub(crate) fn head_in(payload: &[u8]) -> Result<u64, CallError> {
+    payload.try_into().map(u64::from_be_bytes).map_err(malformed)
+}
+
 pub(crate) struct Frames {
     reply: Reply,
     unread: Bytes,
@@ -63,6 +67,34 @@ impl Frames {
             self.unread.advance(part);
         }
         Ok(taken.freeze())
+    }
+}
+
+/// What a stream carries beyond the plain feed, because its reader has asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Extra {
+    None,
+    /// So that a relay can make short slices.
+    Inserts,
+    ShortSlices,
+}
+
+impl Extra {
+    pub(crate) fn query(self) -> &'static str {
+        match self {
+            Self::None => "",
+            Self::Inserts => "&extra=inserts",
+            Self::ShortSlices => "&extra=short",
+        }
+    }
+
+    /// One that is not known may be a later release's, and is passed over.
+    pub(crate) fn named(name: Option<String>) -> Self {
+        match name.as_deref() {
+            Some("inserts") => Self::Inserts,
+            Some("short") => Self::ShortSlices,
+            _ => Self::None,
+        }
     }
 }
 

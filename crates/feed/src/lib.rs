@@ -19,6 +19,7 @@ pub mod relay;
 mod retention_clock;
 mod server;
 mod settings;
+mod short;
 pub mod witness;
 
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub use retention_clock::RetentionClock;
 pub use rootbook_host::Damage;
 pub use server::{Chunks, FeedServer, Pieces, SEEN, seen_header};
 pub use settings::{ArchiveSettings, BoardSettings, ClientSettings, ServerSettings, Settings};
+pub use short::{Inserts, ShortSlice, shorten};
 
 /// The trust file as it is now. For one that never changes, `watch::channel(trust).1` will do.
 pub type LiveTrust = watch::Receiver<Arc<Trust>>;

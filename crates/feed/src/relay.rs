@@ -1,4 +1,4 @@
-//! The relay: takes each batch from one ledger node, and passes it to many followers.
+//! The relay: takes each batch from a ledger node or another relay, and passes it to many followers.
 
 use std::io;
 use std::sync::Arc;
@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use rootbook_host::{Host, reached};
 use rootbook_protocol::{Evidence, Form, SignedHeader};
 use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
-use rootbook_wire::{Transport, reply};
+use rootbook_wire::{Peer, Transport, reply};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -71,6 +71,7 @@ pub async fn run(
         biased;
         relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
         stop.run_until_cancelled(relay.follow()),
+        stop.run_until_cancelled(relay.spare_the_leader(&transport)),
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
         board.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
@@ -144,7 +145,7 @@ impl Relay {
     }
 
     async fn forward(&self, last: SignedHeader) -> Interruption {
-        let mut follower = self.ledgers.follow(last, Form::Open, None);
+        let mut follower = self.ledgers.reading(Sources::Upstream).follow(last, Form::Open, None);
         let look_up = Duration::from_millis(self.settings.client.retry_ms.max(1));
         loop {
             let next = timeout(look_up, follower.next_so_far()).await;
@@ -161,6 +162,28 @@ impl Relay {
                 Ok(Err(error)) => return error.into(),
                 Err(_idle) => {}
             }
+        }
+    }
+
+    /// The leader's link carries the exchange's answer, and the next batch's rows, just when a delta
+    /// would fill it. The other nodes have the delta as well, and idle links.
+    async fn spare_the_leader(&self, transport: &Transport) {
+        let period = Duration::from_millis(self.settings.client.probe_ms.max(1)) * 2;
+        let if_leading =
+            async |node: Peer| match node.get("/v1/status").timeout(period).json().await {
+                Ok(NodeStatus { leader: true, .. }) => Ok(node.name().to_owned()),
+                _ => Err(()),
+            };
+        loop {
+            let nodes = transport.peers(Role::Ledger);
+            if nodes.len() > 1 && Sources::is_ledger_fed(&transport.roster(), &self.name) {
+                let answers = join_all(nodes.into_iter().map(if_leading)).await;
+                // For a moment, one that is deposed may not know it.
+                if let [leader] = &Vec::from_iter(answers.into_iter().flatten())[..] {
+                    self.ledgers.spare(leader.clone());
+                }
+            }
+            sleep(period).await;
         }
     }
 

@@ -88,8 +88,13 @@ pub struct ClientSettings {
     pub probe_ms: u64,
     /// For how long a source that failed is tried last.
     pub shun_ms: u64,
-    /// Slices are checked and passed on in groups of this size. The default is large enough to be
-    /// worth waking a thread, and only two milliseconds of a gigabit link.
+    /// A batch that another source has had for this long, and for twice as long as is usual, is
+    /// fetched from there as well. With 0, none is.
+    pub hedge_ms: u64,
+    /// How many streams an auditor reads while it is far behind.
+    pub catch_up_streams: usize,
+    /// Slices are passed on in groups of this size. The default is large enough to be worth waking
+    /// a thread, and only two milliseconds of a gigabit link.
     pub check_bytes: usize,
 }
 
@@ -101,6 +106,8 @@ impl Default for ClientSettings {
             retry_ms: 100,
             probe_ms: 500,
             shun_ms: 10_000,
+            hedge_ms: 100,
+            catch_up_streams: 8,
             check_bytes: 256 << 10,
         }
     }

@@ -271,7 +271,7 @@ impl Driver {
         );
         // Followers can read it at once. It is written behind, and until then the log covers it.
         let batch = Batch::whole(published, staged.assets, staged.open);
-        self.node.history.archive.append(batch).await?;
+        self.node.history.archive.append(Batch { inserts: staged.inserts, ..batch }).await?;
         reached!("batch: its header is signed");
         self.newest = signed;
         self.unshown.push(signed);

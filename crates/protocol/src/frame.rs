@@ -16,6 +16,10 @@ pub enum FrameKind {
     Slice = 3,
     /// Any number of [`Cosignature`](crate::Cosignature)s, joined.
     Cosignatures = 4,
+    /// Which records of the next batch make new entries. Sent only if asked for.
+    Inserts = 5,
+    /// A slice in its short form. Sent only if asked for.
+    ShortSlice = 6,
 }
 
 impl FrameKind {
@@ -36,7 +40,15 @@ impl FrameKind {
         let [kind, length @ ..] = prefix;
         let length = u32::from_be_bytes(length) as usize;
         require(length <= Self::MAX_PAYLOAD_BYTES, "a frame is over 64 MiB")?;
-        let kinds = [Self::Head, Self::Published, Self::Assets, Self::Slice, Self::Cosignatures];
+        let kinds = [
+            Self::Head,
+            Self::Published,
+            Self::Assets,
+            Self::Slice,
+            Self::Cosignatures,
+            Self::Inserts,
+            Self::ShortSlice,
+        ];
         let kind = kinds.into_iter().find(|known| *known as u8 == kind);
         Ok((kind.ok_or(DecodeError::Invalid("a frame is of no known kind"))?, length))
     }

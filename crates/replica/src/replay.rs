@@ -4,11 +4,11 @@
 
 use std::mem;
 
-use rootbook_feed::Batch;
+use rootbook_feed::{Batch, ShortSlice};
 use rootbook_host::Lane;
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{Digest, Form, decode_slice};
-use rootbook_store::{Damage, Error};
+use rootbook_protocol::{Blinder, Digest, Form, Path, SliceHead, decode_slice, encode_slice};
+use rootbook_store::{Change, Damage, Error};
 
 use crate::Replica;
 use crate::books::Kept;
@@ -69,29 +69,51 @@ impl<R: Kept> Replica<R> {
     }
 }
 
-/// The feed has already checked the slice's bytes against the digest for their form.
 fn replay_slice<R: Kept>(
     slice: &mut Slice<R>,
     batch: &Batch,
     lanes: Lanes,
 ) -> Result<(), Mismatch> {
-    let signed = &batch.published.table[slice.number()];
-    let bytes = batch.slice(slice.number()).expect("every slice that is due was fetched");
-    let (head, records) = decode_slice::<R>(bytes).map_err(|_| Mismatch::Differs)?;
-    require((head.batch, head.slice) == (batch.number(), slice.number()))?;
-
-    let records: Vec<_> = records.collect();
-    let paths = R::paths(lanes, &records);
-    // A delete's asset is in no hash, so only comparing it with the entry's holds it to account.
-    let mut keeps_assets = true;
-    let changes = slice.stage(&batch.assets, head.blinder, &paths, |index, old| {
-        keeps_assets &= old.is_none_or(|old| asset_of(old) == asset_of(&records[index]));
-        records[index]
-    })?;
-
-    require(changes.len() == records.len() && keeps_assets)?;
+    let (number, signed) = (slice.number(), &batch.published.table[slice.number()]);
+    let bytes = batch.slice(number).expect("every slice that is due was fetched");
+    let changes = if batch.short.contains(&number) {
+        let short = ShortSlice::decode::<R>(lanes, bytes).ok_or(Mismatch::Differs)?;
+        let mut scratch = Vec::new();
+        let expand = |index, old: Option<&R>| short.expand(index, old, &mut scratch);
+        let changes = stage(slice, batch, short.head, &short.paths, &short.abridged, expand)?;
+        // With this digest, what was staged is the plain slice, whatever the short one said.
+        let blinder = short.head.blinder.unwrap_or(Blinder::ZERO);
+        let plain = encode_slice(batch.number(), number, blinder, changes.iter().map(|it| it.new));
+        require(Digest::of(&plain) == signed.digest(R::FORM))?;
+        changes
+    } else {
+        // The feed has checked these bytes against their digest.
+        let (head, records) = decode_slice::<R>(bytes).map_err(|_| Mismatch::Differs)?;
+        let records: Vec<_> = records.collect();
+        stage(slice, batch, head, &R::paths(lanes, &records), &[], |index, _| Some(records[index]))?
+    };
     require(slice.matches(signed))?;
     require(R::FORM == Form::Blind || Digest::of(&slice.encode_blind(&changes)) == signed.blind)
+}
+
+/// Stages a slice's records, each of which must change its entry.
+fn stage<R: Kept>(
+    slice: &mut Slice<R>,
+    batch: &Batch,
+    head: SliceHead,
+    paths: &[Path],
+    abridged: &[bool],
+    mut record: impl FnMut(usize, Option<&R>) -> Option<R>,
+) -> Result<Vec<Change<R>>, Mismatch> {
+    require((head.batch, head.slice) == (batch.number(), slice.number()))?;
+    // A delete's asset is in no hash, so only comparing it with the entry's holds it to account.
+    let mut keeps_assets = true;
+    let changes = slice.stage(&batch.assets, head.blinder, paths, abridged, |index, old| {
+        let new = record(index, old)?;
+        keeps_assets &= old.is_none_or(|old| asset_of(old) == asset_of(&new));
+        Some(new)
+    })?;
+    require(changes.len() == paths.len() && keeps_assets).map(|()| changes)
 }
 
 fn asset_of<R: Kept>(record: &R) -> Option<u16> {

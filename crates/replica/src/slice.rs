@@ -59,16 +59,19 @@ impl<R: Kept> Slice<R> {
     }
 
     /// Stages the next batch, in which `resolve` gives each path's new record from its place in
-    /// `paths` and its old record. Returns what changed.
+    /// `paths` and its old record. Some paths may be [`abridged`](rootbook_store::Slice::apply_abridged).
+    /// Returns what changed.
     pub fn stage(
         &mut self,
         assets: &AssetList,
         blinder: Option<Blinder>,
         paths: &[Path],
-        mut resolve: impl FnMut(usize, Option<&R>) -> R,
+        abridged: &[bool],
+        mut resolve: impl FnMut(usize, Option<&R>) -> Option<R>,
     ) -> Result<Vec<Change<R>>, Error> {
-        let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(Some(resolve(index, old)));
-        let applied = self.tree.apply(self.tree.batch() + 1, assets, paths, resolver);
+        let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(resolve(index, old));
+        let batch = self.tree.batch() + 1;
+        let applied = self.tree.apply_abridged(batch, assets, paths, abridged, resolver);
         let changes = applied.map_err(|ApplyError::Store(error)| error)?.changes;
         self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
         Ok(changes)

@@ -55,8 +55,9 @@ fn rewrite(unsigned: &mut Unsigned, change: fn(&mut Vec<u8>)) {
 
 /// Has each form follow three honest batches, then the forgery, then more honest ones.
 async fn check(forgery: Forgery, seen_by: &[Form], is_expected: impl Fn(Fault) -> bool) {
-    for form in FORMS {
+    for (form, shortens) in FORMS.into_iter().flat_map(|form| [(form, false), (form, true)]) {
         let mut rig = Rig::following(form, 3).await;
+        rig.world.hub().shortens = shortens;
         let honest = rig.world.chain();
         let mut chain = honest.clone();
         forgery.commit(&mut chain);

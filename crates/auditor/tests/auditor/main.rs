@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod forgeries;
 mod hubs;
+mod short_slices;
 #[path = "../../../replica/tests/replica/support/mod.rs"]
 mod support;
 

@@ -7,17 +7,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use rootbook_host::{Lane, Workers};
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{AssetList, Blinder, Form, OpenRecord, Published};
+use rootbook_protocol::{AssetList, BlindRecord, Blinder, Form, OpenRecord, Published};
 use rootbook_protocol::{decode_slice, encode_slice};
 use tokio::sync::SetOnce;
 
 use super::ReadError;
-use crate::Batch;
 use crate::batch::slice_count;
+use crate::{Batch, Inserts, shorten};
 
 pub(crate) struct Held {
     pub(crate) published: Arc<Published>,
     pub(crate) assets: Arc<AssetList>,
+    /// For every slice, or for none.
+    pub(crate) inserts: Vec<Inserts>,
     slices: Vec<Forms>,
     workers: Arc<dyn Workers>,
 }
@@ -25,17 +27,21 @@ pub(crate) struct Held {
 #[derive(Default)]
 struct Forms {
     open: SetOnce<Bytes>,
-    /// Derived once, for whoever asks first. The job runs whether or not that reader goes on
-    /// polling, so a stuck one holds up nobody.
-    blind: OnceLock<Shared<BoxFuture<'static, Option<Bytes>>>>,
+    blind: Derived,
+    short_open: Derived,
+    short_blind: Derived,
 }
+
+/// Derived once, for whoever asks first. The job runs whether or not that reader goes on polling,
+/// so a stuck one holds up nobody.
+type Derived = OnceLock<Shared<BoxFuture<'static, Option<Bytes>>>>;
 
 impl Held {
     /// Holds the slices that `batch` has. The others may follow through [`Self::fill`].
     pub(super) fn new(batch: &Batch, workers: Arc<dyn Workers>) -> Arc<Self> {
         let slices = (0..slice_count(batch.header())).map(|_| Forms::default()).collect();
         let (published, assets) = (batch.published.clone(), batch.assets.clone());
-        let held = Self { published, assets, slices, workers };
+        let held = Self { published, assets, inserts: batch.inserts.clone(), slices, workers };
         held.fill(batch);
         Arc::new(held)
     }
@@ -65,17 +71,39 @@ impl Held {
         if form == Form::Open {
             return Ok(open.clone());
         }
-        let derived = forms.blind.get_or_init(|| {
-            let (open, assets) = (open.clone(), self.assets.clone());
-            self.workers.run(Lane::Compute, move || blind(&open, &assets)).boxed().shared()
-        });
-        derived.clone().await.ok_or(ReadError::NoSuchSlice { batch, slice })
+        let (open, assets) = (open.clone(), self.assets.clone());
+        let derived = self.derive(&forms.blind, move || blind(&open, &assets));
+        derived.await.ok_or(ReadError::NoSuchSlice { batch, slice })
+    }
+
+    /// The slice's short form, if there is one to be had.
+    pub(crate) async fn short_slice(&self, form: Form, slice: usize) -> Option<Bytes> {
+        let (forms, inserts) = (self.slices.get(slice)?, self.inserts.get(slice)?.clone());
+        let (open, assets) = (forms.open.wait().await.clone(), self.assets.clone());
+        match form {
+            Form::Open => {
+                self.derive(&forms.short_open, move || shorten::<OpenRecord>(&open, &inserts)).await
+            }
+            Form::Blind => {
+                let job = move || shorten::<BlindRecord>(&blind(&open, &assets)?, &inserts);
+                self.derive(&forms.short_blind, job).await
+            }
+        }
+    }
+
+    async fn derive(
+        &self,
+        place: &Derived,
+        job: impl FnOnce() -> Option<Vec<u8>> + Send + 'static,
+    ) -> Option<Bytes> {
+        let start = || self.workers.run(Lane::Compute, || job().map(Bytes::from)).boxed().shared();
+        place.get_or_init(start).clone().await
     }
 }
 
 /// `None` if the slice is malformed.
-fn blind(open: &[u8], assets: &AssetList) -> Option<Bytes> {
+fn blind(open: &[u8], assets: &AssetList) -> Option<Vec<u8>> {
     let (head, records) = decode_slice::<OpenRecord>(open).ok()?;
     let blinded = Lanes::fastest().blind(&Vec::from_iter(records), assets).ok()?;
-    Some(encode_slice(head.batch, head.slice, Blinder::ZERO, blinded.into_iter()).into())
+    Some(encode_slice(head.batch, head.slice, Blinder::ZERO, blinded.into_iter()))
 }

@@ -36,7 +36,7 @@ impl Archive {
         let range = range.unwrap_or(header.slicing.all());
         let slices = range.slices().take(slice_count(header)).map(|slice| held.slice(form, slice));
         let assets = if form == Form::Open { held.assets.clone() } else { Arc::default() };
-        Ok(Batch { published, assets, form, range, slices: try_join_all(slices).await? })
+        Ok(Batch::new(published, assets, form, range, try_join_all(slices).await?))
     }
 
     /// The head's list, which reads every older record.

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rootbook_protocol::{Form, SignedHeader, SliceRange};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::probe::Progress;
-use super::reading::{Part, Reading};
-use super::{FeedClient, FeedError};
+use super::outlet::{Outlet, Part, Slice};
+use super::probe::Gauge;
+use super::reading::Subscription;
+use super::{FeedClient, FeedError, Sources, lanes};
 use crate::Batch;
+use crate::frames::Extra;
 
 /// Parts fetched ahead of the consumer: about three batches of 50,000 changes.
 const READ_AHEAD_PARTS: usize = 32;
@@ -20,20 +21,44 @@ pub struct Follower {
     parts: mpsc::Receiver<Result<Part, FeedError>>,
     arriving: Option<Batch>,
     ended: Option<FeedError>,
-    progress: Arc<Mutex<Progress>>,
+    gauge: Arc<Gauge>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl FeedClient {
     /// Follows on from a header that the caller has accepted. With no `range`, every slice.
     pub fn follow(&self, after: SignedHeader, form: Form, range: Option<SliceRange>) -> Follower {
-        let range = range.unwrap_or(after.header.slicing.all());
+        let extra = if self.1 == Sources::Upstream { Extra::Inserts } else { Extra::None };
+        self.subscribe(after, form, range.unwrap_or(after.header.slicing.all()), extra)
+    }
+
+    /// As [`Self::follow`], but any slice may come [short](Batch::short), for the caller to check.
+    pub fn follow_short(&self, after: SignedHeader, form: Form, range: SliceRange) -> Follower {
+        self.subscribe(after, form, range, Extra::ShortSlices)
+    }
+
+    fn subscribe(
+        &self,
+        after: SignedHeader,
+        form: Form,
+        range: SliceRange,
+        extra: Extra,
+    ) -> Follower {
         assert!(range.fits(after.header.slicing), "the ledger has no such slices");
         let (sender, parts) = mpsc::channel(READ_AHEAD_PARTS);
-        let reading = Reading::new(self.clone(), after, form, range, sender);
-        let progress = reading.progress();
-        let _task = AbortOnDropHandle::new(tokio::spawn(reading.run()));
-        Follower { parts, arriving: None, ended: None, progress, _task }
+        let outlet = Outlet::new(after, range, sender);
+        let subscription = Subscription { client: self.clone(), form, extra, outlet };
+        let gauge = Arc::new(Gauge::at(after.header.batch));
+        let main = gauge.clone();
+        let task = tokio::spawn(async move {
+            let error = match subscription.client.remember(&after) {
+                Ok(()) => lanes::run(&subscription, &main).await,
+                Err(evidence) => FeedError::Contradiction(evidence),
+            };
+            main.progress.lock().source = None;
+            subscription.outlet.end(error).await;
+        });
+        Follower { parts, arriving: None, ended: None, gauge, _task: AbortOnDropHandle::new(task) }
     }
 }
 
@@ -64,7 +89,13 @@ impl Follower {
                 Ok(Part::Start(batch)) => self.arriving.insert(batch),
                 Ok(Part::Slices(slices)) => {
                     let arriving = self.arriving.as_mut().expect("a start comes first");
-                    arriving.slices.extend(slices);
+                    for slice in slices {
+                        if let Slice::Short(_) = slice {
+                            arriving.short.insert(arriving.range.first() + arriving.slices.len());
+                        }
+                        let (Slice::Checked(bytes) | Slice::Short(bytes)) = slice;
+                        arriving.slices.push(bytes);
+                    }
                     arriving
                 }
                 // What came before the error is shown first, since a relay must pass it on.
@@ -85,6 +116,6 @@ impl Follower {
 
     /// The source that is being read, if any answers.
     pub fn source(&self) -> Option<String> {
-        self.progress.lock().source.as_ref().map(|source| source.name().into())
+        self.gauge.supplier()
     }
 }

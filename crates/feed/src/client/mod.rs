@@ -2,6 +2,9 @@
 
 mod follower;
 mod headers;
+mod hedge;
+mod lanes;
+mod outlet;
 mod probe;
 mod reading;
 mod sources;
@@ -69,14 +72,15 @@ pub struct Piece {
 
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
-pub struct FeedClient(Arc<Shared>);
+pub struct FeedClient(Arc<Shared>, Sources);
 
 struct Shared {
     transport: Transport,
     workers: Arc<dyn Workers>,
     trust: LiveTrust,
-    sources: Sources,
     settings: ClientSettings,
+    /// The ledger node that was last known to lead, if anything is finding that out.
+    leader: Mutex<Option<String>>,
     failed: Mutex<BTreeMap<String, Shunned>>,
     seen: Mutex<Seen>,
     /// The longest asset list so far, whose memory the others share.
@@ -98,17 +102,19 @@ impl FeedClient {
         settings: ClientSettings,
     ) -> Self {
         let (workers, failed, seen) = (host.workers.clone(), Mutex::default(), Mutex::default());
-        let assets = Mutex::default();
-        Self(Arc::new(Shared {
-            transport,
-            workers,
-            trust,
-            sources,
-            settings,
-            failed,
-            seen,
-            assets,
-        }))
+        let (assets, leader) = Default::default();
+        let shared = Shared { transport, workers, trust, settings, leader, failed, seen, assets };
+        Self(Arc::new(shared), sources)
+    }
+
+    /// A client of other sources, which shares all that this one has seen.
+    pub(crate) fn reading(&self, sources: Sources) -> Self {
+        Self(self.0.clone(), sources)
+    }
+
+    /// Has [`Sources::Upstream`] leave this ledger node for last.
+    pub(crate) fn spare(&self, leader: String) {
+        *self.0.leader.lock() = Some(leader);
     }
 
     pub(crate) fn transport(&self) -> &Transport {
@@ -178,7 +184,7 @@ impl FeedClient {
         let slices = stream::iter(range.slices().take(slice_count(header)))
             .map(|slice| self.slice(&published, form, slice));
         let slices = slices.buffered(SLICES_AT_ONCE).try_collect().await?;
-        Ok(Batch { published, assets, form, range, slices })
+        Ok(Batch::new(published, assets, form, range, slices))
     }
 
     /// Starts a slice's newest piece. Each `attempt` begins with another source, so count it up
@@ -200,16 +206,18 @@ impl FeedClient {
     async fn with_digest(&self, path: &str, digest: Digest) -> Result<Bytes, FeedError> {
         self.ask(0, |source| async move {
             let bytes = self.get(&source, path).bytes(FrameKind::MAX_PAYLOAD_BYTES).await?;
-            Ok(self.check_digests(vec![(bytes, digest)]).await?.remove(0))
+            Ok(self.check_digest(bytes, digest).await?)
         })
         .await
     }
 
-    async fn check_digests(&self, parts: Vec<(Bytes, Digest)>) -> Result<Vec<Bytes>, CallError> {
-        let check = |(bytes, digest): (Bytes, _)| {
-            expect(Digest::of(&bytes) == digest, "bytes fail their digest").map(|()| bytes)
-        };
-        self.0.workers.run(Lane::Compute, move || parts.into_iter().map(check).collect()).await
+    /// The hashing threads may all be replaying, and a socket that is not read meanwhile stops its
+    /// sender. So only what would hold up the network's other tasks goes to them.
+    async fn check_digest(&self, bytes: Bytes, digest: Digest) -> Result<Bytes, CallError> {
+        let is_small = bytes.len() <= self.0.settings.check_bytes;
+        let check =
+            move || expect(Digest::of(&bytes) == digest, "bytes fail their digest").map(|()| bytes);
+        if is_small { check() } else { self.0.workers.run(Lane::Compute, check).await }
     }
 
     /// Tries each source in turn, after passing over the first `skip` of those in good standing.
@@ -218,7 +226,7 @@ impl FeedClient {
         F: Future<Output = Result<T, Miss>>,
     {
         let mut order = self.order();
-        let sound = order.len().saturating_sub(self.0.failed.lock().len());
+        let sound = order.iter().filter(|it| !self.0.failed.lock().contains_key(it.name())).count();
         order[..sound].rotate_left(skip.checked_rem(sound).unwrap_or(0));
         let mut round = Round::default();
         for source in order {
@@ -232,7 +240,8 @@ impl FeedClient {
     }
 
     fn tiers(&self) -> Vec<Vec<String>> {
-        self.0.sources.tiers(&self.0.transport.roster(), self.0.transport.name())
+        let Shared { transport, leader, .. } = &*self.0;
+        self.1.tiers(&transport.roster(), transport.name(), leader.lock().as_deref())
     }
 
     /// Every source, the best first. Those that failed of late come last, the latest very last.

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Weak;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rootbook_protocol::Evidence;
 use rootbook_wire::Peer;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::{FeedClient, Miss};
@@ -37,9 +38,54 @@ pub(super) struct Advice {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Activity {
     Receiving,
-    /// Slices that have arrived are being hashed, or are queued behind the node's own replay.
+    /// A large slice is being hashed, or is queued behind the node's own replay.
     Checking,
     WaitingForConsumer,
+}
+
+/// What others can see of one stream, across its connections.
+pub(super) struct Gauge {
+    pub(super) progress: Mutex<Progress>,
+    pub(super) advised: Notify,
+    pub(super) connected: Notify,
+    /// The [hedge](super::hedge), while there is one.
+    pub(super) second: Mutex<Weak<Gauge>>,
+    /// The newest batch that this very stream has read to its end.
+    finished: watch::Sender<u64>,
+}
+
+impl Gauge {
+    pub(super) fn at(batch: u64) -> Self {
+        let (progress, finished) = (Mutex::new(Progress::at(batch)), watch::Sender::new(batch));
+        let (advised, connected, second) = Default::default();
+        Self { progress, advised, connected, second, finished }
+    }
+
+    pub(super) fn source(&self) -> Option<String> {
+        self.progress.lock().source.as_ref().map(|source| source.name().into())
+    }
+
+    /// Where batches are really coming from: its own source, unless the hedge is ahead.
+    pub(super) fn supplier(&self) -> Option<String> {
+        let second = self.second.lock().upgrade();
+        let ahead = second.filter(|second| !self.has_finished(*second.finished.borrow()));
+        ahead.and_then(|second| second.source()).or_else(|| self.source())
+    }
+
+    pub(super) fn finish(&self, batch: u64, bytes: u64) {
+        let mut progress = self.progress.lock();
+        (progress.finished, progress.last_batch_bytes) = (batch, bytes);
+        self.finished.send_replace(batch);
+    }
+
+    pub(super) fn has_finished(&self, batch: u64) -> bool {
+        *self.finished.borrow() >= batch
+    }
+
+    pub(super) async fn finished(&self, batch: u64) {
+        let mut finished = self.finished.subscribe();
+        finished.wait_for(|&now| now >= batch).await.expect("the gauge holds the sender");
+    }
 }
 
 pub(super) struct Progress {
@@ -49,8 +95,12 @@ pub(super) struct Progress {
     pub(super) finished: u64,
     /// The newest batch that the source has shown or claimed.
     pub(super) announced: u64,
+    /// The source's newest batch, when it last said.
+    pub(super) head: u64,
     /// In slices, since the last probe.
-    pub(super) received_bytes: u64,
+    received_bytes: u64,
+    pub(super) total_bytes: u64,
+    pub(super) last_batch_bytes: u64,
     activity: Activity,
     /// For the consumer, since the last probe. Every batch is checked, so that is not remembered.
     has_waited: bool,
@@ -64,16 +114,26 @@ impl Progress {
             connections: 0,
             finished,
             announced: 0,
+            head: 0,
             received_bytes: 0,
+            total_bytes: 0,
+            last_batch_bytes: 0,
             activity: Activity::Receiving,
             has_waited: false,
             advice: None,
         }
     }
 
-    pub(super) fn connect(&mut self, source: &Peer) {
-        let connections = self.connections + 1;
-        *self = Self { source: Some(source.clone()), connections, ..Self::at(self.finished) };
+    /// A new connection reads on from the batch `finished`.
+    pub(super) fn connect(&mut self, source: &Peer, finished: u64) {
+        let Self { total_bytes, last_batch_bytes, .. } = *self;
+        let (source, connections) = (Some(source.clone()), self.connections + 1);
+        *self = Self { source, connections, total_bytes, last_batch_bytes, ..Self::at(finished) };
+    }
+
+    pub(super) fn receive(&mut self, bytes: usize) {
+        self.received_bytes += bytes as u64;
+        self.total_bytes += bytes as u64;
     }
 
     pub(super) fn begin(&mut self, activity: Activity) {
@@ -137,18 +197,14 @@ impl Record {
         if self.slowed_probes >= SLOWED_PROBES {
             return Some(Lag::Slowed);
         }
-        let has_nothing = progress.announced <= progress.finished;
+        let has_nothing = progress.announced.max(progress.head) <= progress.finished;
         let patience = if has_nothing { 1 } else { SLOW_PROBES };
         (self.slow_probes >= patience).then_some(Lag::Behind)
     }
 }
 
 /// Advises the reader when to move. Ends only on a fork.
-pub(super) async fn run(
-    client: &FeedClient,
-    progress: &Mutex<Progress>,
-    advised: &Notify,
-) -> Evidence {
+pub(super) async fn run(client: &FeedClient, Gauge { progress, advised, .. }: &Gauge) -> Evidence {
     let period = Duration::from_millis(client.0.settings.probe_ms.max(1));
     let mut ticks = interval(period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -1,82 +1,68 @@
-//! The task behind a follower: reads one source at a time, checks, and resumes on the next.
+//! One stream of a follower: reads one source at a time, checks, and resumes on the next.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
 use rootbook_wire::{CallError, Peer};
-use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
-use super::probe::{self, Activity, Advice, Progress};
+use super::outlet::{Outlet, Slice};
+use super::probe::{self, Activity, Advice, Gauge, Progress};
 use super::{FeedClient, FeedError, Miss, Round, expect};
-use crate::Batch;
-use crate::frames::{Frames, malformed};
+use crate::frames::{Extra, Frames, head_in, malformed};
+use crate::{Batch, Inserts};
 
 /// A source that is alive but sends no more of a batch has stalled all the same.
 const MAX_HEARTBEATS_BETWEEN_SLICES: usize = 3;
 
-/// No part is sent twice, however often the source changes.
-pub(super) enum Part {
-    /// A batch without its slices.
-    Start(Batch),
-    Slices(Vec<Bytes>),
+/// What all the streams of one follower share.
+pub(super) struct Subscription {
+    pub(super) client: FeedClient,
+    pub(super) form: Form,
+    pub(super) extra: Extra,
+    pub(super) outlet: Outlet,
 }
 
-pub(super) struct Reading {
-    client: FeedClient,
+pub(super) struct Reading<'a> {
+    client: &'a FeedClient,
     form: Form,
+    extra: Extra,
+    outlet: &'a Outlet,
+    /// The slices that this stream reads, which may be only some of the outlet's.
     range: SliceRange,
-    /// The last batch that was passed on whole.
+    /// The batch that the connection is reading on from.
     last: SignedHeader,
-    /// The header of the batch after it, and how many slices were passed on, if it was started.
-    started: Option<(SignedHeader, usize)>,
-    parts: mpsc::Sender<Result<Part, FeedError>>,
-    progress: Arc<Mutex<Progress>>,
-    advised: Arc<Notify>,
+    gauge: &'a Gauge,
+    progress: &'a Mutex<Progress>,
 }
 
-impl Reading {
-    pub(super) fn new(
-        client: FeedClient,
-        last: SignedHeader,
-        form: Form,
-        range: SliceRange,
-        parts: mpsc::Sender<Result<Part, FeedError>>,
-    ) -> Self {
-        let progress = Arc::new(Mutex::new(Progress::at(last.header.batch)));
-        Self { client, form, range, last, started: None, parts, progress, advised: Arc::default() }
+impl<'a> Reading<'a> {
+    pub(super) fn new(subscription: &'a Subscription, range: SliceRange, gauge: &'a Gauge) -> Self {
+        let Subscription { ref client, form, extra, ref outlet } = *subscription;
+        let (last, progress) = (outlet.last(), &gauge.progress);
+        Self { client, form, extra, outlet, range, last, gauge, progress }
     }
 
-    pub(super) fn progress(&self) -> Arc<Mutex<Progress>> {
-        self.progress.clone()
-    }
-
-    pub(super) async fn run(mut self) {
-        let (client, progress, advised) =
-            (self.client.clone(), self.progress(), self.advised.clone());
-        let error = match client.remember(&self.last) {
-            Err(evidence) => FeedError::Contradiction(evidence),
-            Ok(()) => tokio::select! {
-                biased;
-                error = self.read_any() => error,
-                evidence = probe::run(&client, &progress, &advised) => {
-                    FeedError::Contradiction(evidence)
-                }
-            },
-        };
-        progress.lock().source = None;
-        let _the_consumer_may_be_gone = self.parts.send(Err(error)).await;
+    pub(super) async fn run(mut self) -> FeedError {
+        let probe = probe::run(self.client, self.gauge);
+        tokio::select! {
+            biased;
+            error = self.read_any() => error,
+            evidence = probe => FeedError::Contradiction(evidence),
+        }
     }
 
     async fn read_any(&mut self) -> FeedError {
         let mut better: Option<Peer> = None;
         'rounds: loop {
-            let (mut round, began_at) = (Round::default(), self.last.header.batch);
+            let (mut round, began_at) = (Round::default(), self.outlet.last().header.batch);
             let mut untried = VecDeque::from(self.client.order());
             while let Some(source) = better.take().or_else(|| untried.pop_front()) {
                 untried.retain(|other| other.name() != source.name());
@@ -89,14 +75,14 @@ impl Reading {
                         better = Some(advice).filter(|it| !round.gone.contains(it.name()))
                     }
                     Err(Miss::Ledger(evidence)) => return FeedError::Contradiction(evidence),
-                    Err(Miss::Source(error)) => round.note(&self.client, &source, error),
+                    Err(Miss::Source(error)) => round.note(self.client, &source, error),
                 }
                 // What the other sources said was about an earlier batch.
-                if self.last.header.batch > began_at {
+                if self.outlet.last().header.batch > began_at {
                     continue 'rounds;
                 }
             }
-            if let FeedError::Gone = round.verdict(&self.client) {
+            if let FeedError::Gone = round.verdict(self.client) {
                 return FeedError::Gone;
             }
             sleep(Duration::from_millis(self.client.0.settings.retry_ms)).await;
@@ -104,15 +90,18 @@ impl Reading {
     }
 
     /// Reads one source until it fails, or the probe names a better one.
-    async fn read(&mut self, source: &Peer) -> Result<Peer, Miss> {
+    pub(super) async fn read(&mut self, source: &Peer) -> Result<Peer, Miss> {
+        self.last = self.outlet.last();
         let (form, from, range) = (self.form, self.last.header.batch + 1, self.range);
-        let call = source.get(&format!("/v1/stream/{form}?from={from}&slices={range}"));
+        let extra = self.extra.query();
+        let call = source.get(&format!("/v1/stream/{form}?from={from}&slices={range}{extra}"));
         let reply = self.client.as_witness(call).timeout(self.client.stall()).send().await?;
         let mut frames = Frames::new(reply, self.client.stall());
-        self.progress.lock().connect(source);
+        self.progress.lock().connect(source, from - 1);
+        self.gauge.connected.notify_one();
         tracing::debug!(source = source.name(), from, "following");
 
-        let mut assets = None;
+        let (mut assets, mut inserts) = (None, Vec::new());
         loop {
             // Moving between batches wastes no bytes, so even a follower that moves at every such
             // chance gets somewhere.
@@ -123,12 +112,17 @@ impl Reading {
             };
             match kind {
                 FrameKind::Head => {
-                    let head = <[u8; 8]>::try_from(&payload[..]).map_err(malformed)?;
-                    self.progress.lock().announced = u64::from_be_bytes(head);
+                    let (head, mut progress) = (head_in(&payload)?, self.progress.lock());
+                    (progress.announced, progress.head) = (head, head);
+                }
+                FrameKind::Inserts if self.extra == Extra::Inserts => {
+                    let split = Inserts::split(payload, range.slices().count());
+                    inserts = split.ok_or_else(|| malformed("the inserts are of other slices"))?;
                 }
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
-                    self.start(source, &mut frames, &published, &mut assets).await?;
+                    let inserts = mem::take(&mut inserts);
+                    self.start(source, &mut frames, &published, &mut assets, inserts).await?;
                     if let Some(better) = self.read_slices(&mut frames, &published).await? {
                         return Ok(better);
                     }
@@ -143,7 +137,7 @@ impl Reading {
             if let Some(advice) = self.progress.lock().advice.take_if(|it| is_heeded(it)) {
                 return advice.better;
             }
-            self.advised.notified().await;
+            self.gauge.advised.notified().await;
         }
     }
 
@@ -154,14 +148,12 @@ impl Reading {
         frames: &mut Frames,
         published: &Arc<Published>,
         assets: &mut Option<Arc<AssetList>>,
+        inserts: Vec<Inserts>,
     ) -> Result<(), Miss> {
         let (signed, header) = (published.signed, published.header());
         let link = header.check_follows(&self.last.header);
         expect(link != Err(LinkError::NotNext), "it is not the next batch")?;
         self.progress.lock().announced = header.batch;
-        if let Some((started, _)) = self.started.filter(|(started, _)| started.header != *header) {
-            return Err(Miss::Ledger(Evidence::Fork(Box::new([started, signed]))));
-        }
 
         let mut fault = None;
         if link.is_err() {
@@ -176,8 +168,9 @@ impl Reading {
                 // A list is not sent twice, even if the header now gives it another count.
                 Some(held) if header.assets == self.last.header.assets => held.encode().into(),
                 _ => {
-                    let list = next_of_kind(frames, FrameKind::Assets).await?;
-                    self.client.check_digests(vec![(list, header.assets)]).await?.remove(0)
+                    let (kind, list) = next_part(frames).await?;
+                    expect(kind == FrameKind::Assets, "a frame is out of place")?;
+                    self.client.check_digest(list, header.assets).await?
                 }
             };
             *assets = self.client.decode_assets(&list).ok();
@@ -187,13 +180,9 @@ impl Reading {
         }
 
         // Even a faulty start is passed on, so that a relay shows it to its auditors.
-        if self.started.is_none() {
-            let (published, assets) = (published.clone(), assets.clone().unwrap_or_default());
-            let (form, range) = (self.form, self.range);
-            self.pass_on(Part::Start(Batch { published, assets, form, range, slices: Vec::new() }))
-                .await;
-            self.started = Some((signed, 0));
-        }
+        let (published, assets) = (published.clone(), assets.clone().unwrap_or_default());
+        let batch = Batch::new(published, assets, self.form, self.outlet.range, Vec::new());
+        self.pass_on(self.outlet.start(self.last, Batch { inserts, ..batch })).await?;
         fault.map_or(Ok(()), |evidence| Err(Miss::Ledger(evidence)))
     }
 
@@ -216,50 +205,55 @@ impl Reading {
         frames: &mut Frames,
         published: &Published,
     ) -> Result<Option<Peer>, Miss> {
-        let passed_on = self.started.map_or(0, |(_, passed_on)| passed_on);
-        let (mut unchecked, mut unchecked_bytes) = (Vec::new(), 0);
-        for (index, slice) in self.range.slices().enumerate() {
-            let bytes = tokio::select! {
+        let (mut group, mut group_bytes, mut batch_bytes) = (Vec::new(), 0, 0);
+        for slice in self.range.slices() {
+            let (kind, bytes) = tokio::select! {
                 biased;
                 better = self.advice(|advice| advice.is_urgent) => return Ok(Some(better)),
-                bytes = next_of_kind(frames, FrameKind::Slice) => bytes?,
+                frame = next_part(frames) => frame?,
             };
-            self.progress.lock().received_bytes += bytes.len() as u64;
-            if index < passed_on {
-                continue;
-            }
-            unchecked_bytes += bytes.len();
-            unchecked.push((bytes, published.table[slice].digest(self.form)));
-            if unchecked_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
-                self.progress.lock().begin(Activity::Checking);
-                let checked = self.client.check_digests(std::mem::take(&mut unchecked)).await;
-                self.progress.lock().begin(Activity::Receiving);
-                unchecked_bytes = 0;
-                self.pass_on(Part::Slices(checked?)).await;
-                self.started = Some((published.signed, index + 1));
+            self.progress.lock().receive(bytes.len());
+            group_bytes += bytes.len();
+            group.push(match kind {
+                FrameKind::ShortSlice if self.extra == Extra::ShortSlices => Slice::Short(bytes),
+                FrameKind::Slice => {
+                    self.progress.lock().begin(Activity::Checking);
+                    let digest = published.table[slice].digest(self.form);
+                    let checked = self.client.check_digest(bytes, digest).await;
+                    self.progress.lock().begin(Activity::Receiving);
+                    Slice::Checked(checked?)
+                }
+                _ => return Err(malformed("a frame is out of place").into()),
+            });
+            if group_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
+                batch_bytes += mem::take(&mut group_bytes) as u64;
+                let (first, group) = (slice + 1 - group.len(), mem::take(&mut group));
+                self.pass_on(self.outlet.slices(published.signed, first, group)).await?;
             }
         }
-        (self.last, self.started) = (published.signed, None);
-        self.progress.lock().finished = published.batch();
+        self.last = published.signed;
+        self.gauge.finish(published.batch(), batch_bytes);
         Ok(None)
     }
 
-    async fn pass_on(&self, part: Part) {
-        if self.parts.capacity() == 0 {
-            self.progress.lock().begin(Activity::WaitingForConsumer);
+    async fn pass_on(&self, offer: impl Future<Output = Result<(), Evidence>>) -> Result<(), Miss> {
+        let mut offer = std::pin::pin!(tokio::task::coop::unconstrained(offer));
+        if let Some(taken) = offer.as_mut().now_or_never() {
+            return taken.map_err(Miss::Ledger);
         }
-        // If the consumer is gone, this task is being aborted.
-        let _ = self.parts.send(Ok(part)).await;
+        self.progress.lock().begin(Activity::WaitingForConsumer);
+        let taken = offer.await;
         self.progress.lock().begin(Activity::Receiving);
+        taken.map_err(Miss::Ledger)
     }
 }
 
-async fn next_of_kind(frames: &mut Frames, expected: FrameKind) -> Result<Bytes, CallError> {
+/// The next frame that is not a heartbeat.
+async fn next_part(frames: &mut Frames) -> Result<(FrameKind, Bytes), CallError> {
     for _ in 0..=MAX_HEARTBEATS_BETWEEN_SLICES {
         match frames.next().await? {
             (FrameKind::Head, _) => {}
-            (kind, payload) if kind == expected => return Ok(payload),
-            _ => return Err(malformed("a frame is out of place")),
+            part => return Ok(part),
         }
     }
     Err(CallError::TimedOut)

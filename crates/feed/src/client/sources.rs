@@ -1,13 +1,20 @@
 //! Which sources a follower has, and in what order it tries them.
 
 use rootbook_protocol::sha256;
-use rootbook_wire::{Role, Roster};
+use rootbook_wire::{Member, Role, Roster};
+
+/// How many relays read the ledger nodes. All others read a relay, so the ledger sends no more
+/// however many there are.
+const LEDGER_FED: usize = 4;
 
 /// Looked up in the roster at each try, so a new relay is used without a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sources {
-    /// For ledger nodes and relays.
+    /// For ledger nodes, and for what a relay passes through.
     Ledgers,
+    /// For a relay's new batches: the relays of the level above its own, and then the ledger nodes,
+    /// of which the leader is last.
+    Upstream,
     /// For auditors: the relays, or the ledger nodes of a cluster that has none.
     Hubs,
     /// For proof servers: the relays, and the ledger nodes while those fail.
@@ -18,46 +25,70 @@ pub enum Sources {
 
 impl Sources {
     /// The sources' names in tiers, each in the order that `follower` prefers.
-    pub(super) fn tiers(self, roster: &Roster, follower: &str) -> Vec<Vec<String>> {
-        let tiers: Vec<Vec<_>> = match self {
-            Self::Ledgers => vec![roster.with_role(Role::Ledger).collect()],
-            Self::Hubs => vec![roster.hubs().collect()],
-            Self::RelaysThenLedgers => {
-                [Role::Relay, Role::Ledger].map(|role| roster.with_role(role).collect()).into()
-            }
-            Self::ItselfThenHubs => {
-                let others = Self::RelaysThenLedgers.tiers(roster, follower);
-                return [vec![vec![follower.to_owned()]], others].concat();
-            }
-        };
+    pub(super) fn tiers(
+        self,
+        roster: &Roster,
+        follower: &str,
+        leader: Option<&str>,
+    ) -> Vec<Vec<String>> {
         // Places in the roster deal followers out evenly, which hashing their names would not.
         let kind = roster.named(follower).map(|member| member.role.kind());
         let alike = roster.members().iter().filter(|member| Some(member.role.kind()) == kind);
         let place = alike.take_while(|member| member.name != follower).count();
 
-        let in_order = |tier: Vec<&rootbook_wire::Member>| {
-            let others = tier.into_iter().filter(|member| member.name != follower);
-            let mut names: Vec<_> = others.map(|member| member.name.clone()).collect();
-            let home = place.checked_rem(names.len())?;
-            names.swap(0, home);
-            // The followers of a source that dies must not all move to the same next one.
-            names[1..].sort_by_cached_key(|name| sha256(&[follower.as_bytes(), name.as_bytes()]));
-            Some(names)
+        let all = |role| Vec::from_iter(roster.with_role(role));
+        let tiers = match self {
+            Self::Ledgers => vec![all(Role::Ledger)],
+            Self::Upstream => {
+                let above = level_above(place);
+                let relays = roster.with_role(Role::Relay).take(above.end).skip(above.start);
+                vec![relays.collect(), all(Role::Ledger)]
+            }
+            Self::Hubs => vec![roster.hubs().collect()],
+            Self::RelaysThenLedgers => vec![all(Role::Relay), all(Role::Ledger)],
+            Self::ItselfThenHubs => {
+                let others = Self::RelaysThenLedgers.tiers(roster, follower, leader);
+                return [vec![vec![follower.to_owned()]], others].concat();
+            }
         };
-        tiers.into_iter().filter_map(in_order).collect()
+        let leader = leader.filter(|_| self == Self::Upstream);
+        let in_order = |tier: Vec<&Member>| {
+            let names = tier.into_iter().map(|it| it.name.clone()).filter(|name| name != follower);
+            let (last, mut names): (Vec<_>, Vec<_>) = names.partition(|it| Some(&**it) == leader);
+            if let Some(home) = place.checked_rem(names.len()) {
+                names.swap(0, home);
+                // The followers of a source that dies must not all move to the same next one.
+                names[1..].sort_by_cached_key(|it| sha256(&[follower.as_bytes(), it.as_bytes()]));
+            }
+            [names, last].concat()
+        };
+        tiers.into_iter().map(in_order).filter(|tier| !tier.is_empty()).collect()
     }
+
+    /// Whether `relay` reads the ledger nodes when all is well.
+    pub(crate) fn is_ledger_fed(roster: &Roster, relay: &str) -> bool {
+        roster.with_role(Role::Relay).take(LEDGER_FED).any(|member| member.name == relay)
+    }
+}
+
+/// The places of the relays that may feed the one at `place`. Each level is twice the one above, so
+/// a relay feeds two others at most.
+fn level_above(place: usize) -> std::ops::Range<usize> {
+    let (mut above, mut level) = (0..0, 0..LEDGER_FED);
+    while place >= level.end {
+        (above, level) = (level.clone(), level.end..level.end + 2 * level.len());
+    }
+    above
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
-    use rootbook_wire::Member;
-
     use super::*;
 
-    fn roster() -> Roster {
-        let roles = [(Role::Ledger, 3), (Role::Relay, 4), (Role::BlindAuditor, 100)];
+    fn roster(relays: usize) -> Roster {
+        let roles = [(Role::Ledger, 3), (Role::Relay, relays), (Role::BlindAuditor, 100)];
         let named = roles.into_iter().flat_map(|(role, count)| {
             (1..=count).map(move |number| (role, format!("{}-{number}", role.kind())))
         });
@@ -74,10 +105,10 @@ mod tests {
 
     #[test]
     fn auditors_spread_evenly_and_scatter_when_their_relay_dies() {
-        let roster = roster();
+        let roster = roster(4);
         let mut followers = BTreeMap::<String, Vec<String>>::new();
         for number in 1..=100 {
-            let order = Sources::Hubs.tiers(&roster, &format!("auditor-{number}")).concat();
+            let order = Sources::Hubs.tiers(&roster, &format!("auditor-{number}"), None).concat();
             followers.entry(order[0].clone()).or_default().push(order[1].clone());
         }
         assert_eq!(Vec::from_iter(followers.keys()), ["relay-1", "relay-2", "relay-3", "relay-4"]);
@@ -90,8 +121,26 @@ mod tests {
     }
 
     #[test]
+    fn four_relays_read_the_ledger_sparing_its_leader_and_each_feeds_two_at_most() {
+        let roster = roster(40);
+        let mut fed = BTreeMap::<String, usize>::new();
+        for number in 1..=40 {
+            let relay = format!("relay-{number}");
+            let order = Sources::Upstream.tiers(&roster, &relay, Some("ledger-2")).concat();
+            assert_eq!(order.last().unwrap(), "ledger-2");
+            assert_eq!(order[0].starts_with("ledger"), Sources::is_ledger_fed(&roster, &relay));
+            // So no relays can end up waiting for each other.
+            let mut feeders = order.iter().filter_map(|name| name.strip_prefix("relay-"));
+            assert!(feeders.all(|feeder| feeder.parse::<usize>().unwrap() < number));
+            *fed.entry(order[0].clone()).or_default() += 1;
+        }
+        assert_eq!([fed["ledger-1"], fed["ledger-3"]], [2, 2]);
+        assert!(fed.values().all(|&count| count <= 2), "{fed:?}");
+    }
+
+    #[test]
     fn a_node_is_never_its_own_source() {
-        let mut order = Sources::Ledgers.tiers(&roster(), "ledger-2").concat();
+        let mut order = Sources::Ledgers.tiers(&roster(4), "ledger-2", None).concat();
         order.sort();
         assert_eq!(order, ["ledger-1", "ledger-3"]);
     }

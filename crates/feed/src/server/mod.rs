@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::Wanted;
+use crate::frames::Extra;
 use crate::hub::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
 use crate::{Archive, Board, FeedClient, MAX_HEADERS, ServerSettings};
 use desk::Desk;
@@ -164,8 +165,13 @@ impl FeedServer {
             }
             (Method::GET, ["v1", "stream", text]) => {
                 let (form, range) = (form(text)?, query(&uri, "slices")?);
-                let stream = streams::batches(shelf.clone(), form, from()?, range, heartbeat);
+                let extra = Extra::named(query(&uri, "extra")?);
+                let stream =
+                    streams::batches(shelf.clone(), form, from()?, range, extra, heartbeat);
                 self.seated(&caller, stream).await
+            }
+            (Method::GET, ["v1", "heads"]) => {
+                self.seated(&caller, async { Ok(streams::heads(&shelf.archive, heartbeat)) }).await
             }
             (Method::GET, ["v1", "pieces", text, slice]) => {
                 let (form, slice) = (form(text)?, parse(slice, "the slice")?);

@@ -15,17 +15,18 @@ use tokio::time::timeout;
 
 use super::shelf::Shelf;
 use crate::archive::{Held, Wanted};
-use crate::frames::{frame, head_frame};
+use crate::frames::{Extra, frame, head_frame};
 use crate::hub::joined;
-use crate::{Board, Chunks};
+use crate::{Archive, Board, Chunks, Inserts};
 
-/// Blind slices derived ahead of the one being sent.
+/// Slices derived ahead of the one being sent.
 const SLICES_AHEAD: usize = 8;
 
 struct Cursor {
     shelf: Arc<Shelf>,
     form: Form,
     range: SliceRange,
+    extra: Extra,
     heartbeat: Duration,
     next: u64,
     /// The digest of the asset list that the reader has.
@@ -37,6 +38,7 @@ pub(super) async fn batches(
     form: Form,
     from: u64,
     range: Option<SliceRange>,
+    extra: Extra,
     heartbeat: Duration,
 ) -> Result<Chunks, Refusal> {
     let head = shelf.head()?;
@@ -46,7 +48,7 @@ pub(super) async fn batches(
     } else if !range.fits(head.header().slicing) {
         return Err(Refusal::bad_request("the ledger has no such slices"));
     }
-    let mut cursor = Cursor { shelf, form, range, heartbeat, next: from, assets: None };
+    let mut cursor = Cursor { shelf, form, range, extra, heartbeat, next: from, assets: None };
     // Read before the status is sent, so that a batch that is gone gets its 410.
     let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
     let rest = stream::try_unfold(cursor, |mut cursor| async move {
@@ -65,22 +67,49 @@ impl Cursor {
         let held = self.shelf.batch(self.next, Wanted::Range(self.range)).await?;
         self.next += 1;
 
-        let mut front = frame(FrameKind::Published, held.published.encode()).to_vec();
+        let mut front = Vec::new();
+        if self.extra == Extra::Inserts
+            && let Some(inserts) = held.inserts.get(self.range.first()..=self.range.last())
+        {
+            front.extend(frame(FrameKind::Inserts, Inserts::join(inserts)));
+        }
+        front.extend(frame(FrameKind::Published, held.published.encode()));
         let assets = held.published.header().assets;
         if self.form == Form::Open && self.assets.replace(assets) != Some(assets) {
             front.extend(frame(FrameKind::Assets, held.assets.encode()));
         }
-        Ok(ready(front).chain(slices(held, self.form, self.range)).boxed())
+        Ok(ready(front).chain(slices(held, self.form, self.range, self.extra)).boxed())
     }
 }
 
-fn slices(held: Arc<Held>, form: Form, range: SliceRange) -> Chunks {
+fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra) -> Chunks {
     let slice = move |slice| {
         let held = held.clone();
-        async move { held.slice(form, slice).await.map_err(io::Error::other) }
+        async move {
+            if extra == Extra::ShortSlices
+                && let Some(short) = held.short_slice(form, slice).await
+                && short.len() <= FrameKind::MAX_PAYLOAD_BYTES
+            {
+                return Ok(frame(FrameKind::ShortSlice, short));
+            }
+            let plain = held.slice(form, slice).await.map_err(io::Error::other)?;
+            io::Result::Ok(frame(FrameKind::Slice, plain))
+        }
     };
     let slices = stream::iter(range.slices()).map(slice).buffered(SLICES_AHEAD);
-    slices.map_ok(|bytes| ready(frame(FrameKind::Slice, bytes))).try_flatten().boxed()
+    slices.map_ok(ready).try_flatten().boxed()
+}
+
+/// The newest batch's number: now, whenever it changes, and as a heartbeat.
+pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
+    let mut head = archive.watch_head();
+    head.mark_changed();
+    let next = stream::unfold(head, move |mut head| async move {
+        timeout(heartbeat, head.changed()).await.unwrap_or(Ok(())).ok()?;
+        let batch = head.borrow_and_update().as_ref().map_or(0, |head| head.batch());
+        Some((ready(head_frame(batch)), head))
+    });
+    next.flatten().boxed()
 }
 
 pub(super) fn cosignatures(

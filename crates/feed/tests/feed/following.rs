@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::support::*;
 
-async fn expect_batches(
+pub async fn expect_batches(
     follower: &mut Follower,
     chain: &Chain,
     batches: impl Iterator<Item = u64>,
@@ -27,7 +27,7 @@ async fn expect_fault(cluster: &Cluster, follower: &mut Follower) -> Finding {
     evidence.check(&cluster.trust.borrow().keyring()).unwrap()
 }
 
-fn follow(cluster: &Cluster, chain: &Chain, after: u64) -> Follower {
+pub fn follow(cluster: &Cluster, chain: &Chain, after: u64) -> Follower {
     cluster.client("auditor-1", Sources::Hubs).follow(chain.signed(after), Form::Open, None)
 }
 
@@ -284,7 +284,7 @@ async fn sources_that_lag_do_not_hide_that_a_batch_is_gone() {
 }
 
 /// Publishes `batches` on both hubs, two a second, and gives the longest that one took to arrive.
-async fn worst_delay(
+pub async fn worst_delay(
     hubs: [&Hub; 2],
     follower: &mut Follower,
     chain: &Chain,

@@ -8,6 +8,7 @@ mod backfill;
 mod board;
 mod disks;
 mod following;
+mod late_sources;
 mod old_cosignatures;
 mod relaying;
 mod serving;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use rootbook_feed::*;
 use rootbook_host::MemoryDisk;
-use rootbook_protocol::{Evidence, Form, Root};
+use rootbook_protocol::{BlindRecord, Evidence, Form, Root};
 use rootbook_wire::{NodeStatus, State};
 
 use crate::support::*;
@@ -190,4 +190,38 @@ async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() 
     assert_eq!(check(&disk).unwrap().len(), 1);
     pass_seconds(20).await;
     assert_eq!(check(&disk).unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slices() {
+    let (cluster, chain) = (Cluster::new(1, 14), Chain::new(40));
+    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
+    let relays = Vec::from_iter((1..=14).map(start));
+    pass_seconds(30).await;
+    ledger.conduct.lock().calls.clear();
+    // Its relay is on the third level: 13 reads 5, which reads 1.
+    let client = cluster.client("auditor-13", Sources::Hubs);
+    let mut short = client.follow_short(chain.signed(0), Form::Blind, chain.batch(0).range);
+    let mut plain = client.follow(chain.signed(0), Form::Blind, None);
+    let inserts = Inserts::of([false, true, false].into_iter());
+
+    for number in 1..=40 {
+        if number == 30 {
+            relays[0].stop.cancel();
+        }
+        let began = tokio::time::Instant::now();
+        let batch = Batch { inserts: vec![inserts.clone(); 4], ..chain.batch(number) };
+        ledger.kept.archive.append(batch).await.unwrap();
+        let (short, plain) = (soon(short.next()).await.unwrap(), soon(plain.next()).await.unwrap());
+        assert!(began.elapsed().as_millis() <= 110, "batch {number} took {:?}", began.elapsed());
+        chain.assert_has(number, &plain);
+        assert_eq!((short.short.len(), plain.short.len()), (4, 0));
+        for (short, plain) in short.slices.iter().zip(&plain.slices) {
+            assert_eq!(*short, shorten::<BlindRecord>(plain, &inserts).unwrap());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    assert_eq!(plain.source().unwrap(), "relay-13");
+    assert_eq!(ledger.calls_to("stream"), 0, "the first four were reading already");
 }

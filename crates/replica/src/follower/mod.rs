@@ -5,6 +5,7 @@ pub mod logbook;
 mod pending;
 mod records;
 mod salvage;
+mod short;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use logbook::{ACCEPTED_FILE, Accepted, check as check_logbook, read as read_
 use pending::{Pending, Replayed};
 pub use records::EVIDENCE_FILE;
 use records::{Patient, Records};
+use short::ShortSlices;
 
 use crate::books::Kept;
 use crate::edition::Edition;
@@ -61,12 +63,15 @@ pub struct Follower<R = OpenRecord> {
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
     is_auditing: bool,
+    short_slices: ShortSlices,
 }
 
 /// Why the loop stopped taking batches.
 enum Stop {
     Damaged,
     Gone,
+    /// A short slice failed, and no source gave the plain one.
+    Unexpanded,
     Contradicted(Box<Evidence>),
     Mismatched(Batch, Vec<(usize, Mismatch)>),
 }
@@ -88,12 +93,18 @@ impl<R: Kept> Follower<R> {
         };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        Self { replica, feed, progress, ages, is_outdated: false, is_auditing: false }
+        let (is_outdated, is_auditing, short_slices) = Default::default();
+        Self { replica, feed, progress, ages, is_outdated, is_auditing, short_slices }
     }
 
     /// Has a restore leap only over batches that it has accepted before, and judge all others.
     pub fn auditing(self) -> Self {
         Self { is_auditing: true, ..self }
+    }
+
+    /// Has it ask for slices in their short form, which saves bytes on a long link.
+    pub fn with_short_slices(self, are_wanted: bool) -> Self {
+        Self { short_slices: ShortSlices::new(are_wanted), ..self }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -181,7 +192,7 @@ impl<R: Kept> Follower<R> {
             self.publish(durable, on_accepted);
         }
         match stop {
-            Stop::Damaged => Ok(Phase::Repairing),
+            Stop::Damaged | Stop::Unexpanded => Ok(Phase::Repairing),
             Stop::Gone => {
                 self.is_outdated = true;
                 Ok(Phase::Joining)
@@ -206,7 +217,7 @@ impl<R: Kept> Follower<R> {
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Stop {
         let reader = self.reader();
-        let mut batches = self.feed.follow(start.signed, R::FORM, Some(start.slices));
+        let mut batches = self.batches_after(start.signed, start.slices);
         loop {
             let batch = tokio::select! {
                 biased;
@@ -217,8 +228,8 @@ impl<R: Kept> Follower<R> {
                 () = reader.damaged() => return Stop::Damaged,
                 batch = batches.next_so_far(), if !pending.is_full() => batch,
             };
-            // The feed has checked the signature, the link, the asset list and the digests.
-            let batch = match batch {
+            // The feed has checked the signature, the link, the asset list and the plain slices.
+            let mut batch = match batch {
                 Ok(batch) => batch,
                 Err(FeedError::Contradiction(evidence)) => {
                     return Stop::Contradicted(evidence.into());
@@ -237,8 +248,17 @@ impl<R: Kept> Follower<R> {
                 Ok(edition) => edition,
                 Err(evidence) => return Stop::Contradicted(evidence),
             };
-            if let Err(mismatches) = self.replica.replay(&batch).await {
-                return Stop::Mismatched(batch, mismatches);
+            let had_short_slices = self.short_slices.are_wanted();
+            while let Err(mismatches) = self.replica.replay(&batch).await {
+                if !mismatches.iter().any(|(slice, _)| batch.short.contains(slice)) {
+                    return Stop::Mismatched(batch, mismatches);
+                }
+                if self.replace_short_slices(&mut batch, &mismatches).await.is_err() {
+                    return Stop::Unexpanded;
+                }
+            }
+            if had_short_slices && !self.short_slices.are_wanted() {
+                batches = self.batches_after(edition.signed(), start.slices);
             }
             self.ages.reach("replayed", batch.published.header());
             pending.push((Accepted { signed: edition.signed(), ..start }, edition), records);

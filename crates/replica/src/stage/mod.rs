@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rootbook_client::submit::{Kind, Malformed, Reason};
+use rootbook_feed::Inserts;
 use rootbook_protocol::{AssetList, Digest, Header, OpenRecord, Root, Secret, SliceSummary};
 
 use self::open_batch::{OpenBatch, damaged};
@@ -35,6 +36,8 @@ pub struct Staged {
     pub table_digest: Digest,
     /// The open delta, a slice at a time.
     pub open: Vec<Bytes>,
+    /// Which of each slice's records make a new entry.
+    pub inserts: Vec<Inserts>,
     pub assets: Arc<AssetList>,
     /// The same for the same rows, in any order and however they were cut.
     pub rows_digest: Digest,

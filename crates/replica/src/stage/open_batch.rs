@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_client::submit::{Kind, Malformed, Reason};
+use rootbook_feed::Inserts;
 use rootbook_host::Workers;
 use rootbook_protocol::{AssetList, Crown, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
@@ -50,6 +51,7 @@ struct Closed {
     slice: usize,
     summary: SliceSummary,
     open: Bytes,
+    inserts: Inserts,
     rows_digest: [u8; 32],
 }
 
@@ -128,6 +130,7 @@ impl OpenBatch {
             root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
             table_digest: SliceSummary::table_digest(&table),
             table,
+            inserts: closed.iter().map(|it| it.inserts.clone()).collect(),
             open: closed.into_iter().map(|it| it.open).collect(),
             assets: self.assets,
             rows_digest: join_digests(self.kind, &digests),
@@ -166,7 +169,13 @@ impl OpenBatch {
                 subtree: slice.subtree(),
                 totals: slice.books().commitment().expect("it was closed with a blinder"),
             };
-            Closed { slice: slice.number(), summary, open: encoded.open.into(), rows_digest }
+            Closed {
+                slice: slice.number(),
+                summary,
+                open: encoded.open.into(),
+                inserts: encoded.inserts,
+                rows_digest,
+            }
         };
         slices.into_iter().zip(digests.as_chunks().0).map(sum_up).collect()
     }

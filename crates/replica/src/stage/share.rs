@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_client::submit::{Kind, Reason};
+use rootbook_feed::Inserts;
 use rootbook_protocol::encode_slice;
 use rootbook_protocol::{Amount, AssetList, Blinder, Leaf, OpenRecord, Path, ValueHash};
 use rootbook_store::Error;
@@ -39,6 +40,7 @@ struct Write {
 pub struct Encoded {
     pub open: Vec<u8>,
     pub blind: Vec<u8>,
+    pub inserts: Inserts,
     pub rows: Vec<u8>,
 }
 
@@ -168,6 +170,7 @@ impl Share {
         Ok(Encoded {
             open: encode_slice(batch, number, self.blinder, open),
             blind: encode_slice(batch, number, Blinder::ZERO, blind),
+            inserts: Inserts::of(changes.iter().map(|&(_, old, _)| old == Amount::ZERO)),
             rows,
         })
     }

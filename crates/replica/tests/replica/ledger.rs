@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use rootbook_client::submit::{Kind, Reason, Row, Sign};
-use rootbook_feed::{Archive, Batch, Pieces as _};
+use rootbook_feed::{Archive, Batch, Pieces as _, shorten};
 use rootbook_host::{Host, Job, Lane, MemoryDisk, Threads, Workers};
 use rootbook_protocol::{Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
@@ -101,6 +101,9 @@ impl Node {
 
     async fn commit(&mut self, chain: &Chain, batch: u64) {
         let staged = self.stage(chain, batch, 0).unwrap();
+        for (slice, (open, inserts)) in staged.open.iter().zip(&staged.inserts).enumerate() {
+            assert_eq!(shorten::<OpenRecord>(open, inserts), chain.short(batch, Form::Open, slice));
+        }
         let pinned = self.replica.publish(chain.signed(batch));
         let whole = Batch::whole(pinned.published().clone(), pinned.assets().clone(), staged.open);
         self.archive.append(whole).await.unwrap();

@@ -112,6 +112,7 @@ fn an_old_feed_decodes_to_a_signed_chain() {
             let payload;
             (payload, rest) = after.split_at(length);
             match kind {
+                FrameKind::Inserts | FrameKind::ShortSlice => panic!("nobody asked for {kind:?}"),
                 FrameKind::Published => {
                     let published = Published::decode(payload).unwrap();
                     assert!(published.is_coherent() && published.encode() == payload);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use rootbook_feed::{Inserts, shorten};
 pub use rootbook_model::{LEDGER, SECRET};
 use rootbook_model::{LEDGER_SEEDS, Model, Stamp};
 use rootbook_protocol::*;
@@ -164,6 +165,17 @@ impl Chain {
     pub fn entries(&self, batch: u64, slice: usize) -> Vec<OpenRecord> {
         let all = self.at(batch).entries.iter();
         all.filter(|(path, _)| self.slicing.slice_of(path) == slice).map(|(_, one)| *one).collect()
+    }
+
+    /// `None` if the slice is malformed.
+    pub fn short(&self, batch: u64, form: Form, slice: usize) -> Option<Vec<u8>> {
+        let (made, before) = (self.at(batch), &self.at(batch - 1).entries);
+        let records = decode_slice::<OpenRecord>(&made.open[slice]).ok()?.1;
+        let inserts = Inserts::of(records.map(|record| !before.contains_key(&record.tag.path())));
+        match form {
+            Form::Open => shorten::<OpenRecord>(&made.open[slice], &inserts),
+            Form::Blind => shorten::<BlindRecord>(&made.blind[slice], &inserts),
+        }
     }
 
     pub fn piece(&self, batch: u64, form: Form, slice: usize) -> Vec<u8> {

@@ -25,6 +25,8 @@ pub struct Hub(Arc<Mutex<HubState>>);
 pub struct HubState {
     pub chain: Chain,
     pub is_down: bool,
+    /// Whether it sends short slices when asked, which a hub of release 0.3.0 does not.
+    pub shortens: bool,
     /// Calls whose path starts thus get this status, and are counted.
     pub refusal: Option<(&'static str, StatusCode)>,
     pub refused: usize,
@@ -50,6 +52,7 @@ impl Hub {
             pieces: vec![0; chain.slicing.count()],
             chain,
             is_down: false,
+            shortens: false,
             refusal: None,
             refused: 0,
             kept_from: 0,
@@ -122,7 +125,8 @@ impl Hub {
                 if from < self.lock().kept_from {
                     return Err(Refusal::gone("pruned"));
                 }
-                return Ok(self.stream(parse(form, "form")?, from, range));
+                let is_short = query::<String>(&uri, "extra")?.is_some_and(|it| it == "short");
+                return Ok(self.stream(parse(form, "form")?, from, range, is_short));
             }
             ["headers"] => {
                 let (from, count) = (query(&uri, "from")?.unwrap(), query(&uri, "count")?.unwrap());
@@ -133,7 +137,7 @@ impl Hub {
         Ok(reply::empty())
     }
 
-    fn stream(self, form: Form, from: u64, range: SliceRange) -> Response {
+    fn stream(self, form: Form, from: u64, range: SliceRange, is_short: bool) -> Response {
         reply::stream(stream::unfold((self, from), move |(hub, next)| async move {
             sleep(Duration::from_millis(20)).await;
             let mut state = hub.lock();
@@ -153,8 +157,17 @@ impl Hub {
                     frame(FrameKind::Assets, made.assets.encode());
                 }
                 for slice in range.slices() {
-                    let name = format!("slice {next} {slice}");
-                    frame(FrameKind::Slice, state.send(&name, made.slice(form, slice)));
+                    let short =
+                        (is_short && state.shortens).then(|| state.chain.short(next, form, slice));
+                    if let Some(short) = short.flatten() {
+                        frame(
+                            FrameKind::ShortSlice,
+                            state.send(&format!("short {next} {slice}"), short),
+                        );
+                    } else {
+                        let name = format!("slice {next} {slice}");
+                        frame(FrameKind::Slice, state.send(&name, made.slice(form, slice)));
+                    }
                 }
             }
             drop(state);

@@ -1,0 +1,174 @@
+//! Fetching a late batch from a second source as well.
+//!
+//! Leaving a source is costly, so the [probe](super::probe) takes a second or more to decide on it.
+//! Meanwhile a second stream keeps the batches on time. It starts when another source has had a
+//! batch for longer than the first usually needs, and ends when the first is on time again.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture, pending};
+use rootbook_host::reached;
+use rootbook_protocol::{Evidence, FrameKind};
+use rootbook_wire::{CallError, Peer};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Miss;
+use super::probe::Gauge;
+use super::reading::{Reading, Subscription};
+use crate::frames::{Frames, head_in};
+
+/// A follower that is further behind is catching up, which a second copy would only slow.
+const MOST_BATCHES_BEHIND: u64 = 4;
+/// What is taken for usual at first, since a new connection is slow.
+const FIRST_LATENESS: Duration = Duration::from_millis(250);
+/// A follower that is usually later than this is slow from every source, or the probe will move it.
+const MOST_LATENESS: Duration = Duration::from_millis(500);
+
+/// The next best source, and its newest batch by its own word.
+type News = Option<(Peer, u64)>;
+
+/// Backs up the stream that `main` measures. Ends only on a contradiction.
+pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
+    let least = Duration::from_millis(subscription.client.0.settings.hedge_ms);
+    let (sender, mut news) = watch::channel(None);
+    let mut listening = std::pin::pin!(listen(subscription, main, sender));
+    let mut second = Box::pin(Fuse::terminated());
+    let mut usual = FIRST_LATENESS;
+    loop {
+        let (start, mut starting) = watch::channel(None);
+        let patience = if second.is_terminated() { least.max(2 * usual) } else { least };
+        let may_help = usual <= MOST_LATENESS;
+        let mut judging = std::pin::pin!(async {
+            news.changed().await.expect("the listener never ends");
+            let (source, batch) = news.borrow_and_update().clone()?;
+            let hedge = || {
+                if may_help {
+                    start.send_replace(Some(source));
+                }
+            };
+            judge(subscription, main, batch, patience, hedge).await
+        });
+        let arrival = loop {
+            tokio::select! {
+                biased;
+                never = &mut listening => match never {},
+                Some(evidence) = &mut second => return evidence,
+                Ok(()) = starting.changed(), if second.is_terminated() => {
+                    reached!("feed: a second source is asked for a late batch");
+                    let source = starting.borrow_and_update().clone().expect("it has been sent");
+                    second.set(read_once(subscription, main, source).fuse());
+                }
+                arrival = &mut judging => break arrival,
+            }
+        };
+        if let Some((took, is_from_main)) = arrival {
+            if is_from_main {
+                second.set(Fuse::terminated());
+            }
+            // It rises at once, so that a follower whose own link is slow stops asking twice.
+            usual = took.max((7 * usual + took) / 8).min(subscription.client.stall());
+        }
+    }
+}
+
+/// Calls `hedge` if `batch` is late. Gives how long it took, and whether the main stream brought it.
+async fn judge(
+    Subscription { outlet, client, .. }: &Subscription,
+    main: &Gauge,
+    batch: u64,
+    patience: Duration,
+    hedge: impl FnOnce(),
+) -> Option<(Duration, bool)> {
+    if batch > outlet.last().header.batch + MOST_BATCHES_BEHIND {
+        return None;
+    }
+    let heard_at = Instant::now();
+    loop {
+        let before = main.progress.lock().total_bytes;
+        if timeout(patience, main.finished(batch)).await.is_ok() {
+            return Some((heard_at.elapsed(), true));
+        }
+        let progress = main.progress.lock();
+        // A very large batch is late from any source, though its bytes come as fast as ever.
+        let is_flowing = progress.total_bytes - before > progress.last_batch_bytes;
+        if !is_flowing && !outlet.is_full() {
+            break;
+        }
+    }
+    if outlet.last().header.batch >= batch {
+        return None;
+    }
+    hedge();
+    timeout(client.stall(), outlet.passed(batch)).await.ok()?;
+    Some((heard_at.elapsed(), main.has_finished(batch)))
+}
+
+async fn read_once(subscription: &Subscription, main: &Gauge, source: Peer) -> Option<Evidence> {
+    let gauge = Arc::new(Gauge::at(subscription.outlet.last().header.batch));
+    *main.second.lock() = Arc::downgrade(&gauge);
+    match Reading::new(subscription, subscription.outlet.range, &gauge).read(&source).await {
+        Err(Miss::Ledger(evidence)) => Some(evidence),
+        Ok(_) | Err(Miss::Source(_)) => None,
+    }
+}
+
+/// Tells of each batch that the next best source gets.
+async fn listen(
+    subscription: &Subscription,
+    main: &Gauge,
+    news: watch::Sender<News>,
+) -> Infallible {
+    let client = &subscription.client;
+    if client.0.settings.hedge_ms == 0 {
+        return pending().await;
+    }
+    let next_best = || {
+        let order = client.order();
+        let current = main.source().or_else(|| Some(order.first()?.name().into()))?;
+        order.into_iter().find(|source| source.name() != current)
+    };
+    let hear = async |source: &Peer| -> Result<Infallible, CallError> {
+        let reply = source.get("/v1/heads").timeout(client.stall()).send().await?;
+        let mut frames = Frames::new(reply, client.stall());
+        loop {
+            if let (FrameKind::Head, payload) = frames.next().await? {
+                let head = head_in(&payload)?;
+                if news.borrow().as_ref().is_none_or(|(_, told)| *told != head) {
+                    news.send_replace(Some((source.clone(), head)));
+                }
+            }
+        }
+    };
+    let settings = client.0.settings;
+    let pause = |ms: u64| sleep(Duration::from_millis(ms.max(1)));
+    loop {
+        let Some(source) = next_best() else {
+            pause(settings.probe_ms).await;
+            continue;
+        };
+        let listening = async {
+            let Err(error) = hear(&source).await;
+            // A hub of release 0.3.0 has no such route.
+            pause(if error.status().is_some() { settings.shun_ms } else { settings.retry_ms })
+                .await;
+        };
+        let outranked = async {
+            while next_best().is_some_and(|best| best.name() == source.name()) {
+                tokio::select! {
+                    biased;
+                    () = main.connected.notified() => {}
+                    () = pause(settings.probe_ms) => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = outranked => {}
+            () = listening => {}
+        }
+    }
+}
