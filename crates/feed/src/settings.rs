@@ -120,10 +120,13 @@ pub struct ServerSettings {
     pub heartbeat_ms: u64,
     /// Streams and pieces open at once for one auditor or proof server.
     pub streams_per_follower: usize,
+    /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms. With
+    /// 0, as fast as it is read.
+    pub pace_bytes_per_s: u64,
 }
 
 impl Default for ServerSettings {
     fn default() -> Self {
-        Self { heartbeat_ms: 1000, streams_per_follower: 64 }
+        Self { heartbeat_ms: 1000, streams_per_follower: 64, pace_bytes_per_s: 32 * MIB }
     }
 }

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod desk;
+mod pace;
 mod shelf;
 mod stopwatch;
 mod streams;
@@ -165,9 +166,10 @@ impl FeedServer {
             }
             (Method::GET, ["v1", "stream", text]) => {
                 let (form, range) = (form(text)?, query(&uri, "slices")?);
+                let pace = if caller.role.is_auditor() { settings.pace_bytes_per_s } else { 0 };
                 let extra = Extra::named(query(&uri, "extra")?);
                 let stream =
-                    streams::batches(shelf.clone(), form, from()?, range, extra, heartbeat);
+                    streams::batches(shelf.clone(), form, from()?, range, extra, heartbeat, pace);
                 self.seated(&caller, stream).await
             }
             (Method::GET, ["v1", "heads"]) => {

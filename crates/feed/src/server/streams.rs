@@ -13,6 +13,7 @@ use rootbook_protocol::{Digest, Encoded, Form, FrameKind, SliceRange};
 use rootbook_wire::Refusal;
 use tokio::time::timeout;
 
+use super::pace::paced;
 use super::shelf::Shelf;
 use crate::archive::{Held, Wanted};
 use crate::frames::{Extra, frame, head_frame};
@@ -28,6 +29,7 @@ struct Cursor {
     range: SliceRange,
     extra: Extra,
     heartbeat: Duration,
+    pace_bytes_per_s: u64,
     next: u64,
     /// The digest of the asset list that the reader has.
     assets: Option<Digest>,
@@ -40,6 +42,7 @@ pub(super) async fn batches(
     range: Option<SliceRange>,
     extra: Extra,
     heartbeat: Duration,
+    pace_bytes_per_s: u64,
 ) -> Result<Chunks, Refusal> {
     let head = shelf.head()?;
     let range = range.unwrap_or(head.header().slicing.all());
@@ -48,7 +51,8 @@ pub(super) async fn batches(
     } else if !range.fits(head.header().slicing) {
         return Err(Refusal::bad_request("the ledger has no such slices"));
     }
-    let mut cursor = Cursor { shelf, form, range, extra, heartbeat, next: from, assets: None };
+    let mut cursor =
+        Cursor { shelf, form, range, extra, heartbeat, pace_bytes_per_s, next: from, assets: None };
     // Read before the status is sent, so that a batch that is gone gets its 410.
     let first = if from <= head.batch() { Some(cursor.advance().await?) } else { None };
     let rest = stream::try_unfold(cursor, |mut cursor| async move {
@@ -78,11 +82,14 @@ impl Cursor {
         if self.form == Form::Open && self.assets.replace(assets) != Some(assets) {
             front.extend(frame(FrameKind::Assets, held.assets.encode()));
         }
-        Ok(ready(front).chain(slices(held, self.form, self.range, self.extra)).boxed())
+        // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
+        let is_newest = self.next > self.shelf.head()?.batch();
+        let pace = if is_newest { self.pace_bytes_per_s } else { 0 };
+        Ok(ready(front).chain(slices(held, self.form, self.range, self.extra, pace)).boxed())
     }
 }
 
-fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra) -> Chunks {
+fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra, pace: u64) -> Chunks {
     let slice = move |slice| {
         let held = held.clone();
         async move {
@@ -97,7 +104,7 @@ fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra) -> Chunk
         }
     };
     let slices = stream::iter(range.slices()).map(slice).buffered(SLICES_AHEAD);
-    slices.map_ok(ready).try_flatten().boxed()
+    paced(slices, range.slices().count(), pace).map_ok(ready).try_flatten().boxed()
 }
 
 /// The newest batch's number: now, whenever it changes, and as a heartbeat.
