@@ -31,9 +31,10 @@ impl Sources {
         follower: &str,
         leader: Option<&str>,
     ) -> Vec<Vec<String>> {
-        // Places in the roster deal followers out evenly, which hashing their names would not.
-        let kind = roster.named(follower).map(|member| member.role.kind());
-        let alike = roster.members().iter().filter(|member| Some(member.role.kind()) == kind);
+        // Places in the roster deal followers out evenly, which hashing their names would not. Each
+        // role is dealt apart, or one relay could get all the open auditors that a quorum needs.
+        let role = roster.named(follower).map(|member| member.role);
+        let alike = roster.members().iter().filter(|member| Some(member.role) == role);
         let place = alike.take_while(|member| member.name != follower).count();
 
         let all = |role| Vec::from_iter(roster.with_role(role));

@@ -200,8 +200,8 @@ async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slic
     let relays = Vec::from_iter((1..=14).map(start));
     pass_seconds(30).await;
     ledger.conduct.lock().calls.clear();
-    // Its relay is on the third level: 13 reads 5, which reads 1.
-    let client = cluster.client("auditor-13", Sources::Hubs);
+    // The 13th blind auditor's relay is on the third level: 13 reads 9, which reads 1.
+    let client = cluster.client("auditor-17", Sources::Hubs);
     let mut short = client.follow_short(chain.signed(0), Form::Blind, chain.batch(0).range);
     let mut plain = client.follow(chain.signed(0), Form::Blind, None);
     let inserts = Inserts::of([false, true, false].into_iter());
