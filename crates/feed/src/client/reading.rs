@@ -121,6 +121,7 @@ impl<'a> Reading<'a> {
                 }
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
+                    tracing::debug!(source = source.name(), batch = published.batch(), "arriving");
                     let inserts = mem::take(&mut inserts);
                     self.start(source, &mut frames, &published, &mut assets, inserts).await?;
                     if let Some(better) = self.read_slices(&mut frames, &published).await? {
@@ -232,6 +233,7 @@ impl<'a> Reading<'a> {
             }
         }
         self.last = published.signed;
+        tracing::debug!(batch = published.batch(), bytes = batch_bytes, "arrived");
         self.gauge.finish(published.batch(), batch_bytes);
         Ok(None)
     }

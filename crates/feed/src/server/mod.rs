@@ -168,6 +168,8 @@ impl FeedServer {
                 let (form, range) = (form(text)?, query(&uri, "slices")?);
                 let pace = if caller.role.is_auditor() { settings.pace_bytes_per_s } else { 0 };
                 let extra = Extra::named(query(&uri, "extra")?);
+                let warm = heartbeat.min(Duration::from_millis(settings.keep_warm_ms.max(1)));
+                let heartbeat = if extra == Extra::None { heartbeat } else { warm };
                 let stream =
                     streams::batches(shelf.clone(), form, from()?, range, extra, heartbeat, pace);
                 self.seated(&caller, stream).await

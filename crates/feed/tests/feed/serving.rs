@@ -80,6 +80,8 @@ async fn bad_requests_get_the_right_refusal() {
 async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
     let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(30, 2, 1000));
     cluster.settings.archive.cache_bytes = 0;
+    // Then nothing but the stuck reader could make the other wait.
+    cluster.settings.server.pace_bytes_per_s = 0;
     let hub = cluster.hub("ledger-1", &chain, 0..=0).await;
     let stuck = cluster.peer("auditor-2", "ledger-1").get("/v1/stream/blind?from=1");
     let _stuck = stuck.send().await.unwrap();
@@ -157,4 +159,22 @@ async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
     assert_eq!(status(endless("auditor-3")).await, 503);
     let small = Evidence::Fork(Box::new([chain.signed(1), chain.signed(1)]));
     post_evidence(&cluster.peer("auditor-3", "ledger-1"), &small).await.unwrap();
+}
+
+/// Linux halves the window of a connection that is silent for 200 ms and a round trip.
+#[tokio::test(start_paused = true)]
+async fn only_a_stream_that_asked_for_extras_is_kept_warm() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
+    let _hub = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let peer = cluster.peer("auditor-1", "ledger-1");
+    for (extra, silence_ms) in [("", 1000), ("&extra=short", 150), ("&extra=inserts", 150)] {
+        let call = peer.get(&format!("/v1/stream/open?from=3{extra}"));
+        let (mut stream, mut longest) = (call.send().await.unwrap(), 0);
+        for _ in 0..10 {
+            let began = tokio::time::Instant::now();
+            stream.chunk(std::time::Duration::from_secs(2)).await.unwrap().unwrap();
+            longest = longest.max(began.elapsed().as_millis());
+        }
+        assert_eq!(longest, silence_ms, "{extra}");
+    }
 }
