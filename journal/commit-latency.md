@@ -1,5 +1,23 @@
 # From close to published root
 
+The first part is about open batches on separate machines. [The second](#before-open-batches) is how 0.3.0 got its time.
+
+## Open batches, as first built
+
+At `6ee2e51`: 300M entries, 20,000 proofs a second, two auditors, and 8-core virtual machines as they came, about 2.2 ms apart. Each row is 50 batches.
+The stages are the leader's medians in ms, from when it had the close (streamed) or the first byte (whole). The floor moved 600 kB in the same minute.
+
+| Form | Leader | Root, p50 / worst | Floor, p50 | Received | Started | Tagged | Computed | Agreed | Published |
+|---|---|---|---|---|---|---|---|---|---|
+| Streamed | 1 | 13.9 / 34 | 4.7 | 0 | 0.5 | 0.9 | 4.1 | 5.5 | 8.6 |
+| | 2 | 16.0 / 32 | 6.5 | 0 | 0.4 | 0.6 | 4.3 | 6.2 | 10.5 |
+| | 3 | 12.1 / 27 | 4.4 | 0 | 0.4 | 0.7 | 3.4 | 5.5 | 8.5 |
+| Whole | 1 | 45.8 / 68 | 9.5 | 8.9 | 11.7 | 13.0 | 33.1 | 35.7 | 39.0 |
+| | 2 | 53.2 / 90 | 22.7 | 17.2 | 20.3 | 21.7 | 42.2 | 41.0 | 46.0 |
+| | 3 | 42.7 / 84 | 9.3 | 7.7 | 9.8 | 10.6 | 28.4 | 33.9 | 38.0 |
+
+# Before open batches
+
 The baseline took about 58 ms at the median, against a target of 50 ms at the 99th percentile. Its stages said
 that the tree was most of it. But the engine alone did a batch in half that time when batches came back to back,
 so part of the "tree" was something else.

@@ -110,5 +110,5 @@ second. Over half of its four cores went to the kernel's reads. Restart such aud
 
 ## From 30 auditors to 100, on separate machines
 
-[The ledger's traffic did not move](../docs/performance.md#fan-out). The relays' did, and five small ones were too few. Each then had 20 readers and 128 MB a
+[The ledger's traffic did not move](earlier-runs.md#fan-out). The relays' did, and five small ones were too few. Each then had 20 readers and 128 MB a
 second to send through a tunnel, and the slowest auditor fell 11 s behind in 40. Relays are the thing to add, at about one for every six distant auditors.

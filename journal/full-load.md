@@ -1,6 +1,6 @@
 # Running the full load on separate machines
 
-[The figures](../docs/performance.md#on-separate-machines) are in the manual. This is what was decided on the way to them.
+[The figures](earlier-runs.md#on-separate-machines) are in the manual. This is what was decided on the way to them.
 
 ## Starting 30 followers of 300 million entries
 

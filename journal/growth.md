@@ -1,6 +1,6 @@
 # Two billion entries
 
-Nothing here was run at that size. The largest disk at hand held 900 million, and [those runs](../docs/performance.md#the-largest-ledger)
+Nothing here was run at that size. The largest disk at hand held 900 million, and [those runs](earlier-runs.md#the-largest-ledger)
 give the curve: 20.8, 24.0 and 28.4 ms to root at 100, 300 and 900 million. That is about 4 ms for each factor of three.
 
 | | 900 million | 2 billion, estimated |

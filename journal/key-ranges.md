@@ -76,7 +76,7 @@ runs at 4,000 proofs a second and lowered priority was starved outright: 14,221 
 
 ## On machines that are too small
 
-[The run](../docs/performance.md#key-ranges) had 300 million entries, eight proof servers of 2 cores, and two auditors in four parts of 1 core each.
+[The run](earlier-runs.md#key-ranges) had 300 million entries, eight proof servers of 2 cores, and two auditors in four parts of 1 core each.
 
 **Auditing in parts was better than I expected.** A part with 4 GiB used under half of its one core, and had replayed a batch 225 to 305 ms after the
 header's time. Whole auditors with four times the machine took 300 to 440.

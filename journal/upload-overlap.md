@@ -43,7 +43,7 @@ Medians of 16 to 18 batches each. The numbers are those of `experiments/commit-v
 | 19: variant 3, sending ahead to one follower only | 39.3 | 57.8 |
 | 51: variant 19, and the other's entry is held for 4 ms | 41.1 | 54.6 |
 
-[Longer runs](../docs/performance.md#work-during-the-upload) put the gain of variant 3 at 6.0, 2.6 and 4.8 ms. In another, with 40
+[Longer runs](earlier-runs.md#work-during-the-upload) put the gain of variant 3 at 6.0, 2.6 and 4.8 ms. In another, with 40
 batches each, variant 3 took 47.7. Walking the tree for each tagged row, to warm the caches, took 48.4, and reading its bucket too, 51.0.
 
 ## Tagging during the upload
