@@ -4,9 +4,6 @@ from contract import DOCUMENTED, PROVOKED
 
 # These need a disk that is full or stuck, which the ledger's own tests have.
 NEED_A_BAD_DISK = {
-    ("submit", 507),
-    ("sendBatch", 507),
-    ("putFile", 507),
     ("getOutcome", 507),
     ("changeSigningKey", 507),
     ("changeSigningKey", 429),

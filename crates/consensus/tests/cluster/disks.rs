@@ -143,6 +143,21 @@ async fn a_full_disk_is_a_clear_refusal_and_recovers_with_room() {
     assert_eq!(cluster.applied(follower).restores, 1, "its state machine just carried on");
 }
 
+/// The leader goes by its last count of the free bytes, so only the write can tell.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_fills_just_after_it_was_counted_loses_nothing() {
+    let mut cluster = Cluster::new(3, 0).await;
+    cluster.commit(1).await;
+    let leader = cluster.leader().await;
+    let disk = cluster.nodes[leader].disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    (0..30).for_each(|_| _ = cluster.propose(leader));
+    cluster.until("it to leave", || cluster.status(leader).phase == Phase::DiskFull).await;
+    cluster.commit(5).await;
+    disk.set_capacity(None);
+    cluster.assert_nothing_lost().await;
+}
+
 /// The power fails at one node's nth call to its disk, and a moment later at every node.
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_at_any_write_loses_no_commit() {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootbook_consensus::{Command, NoQuorum, Phase, ROUTE_PREFIX, Refused, Settings};
+use rootbook_consensus::{Command, NoQuorum, Phase, ROUTE_PREFIX, Refused, Remains, Settings};
 use rootbook_wire::StatusCode;
 use tokio::time::Instant;
 
@@ -17,6 +17,10 @@ async fn one_three_or_five_voters_commit_in_order() {
         cluster.commit(60).await;
         cluster.assert_nothing_lost().await;
         assert_eq!(cluster.applied(0).numbers, (1..=61).collect::<Vec<_>>());
+        pause(100).await;
+        let applied = cluster.applied(0).id;
+        cluster.cut_power(0);
+        assert_eq!(Remains::read(&cluster.nodes[0].disk).unwrap().last, applied);
     }
 }
 
@@ -104,18 +108,24 @@ async fn a_follower_that_was_cut_off_or_restarted_does_not_depose_the_leader() {
 
 #[tokio::test(start_paused = true)]
 async fn a_short_stall_costs_neither_the_lead_nor_a_proposal() {
-    let mut cluster = Cluster::new(3, 0).await;
-    cluster.assert_nothing_lost().await;
-    let leader = cluster.leader().await;
-    let before = cluster.status(leader);
-    cluster.isolate(leader);
-    pause(cluster.settings.election_min_ms - 60).await;
-    let during = cluster.propose(leader);
-    pause(40).await;
-    cluster.switch.heal();
-    cluster.assert_nothing_lost().await;
-    assert!(cluster.applied(leader).numbers.contains(&during));
-    assert_eq!(cluster.status(leader), before);
+    // With the longer time-out the stall outlasts `election_max_ms`, which was once the lease.
+    for election_min_ms in [Settings::default().election_min_ms, 400] {
+        let mut cluster = Cluster::new(3, 0).await;
+        cluster.settings.election_min_ms = election_min_ms;
+        cluster.all().for_each(|node| cluster.kill(node));
+        cluster.start_all().await;
+        cluster.assert_nothing_lost().await;
+        let leader = cluster.leader().await;
+        let before = cluster.status(leader);
+        cluster.isolate(leader);
+        pause(election_min_ms - 60).await;
+        let during = cluster.propose(leader);
+        pause(40).await;
+        cluster.switch.heal();
+        cluster.assert_nothing_lost().await;
+        assert!(cluster.applied(leader).numbers.contains(&during));
+        assert_eq!(cluster.status(leader), before);
+    }
 }
 
 #[tokio::test(start_paused = true)]

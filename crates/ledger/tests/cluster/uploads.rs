@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rootbook_client::submit::api::{Answer, SUBMIT_PATH};
+use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
 use rootbook_wire::{Body, CallError};
@@ -38,15 +38,22 @@ async fn trickle(
 
 async fn save_slowly(cluster: &mut Cluster, id: u64, lines: &[Line]) {
     let request = cluster.request(id, changes(lines)).await;
-    let Ok(Answer::Saved { batch, root, .. }) = trickle(cluster, &request, Some).await else {
-        panic!("batch {id} is not saved")
+    let rows_logged_early = async {
+        sleep(PAUSE / 2).await;
+        let leader = cluster.peer(cluster.leader().await);
+        let ticket =
+            leader.post_json(TICKET_PATH, &TicketQuery { id, term: None }).json::<Ticket>();
+        ticket.await.unwrap().held.map(|held| held.rows)
     };
+    let (answer, early) = tokio::join!(trickle(cluster, &request, Some), rows_logged_early);
+    let Ok(Answer::Saved { batch, root, .. }) = answer else { panic!("batch {id} is not saved") };
+    assert_eq!(early, Some(lines.len() as u32 / 512 * 512));
     assert_eq!(Outcome::Saved { batch, root }, cluster.book(id, lines));
     cluster.expect_all_level().await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_that_arrive_slowly_are_saved() {
+async fn the_chunks_that_have_arrived_are_logged_ahead_of_the_rest() {
     let mut cluster = Cluster::start(3).await;
     cluster.expect_all_level().await;
     // The first lists a new asset, which the second must then know.

@@ -177,6 +177,26 @@ fn an_exchange_that_had_made_no_call_does_not_carry_a_rejected_submit_across_a_r
     });
 }
 
+/// A restore loses the fence, so the close would pass.
+#[test]
+fn a_stream_ends_as_unknown_rather_than_carry_a_rejected_batch_across_a_restore() {
+    let site = Site::running(SMALL);
+    let (stream, mut input) = site.shell.start_piped("stream -c c --after 0 --json");
+    let row = r#"{"account": "kim", "asset": "BTC", "change": "1"}"#;
+    let close = |id: u64| json!({ "close": id, "rows": 1 });
+    writeln!(input, "{{\"open\": 1}}\n{row}\n{}\n{{\"open\": 2}}\n{row}", close(1)).unwrap();
+    assert!(stream.next_line().contains("saved"));
+    site.shell.run("backup -c c b").succeeds();
+    assert_eq!(site.shell.run("outcome -c c --id 2 --json").json(1)["outcome"], "rejected");
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+
+    writeln!(input, "{}", close(2)).unwrap();
+    assert_eq!(stream.wait(), Some(2));
+    assert_eq!(site.shell.submit(2, "kim,BTC,2").json(0)["batch"], 2);
+}
+
 /// It once said that nothing at hand had the id, and asked for a disk that was there.
 #[test]
 fn a_restore_names_the_log_that_stands_in_the_way_of_the_last_saved_id() {

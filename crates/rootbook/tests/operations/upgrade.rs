@@ -3,18 +3,27 @@
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
+use rootbook_client::submit::api::{SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
+use rootbook_client::submit::request::{Attempt, Request};
+use rootbook_client::submit::{Kind, RowsBuilder};
+use rootbook_cluster::Cluster;
 use rustix::process::Signal;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::released;
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
-fn run_by_the_release(flags: &str) -> Site {
+fn founded_by_the_release(flags: &str) -> Shell {
     let shell = Shell::new();
     let init = format!("init c --genesis books.csv {flags} --base-port {}", own_ports());
     released::run(&shell, &init).succeeds();
-    Site::run_by(released::command(), shell)
+    shell
+}
+
+fn run_by_the_release(flags: &str) -> Site {
+    Site::run_by(released::command(), founded_by_the_release(flags))
 }
 
 fn submit_by_the_release(site: &Site, id: u64, change: i32) -> Ran {
@@ -49,6 +58,36 @@ fn ledger_nodes_are_upgraded_together_and_the_rest_in_turn_and_no_batch_or_proof
     });
     site.assert_sound();
     site.shell.pipe(&receipts[0], "verify - --trust c/trust.json").succeeds();
+}
+
+/// With no checkpoint, this build reads all of that log, and must pass over the same batch.
+#[test]
+fn a_batch_that_the_release_voided_at_a_change_of_leader_stays_void() {
+    let shell = founded_by_the_release(SMALL);
+    // A leader goes on taking batches for that long without its followers.
+    let settings = "settings = { checkpoint_ms = 3600000, consensus.election_max_ms = 2000 }";
+    LEDGERS.iter().for_each(|name| shell.configure(name, settings));
+    let site = Site::run_by(released::command(), shell);
+    submit_by_the_release(&site, 1, 1).succeeds();
+    let leader = site.status().into_iter().find(|node| node["leader"] == true).unwrap();
+    let leader = leader["name"].as_str().unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let peer = Cluster::open(&site.shell.path("c")).unwrap().transport().unwrap().peer(leader);
+        let call = peer.post_json(TICKET_PATH, &TicketQuery { id: 2, term: None });
+        let Ticket { ticket, term, .. } = call.json().await.unwrap();
+        LEDGERS.iter().filter(|it| **it != leader).for_each(|it| _ = site.stop(it, Signal::KILL));
+        let (attempt, rows) = (Attempt { ticket, term }, RowsBuilder::new(Kind::Changes).finish());
+        let request = Request { id: 2, attempt, after: None, rows }.encode().concat();
+        let _logged = peer.post(SUBMIT_PATH, request).send().await.unwrap();
+    });
+    site.stop(leader, Signal::TERM);
+    LEDGERS.iter().for_each(|name| site.start_with(released::command(), name, |_| {}));
+    assert_eq!(submit_by_the_release(&site, 2, 1).json(0)["batch"], 2);
+
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    LEDGERS.iter().for_each(|name| site.start(name));
+    site.pay(2);
+    site.assert_sound();
 }
 
 #[test]
