@@ -1,6 +1,7 @@
-# Open batches: what the models decided
+# Open batches
 
-Nothing here is built yet. This is the check that comes before building it.
+The models came first, and the sections up to "What was built" are as they were written then. Times and the gain of each change are in
+[commit-latency.md](commit-latency.md), [steps.md](steps.md), [submitting.md](submitting.md), [row-bytes.md](row-bytes.md) and [failover.md](failover.md).
 
 ## The problem
 
@@ -72,3 +73,34 @@ state.
 
 An open has no ticket, so a late copy of one can open a batch that nobody will close, even after a fence. That saves nothing, but it holds up
 the next submit until the time-out. The model allows it, and says nothing of how long that may be.
+
+## What was built, and where it left the plan
+
+| The plan | Built | Why |
+|---|---|---|
+| An *open* entry, then rows, then a close | One kind of entry. Row 0 opens a batch, and the close rides with the last rows. | An entry that carries nothing costs a sync, and a separate close would be a second entry on the clock. A small whole batch is one entry. |
+| One batch takes rows, and the next waits for its close or a time-out | Whoever is ready to close goes first, and the open batch is dropped. Its request still has its rows, and logs them whole at its own close. | This removes the wait that the model left open. A stalled or late writer holds up nobody, and no rows are logged more than twice. The time-out now only frees memory. |
+| A new leader voids what has no seal, as in 0.3.0 | It seals the closes that it inherits, from reports that it already holds. | Voiding means sending the batch again, and a failover then costs an upload. Every node hears every report for this reason. |
+| Tasks and watches around one node | A state machine that is handed events (`machine/`), a pure `Sequencer` for the leader's end of the log, and a driver. | Both can be tested with no runtime. |
+
+### A hole that sealing inherited closes opened
+
+The models have one log, and so no disk that holds a close which *lost*. With most disks old, a leader can start with a close that was cut off long
+ago, whose batch number has since gone to other rows. 0.3.0 voided it with the new term. Sealing it would sign a second header for that number before the
+exchange could show the first. So a leader now seals no command that was in its log when its process started, and logs `cancel`. A failover
+between running nodes keeps the fast path, and a cold start costs one upload.
+
+The wrong guess was that "a close is in a committed log, so it is safe to finish". That is true of Raft, and not of a majority of old disks, which is
+outside Raft's model and inside ours.
+
+## Four trips or six
+
+Both forms ran on separate machines. The four-trip form is `experiments/four-trips.patch`. It is simpler than the modelled one: the leader logs its result as a
+*claim* while the others compute, and answers once the claim is committed and a majority has reported the same. The seal still follows, for everybody else.
+
+In eight paired runs its median was lower in six. The gain ran from -0.5 to 1.9 ms, with a mean of 0.8. (The runs' own lines were lost with their machines,
+and only this summary was kept.) The script in the design had promised 4 to 5 ms. We did not find out where the rest went. One reason is plain: a claim can only
+leave once the leader has its own result, so it is a second round trip that overlaps the first, and not none.
+
+So the seal stays. The gain was inside the drift between runs, and the price was a state that the seal does not have: a batch that may have been published, which no
+later leader can tell.

@@ -157,6 +157,14 @@ fn no_witness_outweighs_an_objection_or_a_silent_ledger_node() {
 }
 
 #[test]
+fn empty_auditors_are_awaited_only_once_enough_have_cosigned() {
+    let mut answers = everybody(Has(NEWEST));
+    answers.followers.extend(AUDITORS.concat().into_iter().map(|name| (name.to_owned(), HasNone)));
+    assert_eq!(awaited(|_| {}, &answers, Reach::Followed), "");
+    assert_eq!(awaited(|_| {}, &answers, Reach::Audited), "an empty disk on a,b,c-0,c-1");
+}
+
+#[test]
 fn the_auditors_that_count_are_those_of_the_trust_file() {
     let mut answers = everybody(Has(NEWEST));
     answers.followers.extend(["b", "c-1"].map(|name| (name.to_owned(), Unknown)));
