@@ -29,13 +29,13 @@ pub use comparison::{Comparison, Held};
 pub use follower::logbook::ended_stretches;
 pub use follower::{ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
 pub use genesis::{FollowerSlice, GenesisSlice};
-pub use pieces::Pieces;
+pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
 pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis};
 pub use settings::{Hashing, Settings};
-pub use stage::{Hurry, RowsDigest, StageError, Staged, Tagger};
+pub use stage::{Dealer, Dealt, Hurry, Part, RowsDigest, StageError, Staged, Tagger};
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";

@@ -9,8 +9,8 @@ use futures::{FutureExt, StreamExt, stream};
 use rootbook_feed::Chunks;
 use rootbook_host::{Host, Lane, Workers};
 use rootbook_lanes::Lanes;
-use rootbook_protocol::SliceHead;
 use rootbook_protocol::{AssetList, BlindRecord, Encoded, Form, OpenRecord, Record, Secret};
+use rootbook_protocol::{Blinder, LedgerId, SliceHead};
 use rootbook_store::{Error, Piece};
 use rootbook_wire::Refusal;
 
@@ -19,19 +19,41 @@ use crate::Reader;
 /// Half a MiB at a time, so that a hundred downloads hold little memory.
 const CHUNK_RECORDS: usize = 8192;
 
-/// A ledger node's pieces. They trail its head by a whole window, because its folding does.
+/// Where a slice's blinder at a published batch comes from.
+pub trait Blinders: Send + Sync {
+    fn of(
+        &self,
+        ledger: LedgerId,
+        batch: u64,
+        slice: usize,
+    ) -> BoxFuture<'_, Result<Blinder, Refusal>>;
+}
+
+impl Blinders for Secret {
+    fn of(
+        &self,
+        ledger: LedgerId,
+        batch: u64,
+        slice: usize,
+    ) -> BoxFuture<'_, Result<Blinder, Refusal>> {
+        ready(Ok(self.blinder(&ledger, batch, slice))).boxed()
+    }
+}
+
+/// A ledger node's pieces, or a worker's. They trail the newest batch by a whole window, because
+/// folding does.
 pub struct Pieces {
     workers: Arc<dyn Workers>,
     reader: Reader,
-    secret: Secret,
+    blinders: Box<dyn Blinders>,
 }
 
 impl Pieces {
-    pub fn new(host: &Host, reader: Reader, secret: Secret) -> Self {
-        Self { workers: host.workers.clone(), reader, secret }
+    pub fn new(host: &Host, reader: Reader, blinders: impl Blinders + 'static) -> Self {
+        Self { workers: host.workers.clone(), reader, blinders: Box::new(blinders) }
     }
 
-    fn start(&self, form: Form, slice: usize) -> Result<Chunks, Refusal> {
+    async fn start(&self, form: Form, slice: usize) -> Result<Chunks, Refusal> {
         let newest = self.reader.newest();
         let newest = newest.ok_or_else(|| Refusal::unavailable("this node holds no tree yet"))?;
         let tree = self.reader.slice(slice).ok_or_else(|| Refusal::bad_request("no such slice"))?;
@@ -42,13 +64,14 @@ impl Pieces {
         if piece.batch() > newest.published().batch() {
             return Err(Refusal::unavailable("this node is catching up"));
         }
-        let ledger = &newest.published().header().ledger;
-        let blinder =
-            (form == Form::Open).then(|| self.secret.blinder(ledger, piece.batch(), slice));
+        let (ledger, assets) = (newest.published().header().ledger, newest.assets().clone());
+        let blinder = match form {
+            Form::Open => Some(self.blinders.of(ledger, piece.batch(), slice).await?),
+            Form::Blind => None,
+        };
         let head = SliceHead { batch: piece.batch(), slice, count: piece.count(), blinder };
 
         let (workers, reader) = (self.workers.clone(), self.reader.clone());
-        let assets = newest.assets().clone();
         let chunks = stream::iter((0..piece.count()).step_by(CHUNK_RECORDS)).map(move |first| {
             let (piece, assets, reader) = (piece.clone(), assets.clone(), reader.clone());
             workers.run(Lane::Background, move || {
@@ -64,7 +87,7 @@ impl Pieces {
 
 impl rootbook_feed::Pieces for Pieces {
     fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
-        ready(self.start(form, slice)).boxed()
+        self.start(form, slice).boxed()
     }
 }
 

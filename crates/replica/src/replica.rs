@@ -108,12 +108,22 @@ impl<R: Kept> Replica<R> {
 
     /// Makes the oldest staged batch readable. Panics unless the header names its slice table.
     pub fn publish(&mut self, signed: SignedHeader) -> Pinned<R> {
-        let Unpublished { table, assets, .. } =
-            self.unpublished.pop_front().expect("only a staged batch is published");
+        let staged = self.unpublished.front().expect("only a staged batch is published");
+        let table = staged.table.clone();
         assert_eq!(signed.header.table, SliceSummary::table_digest(&table));
-        let edition = Edition::new(Arc::new(Published { signed, table }), assets);
-        self.advance(&edition.expect("the header has the root that was staged"));
-        self.show()
+        self.publish_part(Arc::new(Published { signed, table }))
+            .expect("the header has the root that was staged")
+    }
+
+    /// The same in any key range. `None` unless `published` has just what was staged.
+    pub fn publish_part(&mut self, published: Arc<Published>) -> Option<Pinned<R>> {
+        let (staged, first) = (self.unpublished.front()?, *self.slices.keys().next()?);
+        let is_staged = staged.batch == published.batch()
+            && published.table.get(first..)?.starts_with(&staged.table);
+        let edition = Edition::new(published, staged.assets.clone()).ok().filter(|_| is_staged)?;
+        self.unpublished.pop_front();
+        self.advance(&edition);
+        Some(self.show())
     }
 
     /// Publishes `edition` in every slice that is before it, and so has staged it.

@@ -35,13 +35,7 @@ impl Replica {
         at_least: u64,
         patience: Duration,
     ) -> Result<Pinned, Stuck> {
-        let goal = Goal {
-            batch: at_least,
-            is_exact: false,
-            anchor: None,
-            is_outdated: false,
-            last_leap: 0,
-        };
+        let goal = Goal { last_leap: 0, ..Goal::at_least(at_least) };
         let history = History::new(feed, Some(archive), rootbook_protocol::Form::Open)
             .with_patience(patience);
         let mut restore = Restore {

@@ -62,6 +62,12 @@ pub struct Goal {
     pub last_leap: u64,
 }
 
+impl Goal {
+    fn at_least(batch: u64) -> Self {
+        Self { batch, is_exact: false, anchor: None, is_outdated: false, last_leap: u64::MAX }
+    }
+}
+
 /// Why one attempt at a restore ended early. Whatever it got, the next attempt keeps.
 enum Setback {
     /// A source or the disk failed. Pause, and try again.
@@ -123,14 +129,20 @@ impl<R: Kept> Replica<R> {
         archive: Option<&Archive>,
         at_least: u64,
     ) -> Result<Pinned<R>, RestoreError> {
-        let goal = Goal {
-            batch: at_least,
-            is_exact: false,
-            anchor: None,
-            is_outdated: false,
-            last_leap: u64::MAX,
-        };
+        let goal = Goal::at_least(at_least);
         let repaired = self.reach(&History::new(feed, archive, R::FORM), &goal, &drop).await?;
+        Ok(self.show_repaired(&repaired))
+    }
+
+    /// [`Self::restore`] for a node with no archive, to `anchor` or a batch that descends from it.
+    pub async fn restore_from(
+        &mut self,
+        feed: &FeedClient,
+        anchor: SignedHeader,
+        tell: &(dyn Fn(String) + Sync),
+    ) -> Result<Pinned<R>, RestoreError> {
+        let goal = Goal { anchor: Some(anchor), ..Goal::at_least(anchor.header.batch) };
+        let repaired = self.reach(&History::new(feed, None, R::FORM), &goal, tell).await?;
         Ok(self.show_repaired(&repaired))
     }
 

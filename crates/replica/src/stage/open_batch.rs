@@ -1,19 +1,18 @@
-//! The batch that is taking rows, and how its work is shared among threads.
+//! The slices of the batch that is taking rows, and how their work is shared among threads.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_client::submit::{Kind, Malformed, Reason};
+use rootbook_client::submit::Reason;
 use rootbook_feed::Inserts;
 use rootbook_host::Workers;
-use rootbook_protocol::{AssetList, Crown, Digest, OpenRecord, SliceSummary};
+use rootbook_lanes::Lanes;
+use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
 
-use super::rows::join_digests;
 use super::share::{Encoded, Share};
-use super::tagging::{Run, Tagger, Tagging};
-use super::unlisted::Unlisted;
-use super::{Hurry, StageError, Staged};
+use super::tagging::Run;
+use super::{Hurry, Part, StageError};
 use crate::Reader;
 use crate::slice::Slice;
 
@@ -32,15 +31,14 @@ const ROWS_A_CLOSING_THREAD: usize = 32;
 const HASHED_TOGETHER: usize = 10;
 
 pub struct OpenBatch {
-    pub batch: u64,
-    pub kind: Kind,
-    pub tagging: Tagging,
     pub assets: Arc<AssetList>,
-    /// One for each slice.
+    /// One for each slice that the replica holds.
     pub shares: Vec<Share>,
     /// Rows that no slice has gathered yet.
     pub runs: Vec<Run>,
-    pub unlisted: Unlisted,
+    /// How many it has taken in all.
+    pub rows: usize,
+    pub lanes: Lanes,
     pub workers: Arc<dyn Workers>,
     /// Hears of damage.
     pub reader: Reader,
@@ -52,20 +50,13 @@ struct Closed {
     summary: SliceSummary,
     open: Bytes,
     inserts: Inserts,
-    rows_digest: [u8; 32],
+    rows_digest: Digest,
 }
 
 impl OpenBatch {
-    pub fn tag<C: Sync>(
-        &mut self,
-        chunks: &[C],
-        read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
-    ) -> Result<(), StageError> {
-        let runs = self.tagging.tag(&*self.workers, Some(&self.assets), chunks, read);
-        let runs = runs.map_err(StageError::Malformed)?;
-        runs.iter().for_each(|run| self.unlisted.take_from(run));
+    pub fn take(&mut self, runs: Vec<Run>) {
+        self.rows += runs.iter().map(Run::len).sum::<usize>();
         self.runs.extend(runs);
-        Ok(())
     }
 
     /// Hands each slice its rows. Those that then have enough take a step.
@@ -103,12 +94,8 @@ impl OpenBatch {
     pub fn close<'a>(
         mut self,
         slices: impl Iterator<Item = &'a mut Slice<OpenRecord>> + Send,
-    ) -> Result<Staged, StageError> {
-        let (slicing, unlisted) = (self.tagging.slicing, std::mem::take(&mut self.unlisted));
-        let listed = unlisted.list(self.kind, slicing, &mut self.assets);
-        self.runs.push(listed.map_err(StageError::Refused)?);
-
-        let threads = (self.tagging.count as usize).div_ceil(ROWS_A_CLOSING_THREAD);
+    ) -> Result<Part, StageError> {
+        let threads = self.rows.div_ceil(ROWS_A_CLOSING_THREAD);
         let shares = slices.zip(std::mem::take(&mut self.shares));
         let parts = self.workers.share_out(threads, shares, |shares| self.close_slices(shares));
         let (mut closed, mut refusals) = (Vec::new(), Vec::new());
@@ -123,17 +110,11 @@ impl OpenBatch {
         }
 
         closed.sort_unstable_by_key(|it| it.slice);
-        let table = Vec::from_iter(closed.iter().map(|it| it.summary));
-        let digests = Vec::from_iter(closed.iter().map(|it| it.rows_digest));
-        Ok(Staged {
-            batch: self.batch,
-            root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
-            table_digest: SliceSummary::table_digest(&table),
-            table,
+        Ok(Part {
+            table: closed.iter().map(|it| it.summary).collect(),
+            rows_digests: closed.iter().map(|it| it.rows_digest).collect(),
             inserts: closed.iter().map(|it| it.inserts.clone()).collect(),
             open: closed.into_iter().map(|it| it.open).collect(),
-            assets: self.assets,
-            rows_digest: join_digests(self.kind, &digests),
         })
     }
 
@@ -160,12 +141,12 @@ impl OpenBatch {
 
     fn hash(&self, slices: Vec<(&Slice<OpenRecord>, Encoded)>) -> Vec<Closed> {
         let messages = slices.iter().flat_map(|(_, it)| [&it.open[..], &it.blind, &it.rows]);
-        let digests = self.tagging.lanes.long_messages(&Vec::from_iter(messages));
+        let digests = self.lanes.long_messages(&Vec::from_iter(messages));
         let sum_up = |((slice, encoded), digests): ((&Slice<_>, Encoded), &[_; 3])| {
-            let [open, blind, rows_digest] = *digests;
+            let [open, blind, rows_digest] = digests.map(Digest);
             let summary = SliceSummary {
-                open: Digest(open),
-                blind: Digest(blind),
+                open,
+                blind,
                 subtree: slice.subtree(),
                 totals: slice.books().commitment().expect("it was closed with a blinder"),
             };

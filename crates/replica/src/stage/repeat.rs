@@ -38,7 +38,7 @@ impl RowsDigest {
         let digests = workers.map(self.slices, |mut rows| {
             let mut bytes = rows.digest_buffer();
             rows.entries_from(0).for_each(|entry| entry.write_for_digest(&mut bytes));
-            Digest::of(&bytes).0
+            Digest::of(&bytes)
         });
         join_digests(self.kind, &digests)
     }

@@ -3,10 +3,15 @@
 use rootbook_client::submit::{Malformed, Row, Sign};
 use rootbook_host::Workers;
 use rootbook_lanes::Lanes;
-use rootbook_protocol::{Asset, AssetIndex, AssetList, Path, Secret, Slicing, Tag};
+use rootbook_protocol::{Asset, AssetIndex, AssetList, DecodeError, Path, Reader, Secret};
+use rootbook_protocol::{SliceRange, Slicing, Tag};
 
 /// Rows tagged together: enough to fill the lanes, few enough to stay in the cache.
 const RUN_ROWS: usize = 512;
+/// On its way to another process a row is its tag, amount, sign, asset and number. Its path takes
+/// less time to hash again than to send.
+const ROW_BYTES: usize = 32 + 16 + 1 + 2 + 4;
+pub const RUN_BYTES: usize = RUN_ROWS * ROW_BYTES;
 
 #[derive(Clone, Copy)]
 pub struct TaggedRow {
@@ -49,6 +54,46 @@ impl Run {
     pub fn in_slice(&self, slice: usize) -> impl ExactSizeIterator<Item = TaggedRow> {
         let rows = &self.rows[self.starts[slice] as usize..self.starts[slice + 1] as usize];
         rows.iter().map(|row| self.numbered(row))
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Appends the rows of `range`.
+    pub fn encode(&self, range: SliceRange, out: &mut Vec<u8>) {
+        let (first, end) = (self.starts[range.first()], self.starts[range.last() + 1]);
+        out.reserve((end - first) as usize * ROW_BYTES);
+        for row in &self.rows[first as usize..end as usize] {
+            out.extend_from_slice(&row.tag.0);
+            out.extend_from_slice(&row.amount.to_be_bytes());
+            out.push(u8::from(row.sign == Sign::Minus));
+            out.extend_from_slice(&row.asset.to_be_bytes());
+            out.extend_from_slice(&self.numbered(row).number.to_be_bytes());
+        }
+    }
+
+    /// Reads whole rows, which must all be of `range`.
+    pub fn decode(
+        bytes: &[u8],
+        lanes: Lanes,
+        slicing: Slicing,
+        range: SliceRange,
+    ) -> Result<Self, DecodeError> {
+        let (mut reader, mut rows) =
+            (Reader::new(bytes), Vec::with_capacity(bytes.len() / ROW_BYTES));
+        while !reader.rest().is_empty() {
+            let (tag, amount) = (Tag(reader.array()?), reader.u128()?);
+            let sign = if reader.flag()? { Sign::Minus } else { Sign::Plus };
+            let (asset, number) = (reader.u16()?, reader.u32()?);
+            rows.push(TaggedRow { path: Path::ZERO, tag, amount, sign, asset, number });
+        }
+        let paths = lanes.paths(&Vec::from_iter(rows.iter().map(|row| row.tag)));
+        let slices = Vec::from_iter(paths.iter().map(|path| slicing.slice_of(path) as u8));
+        if !slices.iter().all(|&slice| range.contains(slice.into())) {
+            return Err(DecodeError::Invalid("a row is of another key range"));
+        }
+        Ok(Self::new(slicing, &slices, |place| TaggedRow { path: paths[place], ..rows[place] }))
     }
 
     pub fn unlisted(&self) -> impl Iterator<Item = (TaggedRow, Asset)> {
