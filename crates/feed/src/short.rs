@@ -29,7 +29,7 @@ impl Inserts {
         self.0.get(record / 8).is_none_or(|bits| bits >> (7 - record % 8) & 1 == 1)
     }
 
-    pub(crate) fn join(slices: &[Self]) -> Vec<u8> {
+    pub fn join(slices: &[Self]) -> Vec<u8> {
         let mut joined = Vec::new();
         for Self(bits) in slices {
             joined.extend((bits.len() as u32).to_be_bytes());
@@ -39,7 +39,7 @@ impl Inserts {
     }
 
     /// `None` unless `joined` is of exactly that many slices.
-    pub(crate) fn split(mut joined: Bytes, slices: usize) -> Option<Vec<Self>> {
+    pub fn split(mut joined: Bytes, slices: usize) -> Option<Vec<Self>> {
         let next = |_| {
             let length = joined.try_get_u32().ok()? as usize;
             (length <= joined.len()).then(|| Self(joined.split_to(length)))

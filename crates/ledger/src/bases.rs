@@ -26,7 +26,7 @@ pub async fn open(
     archive: &Archive,
     settings: &Settings,
 ) -> io::Result<(Pins, Keeper)> {
-    if let Some(head) = archive.head() {
+    if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
         let (data, slicing) = (host.disk.clone(), head.header().slicing);
         if let Err(error) =
             host.workers.run(Lane::Disk, move || keep_genesis(&*data, slicing)).await

@@ -28,7 +28,9 @@ pub async fn run(node: &Node, reader: Reader, fold_limit: watch::Sender<u64>) ->
         }
         saved = Some(view.applied);
         fold_limit.send_replace(view.state.batch);
-        if let Some(batch) = reader.oldest_segment() {
+        if let Some(batch) =
+            reader.oldest_segment().or(node.workers.oldest_segment(view.state.batch))
+        {
             node.history.archive.set_floor(batch);
         }
         node.log.keep_behind_checkpoint(settings.log_kept_entries, settings.log_kept_bytes);

@@ -10,15 +10,15 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use rootbook_consensus::{self as consensus, Checkpoint, Entry, Events, LogId};
-use rootbook_feed::Batch;
-use rootbook_host::{Lane, reached};
+use rootbook_feed::{Batch, Follower};
+use rootbook_host::reached;
 use rootbook_protocol::{Published, SignedHeader, SliceSummary};
-use rootbook_replica::{Hurry, Reader, Replica};
+use rootbook_replica::{Hurry, Replica};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::command::Command;
-use crate::execute::{Candidate, Damaged, Executed, Execution, Executor};
+use crate::execute::{Candidate, Damaged};
 use crate::halt::Halt;
 use crate::machine::{Action, Event, Machine};
 use crate::node::{Applied, Node};
@@ -27,24 +27,30 @@ use crate::reports;
 use crate::result::CommandResult;
 use crate::state::State;
 use crate::timings::Stage;
+use crate::tree::{Job, Tree, Worked};
 
 /// A node that has had nothing to do for this long has caught up as far as it can.
 const IDLE: Duration = Duration::from_millis(50);
 
-type Worked = Result<Option<Executed>, Damaged>;
+/// The newest published header, and the stream that the next may come by.
+type Borrowed = Result<(SignedHeader, Option<Follower>), Halt>;
 
 struct Driver {
     node: Arc<Node>,
     machine: Machine,
     reports: BoxStream<'static, Event>,
-    reader: Reader,
     hurry: Hurry,
-    /// The replica is here, or else with the job.
-    replica: Option<Box<Replica>>,
-    job: Option<BoxFuture<'static, (Box<Replica>, Worked)>>,
+    /// The tree is here, or else with the job.
+    tree: Option<Tree>,
+    job: Option<Job>,
+    /// On a head: the job is to gather its workers.
+    is_gathering: bool,
+    /// On a head: the command that it is behind on, and its batch on the way from a peer.
+    borrowing: Option<(LogId, BoxFuture<'static, Borrowed>)>,
+    peers_stream: Option<Follower>,
     newest: SignedHeader,
-    /// Published, but still staged in the replica.
-    unshown: Vec<SignedHeader>,
+    /// Published, but still staged in the tree.
+    unshown: Vec<Arc<Published>>,
     /// When each pending command was read, since it may raise a fence.
     read_at: BTreeMap<LogId, Instant>,
     may_lead: bool,
@@ -55,20 +61,28 @@ struct Driver {
 
 /// Runs until the node must halt.
 pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Result<(), Halt> {
-    let (mut replica, mut next) = (Box::new(replica), events.next().await);
+    let (hurry, mut next) = (replica.hurry(), events.next().await);
+    let mut replica = (!node.workers.is_split()).then(|| Box::new(replica));
     while let Some(consensus::Event::Restore(checkpoint)) = next {
-        let mut driver = Driver::restore(node.clone(), replica, checkpoint).await?;
+        let mut driver =
+            Driver::restore(node.clone(), replica.take(), hurry.clone(), checkpoint).await?;
         reached!("start: the ledger's books are restored");
         next = driver.follow(&mut events).await?;
-        replica = driver.take_replica().await;
+        if node.workers.is_split() {
+            node.workers.note_loss();
+        } else {
+            replica = Some(driver.take_replica().await);
+        }
     }
     Ok(())
 }
 
 impl Driver {
+    /// A head has no `replica`.
     async fn restore(
         node: Arc<Node>,
-        mut replica: Box<Replica>,
+        mut replica: Option<Box<Replica>>,
+        hurry: Hurry,
         checkpoint: Checkpoint,
     ) -> Result<Self, Halt> {
         let position = checkpoint.applied;
@@ -76,16 +90,21 @@ impl Driver {
         let found = node.log.last();
         node.hide_view();
         node.fence_ages.note(position, Instant::now());
-        let newest = node.history.restore(&mut replica, state.batch).await?;
+        let newest = match &mut replica {
+            Some(replica) => node.history.restore(replica, state.batch).await?,
+            None => node.history.reach(state.batch).await?,
+        };
         let (voters, reports) = reports::of_all_voters(&node);
-        let driver = Self {
+        let mut driver = Self {
             node,
             machine: Machine::new(position, found, state, newest.header, voters),
             reports,
-            reader: replica.reader(),
-            hurry: replica.hurry(),
-            replica: Some(replica),
+            hurry,
+            tree: replica.map(Tree::Own),
             job: None,
+            is_gathering: false,
+            borrowing: None,
+            peers_stream: None,
             newest,
             unshown: Vec::new(),
             read_at: BTreeMap::new(),
@@ -93,6 +112,9 @@ impl Driver {
             job_began: Instant::now(),
             worked: Duration::ZERO,
         };
+        if driver.tree.is_none() {
+            driver.gather();
+        }
         driver.show();
         Ok(driver)
     }
@@ -106,10 +128,10 @@ impl Driver {
             while let Some(action) = self.machine.next_action()? {
                 self.perform(action).await?;
             }
-            if self.replica.is_some() && !self.unshown.is_empty() {
+            if self.tree.is_some() && !self.unshown.is_empty() {
                 // The answer and the feed go first.
                 yield_now().await;
-                self.replica = Some(self.take_replica().await);
+                self.tree = Some(self.take_tree());
             }
             // A majority has finished this batch, so what keeps this node is its own machine.
             let (is_behind, is_idle) = (self.machine.is_behind(), self.job.is_none());
@@ -117,21 +139,21 @@ impl Driver {
             waiting =
                 is_behind.then(|| waiting.unwrap_or_else(|| node.log.waiting_for_disk(cause)));
 
-            let job = async {
-                match &mut self.job {
-                    Some(job) => job.await,
-                    None => pending().await,
-                }
-            };
+            self.borrow_if_behind();
+
+            let job = or_never(self.job.as_mut());
+            let borrowed = or_never(self.borrowing.as_mut().map(|(_, borrowed)| borrowed));
+            let failed = or_never(self.tree.as_mut().map(Tree::failed));
             tokio::select! {
                 biased;
-                (replica, worked) = job => self.finish_job(replica, worked).await?,
+                worked = job => self.finish_job(worked).await?,
+                borrowed = borrowed => self.finish_borrowing(borrowed)?,
                 Some(event) = self.reports.next() => self.machine.handle(event),
                 Ok(()) = status.changed() => {
                     let status = status.borrow_and_update();
                     self.machine.handle(Event::Leading(status.leading.then_some(status.term)));
                 }
-                () = self.reader.damaged(), if is_idle => self.repair().await?,
+                cause = failed => self.repair(&cause).await?,
                 () = node.leadership.offered() => self.set_may_lead(false),
                 mut next = events.next(), if !is_behind => loop {
                     // All that is waiting is read, so that it makes one step.
@@ -179,34 +201,28 @@ impl Driver {
         match action {
             Action::ApplyRows { kind, chunks } => {
                 reached!("batch: a step begins");
-                let (node, replica) = (node.clone(), self.take_replica().await);
-                let apply = move |it: &mut Executor<'_>| {
-                    it.apply(kind, &chunks);
-                    Ok(None)
-                };
+                let (node, tree) = (node.clone(), self.take_tree());
                 self.job_began = Instant::now();
-                self.job = Some(compute(node, replica, None, apply).boxed());
+                self.job = Some(tree.apply(node, kind, chunks));
             }
             Action::Execute { position, execution, look_up } => {
                 node.timings.reach(position, Stage::Started);
-                let (node, replica) = (node.clone(), self.take_replica().await);
+                let (node, tree) = (node.clone(), self.take_tree());
                 self.job_began = Instant::now();
-                self.job = Some(execute(node, replica, position, execution, look_up));
+                self.job = Some(tree.execute(node, position, execution, look_up));
             }
             Action::Hurry => self.hurry.ask(),
             Action::Discard { after } => {
-                let mut replica = self.take_replica().await;
-                replica.discard_after(after);
-                self.replica = Some(replica);
+                let mut tree = self.take_tree();
+                tree.discard_after(after);
+                self.tree = Some(tree);
             }
             Action::Report(report) => {
-                reached!("batch: a result is reported");
-                node.reports.push(report);
+                node.report(report);
                 let total = std::mem::take(&mut self.worked);
                 if let Some(read_at) = self.read_at.get(&report.position) {
                     node.log.note_work(consensus::Work { total, delay: read_at.elapsed() });
                 }
-                node.timings.reach(report.position, Stage::Computed);
             }
             Action::Seal { term, seal } => {
                 node.timings.reach(seal.position, Stage::Agreed);
@@ -252,7 +268,10 @@ impl Driver {
         node.note_applied(Applied { position, command, result });
         self.show();
         node.leadership.current().inspect(|leader| leader.free_room());
-        if !self.may_lead && node.is_near_log_head(&self.machine.progress().state) {
+        if !self.may_lead
+            && !self.is_gathering
+            && node.is_near_log_head(&self.machine.progress().state)
+        {
             self.set_may_lead(true);
         }
         Ok(())
@@ -270,11 +289,11 @@ impl Driver {
             header.table == SliceSummary::table_digest(&published.table) && published.is_coherent()
         );
         // Followers can read it at once. It is written behind, and until then the log covers it.
-        let batch = Batch::whole(published, staged.assets, staged.open);
+        let batch = Batch::whole(published.clone(), staged.assets, staged.open);
         self.node.history.archive.append(Batch { inserts: staged.inserts, ..batch }).await?;
         reached!("batch: its header is signed");
         self.newest = signed;
-        self.unshown.push(signed);
+        self.unshown.push(published);
         Ok(())
     }
 
@@ -282,38 +301,118 @@ impl Driver {
         self.node.show(self.machine.progress().clone(), self.newest);
     }
 
-    /// Waits for any job, and brings the replica's readers up to what is published.
+    /// Brings the tree up to what is published, and gives it.
+    fn take_tree(&mut self) -> Tree {
+        let mut tree = self.tree.take().expect("no job has the tree");
+        self.unshown.drain(..).for_each(|published| tree.publish(published));
+        tree
+    }
+
+    /// On a node that is not split: waits for any job, and takes the tree.
     async fn take_replica(&mut self) -> Box<Replica> {
-        let mut replica = match self.job.take() {
-            Some(job) => job.await.0,
-            None => self.replica.take().expect("no job has the replica"),
-        };
-        self.unshown.drain(..).for_each(|signed| drop(replica.publish(signed)));
+        if let Some(job) = self.job.take() {
+            self.tree = Some(match job.await {
+                Worked::Done(tree, _) => tree,
+                Worked::Damaged(replica, _) => Tree::Own(replica),
+                Worked::Lost(_) | Worked::Gathered(_) => unreachable!("it has no workers"),
+            });
+        }
+        let Tree::Own(replica) = self.take_tree() else { unreachable!("it has no workers") };
         replica
     }
 
-    async fn finish_job(&mut self, replica: Box<Replica>, worked: Worked) -> Result<(), Halt> {
-        (self.job, self.replica) = (None, Some(replica));
-        self.worked += self.job_began.elapsed();
+    async fn finish_job(&mut self, worked: Worked) -> Result<(), Halt> {
+        self.job = None;
         match worked {
-            Ok(executed) => self.machine.handle(Event::Worked(executed)),
-            Err(Damaged { slice }) => {
-                tracing::warn!(slice, "a batch met a damaged slice");
-                self.repair().await?;
+            Worked::Done(tree, executed) => {
+                self.tree = Some(tree);
+                self.worked += self.job_began.elapsed();
+                self.machine.handle(Event::Worked(executed));
+            }
+            Worked::Damaged(replica, Damaged { slice }) => {
+                self.tree = Some(Tree::Own(replica));
+                self.repair(&format!("a batch met damage in slice {slice}")).await?;
+            }
+            Worked::Lost(error) => self.repair(&error.to_string()).await?,
+            Worked::Gathered(gathered) => {
+                let (tree, newest) = gathered?;
+                tracing::info!(batch = newest.header.batch, "its workers are level");
+                (self.is_gathering, self.borrowing, self.peers_stream) = (false, None, None);
+                self.unshown.clear();
+                self.resume(tree, *newest);
             }
         }
         Ok(())
     }
 
-    /// Replaces damaged slices from this node's disk or its peers', while another node leads.
-    async fn repair(&mut self) -> Result<(), Halt> {
+    /// Replaces damaged slices or lost workers, while another node leads.
+    async fn repair(&mut self, cause: &str) -> Result<(), Halt> {
+        if self.node.workers.is_split() {
+            self.lose_workers(cause);
+            return Ok(());
+        }
+        tracing::warn!(cause, "the tree must be repaired");
         self.set_may_lead(false);
         self.node.hide_view();
         let mut replica = self.take_replica().await;
-        self.newest = self.node.history.restore(&mut replica, self.newest.header.batch).await?;
-        self.replica = Some(replica);
-        self.machine.handle(Event::Repaired(self.newest.header));
+        let newest = self.node.history.restore(&mut replica, self.newest.header.batch).await?;
+        self.resume(Tree::Own(replica), newest);
+        Ok(())
+    }
+
+    fn resume(&mut self, tree: Tree, newest: SignedHeader) {
+        (self.tree, self.newest) = (Some(tree), newest);
+        self.machine.handle(Event::Repaired(newest.header));
         self.show();
+    }
+
+    fn lose_workers(&mut self, cause: &str) {
+        reached!("head: it loses its workers");
+        tracing::warn!(cause, "this node gives no results until all its workers are level");
+        self.node.workers.note_loss();
+        self.gather();
+    }
+
+    /// Ends any links to workers, and begins new ones. The log is followed meanwhile.
+    fn gather(&mut self) {
+        self.set_may_lead(false);
+        (self.tree, self.is_gathering) = (None, true);
+        self.job = Some(Tree::gather(self.node.clone(), self.newest));
+        self.machine.handle(Event::TreeLost);
+    }
+
+    /// A head that is behind on a sealed command races its workers against its peers. So it needs no
+    /// time-out for a paused worker, and never gives up on a slow one that it cannot do without.
+    fn borrow_if_behind(&mut self) {
+        let awaited = self.machine.awaited().filter(|_| self.node.workers.is_split());
+        self.borrowing.take_if(|(position, _)| Some(*position) != awaited.map(|it| it.position));
+        let Some(Seal { position, result }) = awaited.filter(|_| self.borrowing.is_none()) else {
+            return;
+        };
+        let (node, newest, mut stream) = (self.node.clone(), self.newest, self.peers_stream.take());
+        // Workers that are nearly level get the same start, or under load they would never be.
+        let is_patient = !self.is_gathering || node.workers.are_near();
+        let borrow = async move {
+            if is_patient {
+                sleep(Duration::from_millis(node.settings.worker_patience_ms)).await;
+            }
+            let newest = match result {
+                CommandResult::Publish { .. } => node.history.after(newest, &mut stream).await?,
+                _ => newest,
+            };
+            Ok((newest, stream))
+        };
+        self.borrowing = Some((position, borrow.boxed()));
+    }
+
+    fn finish_borrowing(&mut self, borrowed: Borrowed) -> Result<(), Halt> {
+        reached!("head: it takes a result from its peers");
+        self.borrowing = None;
+        (self.newest, self.peers_stream) = borrowed?;
+        if !self.is_gathering {
+            self.lose_workers("its workers are late with a command that is sealed");
+        }
+        self.machine.handle(Event::Borrowed(self.newest.header));
         Ok(())
     }
 
@@ -323,35 +422,9 @@ impl Driver {
     }
 }
 
-fn execute(
-    node: Arc<Node>,
-    replica: Box<Replica>,
-    position: LogId,
-    mut execution: Box<Execution>,
-    look_up: Option<u64>,
-) -> BoxFuture<'static, (Box<Replica>, Worked)> {
-    async move {
-        if let Some(id) = look_up {
-            let _waiting = node.log.waiting_for_disk("an old header to be read");
-            execution.saved = node.history.header_with_id(id).await.map(|signed| signed.header);
-        }
-        compute(node, replica, Some(position), move |it| it.execute(&execution).map(Some)).await
+async fn or_never<T>(future: Option<impl Future<Output = T>>) -> T {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
     }
-    .boxed()
-}
-
-/// Starts `work` on the compute threads. `position` is that of its command, if it has one.
-fn compute(
-    node: Arc<Node>,
-    mut replica: Box<Replica>,
-    position: Option<LogId>,
-    work: impl FnOnce(&mut Executor<'_>) -> Worked + Send + 'static,
-) -> impl Future<Output = (Box<Replica>, Worked)> {
-    node.host.workers.clone().run(Lane::Compute, move || {
-        let (workers, secret) = (&*node.host.workers, &node.keys.secret);
-        let on_applied =
-            &|| position.into_iter().for_each(|it| node.timings.reach(it, Stage::Tagged));
-        let worked = work(&mut Executor { workers, secret, replica: &mut replica, on_applied });
-        (replica, worked)
-    })
 }

@@ -49,14 +49,7 @@ pub struct Damaged {
     pub slice: usize,
 }
 
-/// Why a submit gets no batch.
-enum Failure {
-    Rejected(Reason),
-    Garbled,
-    Damaged(Damaged),
-}
-
-/// Its calls block, on all the compute threads.
+/// For a tree in this process. Its calls block, on all the compute threads.
 pub struct Executor<'a> {
     pub workers: &'a (dyn Workers + 'static),
     pub secret: &'a Secret,
@@ -82,58 +75,90 @@ impl Executor<'_> {
     /// Leaves the tree with no open batch.
     pub fn execute(&mut self, execution: &Execution) -> Result<Executed, Damaged> {
         assert_eq!(self.replica.open_rows().is_some(), execution.applied > 0);
-        let executed = match execution.command {
-            Command::Submit(submit) => self.submit(&submit, execution),
-            Command::Fence { id } => Ok(fence(id, execution).into()),
-            Command::ChangeKey { key } => Ok(CommandResult::ChangeKey { key }.into()),
+        let executed = match execution.without_tree(self.workers, self.secret) {
+            Ok(result) => Ok(result.into()),
+            Err(kind) => {
+                _ = self.opened(kind).apply_last(execution.unapplied(), reader(kind));
+                (self.on_applied)();
+                match self.replica.close() {
+                    Ok(staged) => Ok(execution.conclude(self.secret, staged)),
+                    Err(error) => execution.fail(error).map(Executed::from),
+                }
+            }
         };
         self.replica.discard_open();
         executed
     }
+}
 
-    fn submit(&mut self, submit: &Submit, execution: &Execution) -> Result<Executed, Damaged> {
-        let Execution { chunks, state, saved, .. } = execution;
-        let (id, last_id) = (submit.open.id, state.last_id);
-        let is_fenced = state.fences.stops(id, submit.close.ticket);
-        let executed = match saved {
-            _ if !submit.is_completed_by(ChunkTable::default(), chunks) => Err(Failure::Garbled),
-            Some(saved) => match repeat(self.workers, self.secret, submit.open, chunks, saved) {
-                CommandResult::Stopped { reason } => Err(Failure::Rejected(reason)),
-                result => Ok(result.into()),
-            },
-            None if id < last_id => Err(Failure::Rejected(Reason::IdTooLow { last_id })),
-            None if is_fenced => Err(Failure::Rejected(state.fences.reason_for(submit))),
-            None => match state.out_of_turn(submit) {
-                Some(reason) => Err(Failure::Rejected(reason)),
-                None => self.close(submit, execution),
-            },
+impl Execution {
+    /// The result, or else the kind of the batch that the tree must close. Blocks.
+    pub fn without_tree(
+        &self,
+        workers: &(dyn Workers + 'static),
+        secret: &Secret,
+    ) -> Result<CommandResult, Kind> {
+        let Self { chunks, state, saved, .. } = self;
+        let submit = match &self.command {
+            Command::Submit(submit) => submit,
+            &Command::Fence { id } => return Ok(fence(id, self)),
+            &Command::ChangeKey { key } => return Ok(CommandResult::ChangeKey { key }),
         };
-        let result = match executed {
-            Ok(executed) => return Ok(executed),
-            Err(Failure::Damaged(damaged)) => return Err(damaged),
-            Err(Failure::Rejected(reason)) if is_fenced || id < last_id => {
-                CommandResult::Stopped { reason }
-            }
-            Err(Failure::Rejected(reason)) => {
-                CommandResult::Reject { id, rejection: Rejection::of(submit, reason) }
-            }
-            Err(Failure::Garbled) => {
-                reached!("ledger: a batch's rows are not those that were closed");
-                CommandResult::Void
-            }
+        let last_id = state.last_id;
+        let reason = match saved {
+            _ if !submit.is_completed_by(ChunkTable::default(), chunks) => return Ok(garbled()),
+            Some(saved) => match repeat(workers, secret, submit.open, chunks, saved) {
+                CommandResult::Stopped { reason } => reason,
+                result => return Ok(result),
+            },
+            None if submit.open.id < last_id => Reason::IdTooLow { last_id },
+            None if self.is_fenced() => state.fences.reason_for(submit),
+            None => state.out_of_turn(submit).ok_or(submit.open.kind)?,
         };
-        Ok(result.into())
+        Ok(self.reject(reason))
     }
 
-    fn close(
-        &mut self,
-        Submit { open, close }: &Submit,
-        execution: &Execution,
-    ) -> Result<Executed, Failure> {
-        let Execution { chunks, applied, state, previous, .. } = execution;
-        _ = self.opened(open.kind).apply_last(&chunks[*applied..], reader(open.kind));
-        (self.on_applied)();
-        let staged = self.replica.close()?;
+    /// The chunks that the tree's open batch has yet to take.
+    pub fn unapplied(&self) -> &[RowsChunk] {
+        &self.chunks[self.applied..]
+    }
+
+    fn submit(&self) -> &Submit {
+        let Command::Submit(submit) = &self.command else { unreachable!("only a batch has rows") };
+        submit
+    }
+
+    fn is_fenced(&self) -> bool {
+        let Submit { open, close } = self.submit();
+        self.state.fences.stops(open.id, close.ticket)
+    }
+
+    pub fn reject(&self, reason: Reason) -> CommandResult {
+        let submit @ Submit { open: Open { id, .. }, .. } = self.submit();
+        if self.is_fenced() || *id < self.state.last_id {
+            return CommandResult::Stopped { reason };
+        }
+        CommandResult::Reject { id: *id, rejection: Rejection::of(submit, reason) }
+    }
+
+    /// The result of a batch that could not be staged.
+    pub fn fail(&self, error: StageError) -> Result<CommandResult, Damaged> {
+        Ok(self.reject(match error {
+            StageError::Damaged { slice } => return Err(Damaged { slice }),
+            StageError::Refused(reason) => reason,
+            StageError::Malformed(malformed) => match malformed {
+                Malformed::Checksum => return Ok(garbled()),
+                Malformed::Format => Reason::Unreadable,
+                Malformed::Account { row } => Reason::BadAccount { row },
+                Malformed::Asset { row } => Reason::BadAsset { row },
+                Malformed::NegativeBalance { row } => Reason::NegativeBalance { row },
+            },
+        }))
+    }
+
+    /// Makes the header of a batch that was staged.
+    pub fn conclude(&self, secret: &Secret, staged: Staged) -> Executed {
+        let (Self { state, previous, .. }, Submit { open, close }) = (self, self.submit());
         assert_eq!(staged.batch, previous.batch + 1, "the tree is at the previous header");
 
         let is_same_list = staged.assets.count() == previous.asset_count;
@@ -149,14 +174,19 @@ impl Executor<'_> {
             table: staged.table_digest,
             asset_count: staged.assets.count(),
             assets: if is_same_list { previous.assets } else { staged.assets.digest() },
-            rows_mark: self.secret.rows_mark(&previous.ledger, open.id, &staged.rows_digest),
+            rows_mark: secret.rows_mark(&previous.ledger, open.id, &staged.rows_digest),
             key_id: previous.next_key.id(),
             next_key: state.next_key,
         };
         let result =
             CommandResult::Publish { id: open.id, batch: header.batch, header: header.hash() };
-        Ok(Executed { result, candidate: Some(Box::new(Candidate { header, staged })) })
+        Executed { result, candidate: Some(Box::new(Candidate { header, staged })) }
     }
+}
+
+fn garbled() -> CommandResult {
+    reached!("ledger: a batch's rows are not those that were closed");
+    CommandResult::Void
 }
 
 fn fence(id: u64, Execution { state, saved, .. }: &Execution) -> CommandResult {
@@ -187,22 +217,6 @@ pub fn repeat(
     }
 }
 
-fn reader(kind: Kind) -> impl Fn(&RowsChunk, &mut Tagger<'_>) -> Result<(), Malformed> {
+pub fn reader(kind: Kind) -> impl Fn(&RowsChunk, &mut Tagger<'_>) -> Result<(), Malformed> {
     move |chunk, tagger| chunk.read(kind, &mut Vec::new()).map(|rows| tagger.push(&rows))
-}
-
-impl From<StageError> for Failure {
-    fn from(error: StageError) -> Self {
-        Self::Rejected(match error {
-            StageError::Damaged { slice } => return Self::Damaged(Damaged { slice }),
-            StageError::Refused(reason) => reason,
-            StageError::Malformed(malformed) => match malformed {
-                Malformed::Checksum => return Self::Garbled,
-                Malformed::Format => Reason::Unreadable,
-                Malformed::Account { row } => Reason::BadAccount { row },
-                Malformed::Asset { row } => Reason::BadAsset { row },
-                Malformed::NegativeBalance { row } => Reason::NegativeBalance { row },
-            },
-        })
-    }
 }

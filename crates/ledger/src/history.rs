@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use rootbook_feed::{Archive, FeedClient, LiveTrust, ReadError, Sources};
+use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
 use rootbook_host::{Host, Lane};
-use rootbook_protocol::{Header, SignedHeader};
-use rootbook_replica::{Replica, oldest_segment};
+use rootbook_protocol::{Form, Header, SignedHeader};
+use rootbook_replica::{Replica, RestoreError, oldest_segment};
 use rootbook_wire::Transport;
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ impl History {
         let client = settings.feed.client;
         let archive = Archive::open(host, settings.feed.archive).await?;
         // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
-        if let Some(head) = archive.head() {
+        if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
             let data = host.disk.clone();
             let find = move || oldest_segment(&*data, head.header().slicing);
             match host.workers.run(Lane::Disk, find).await {
@@ -66,6 +66,52 @@ impl History {
         self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(0));
         tracing::info!(batch = newest.header.batch, root = %newest.header.post_root, "restored");
         Ok(newest)
+    }
+
+    /// For a head, which has no tree: brings the archive to the sealed `batch`, and gives its header.
+    /// If no peer keeps that batch any more, it goes on to a later one.
+    pub async fn reach(&self, mut batch: u64) -> Result<SignedHeader, Halt> {
+        while self.archive.head().is_none_or(|head| head.batch() < batch) {
+            match self.peers.batch(batch, Form::Open, None).await {
+                Ok(found) => self.archive.append(found).await?,
+                Err(FeedError::Contradiction(evidence)) => {
+                    return Err(RestoreError::Contradicted(Box::new(evidence)).into());
+                }
+                Err(error) => {
+                    tracing::debug!(batch, %error, "waiting for a batch");
+                    if let (FeedError::Gone, Ok(head)) = (error, self.peers.head().await) {
+                        batch = batch.max(head.batch());
+                    }
+                    sleep(self.retry).await;
+                }
+            }
+        }
+        Ok(self.header(batch).await)
+    }
+
+    /// [`Self::reach`] for the batch after `last`, as soon as any peer has it. `stream` is for the next
+    /// call, if that is for the batch after this one.
+    pub async fn after(
+        &self,
+        last: SignedHeader,
+        stream: &mut Option<Follower>,
+    ) -> Result<SignedHeader, Halt> {
+        let (batch, earlier) = (last.header.batch + 1, stream.take());
+        if self.archive.head().is_none_or(|head| head.batch() < batch) {
+            let mut follower = earlier.unwrap_or_else(|| self.peers.follow(last, Form::Open, None));
+            match follower.next().await {
+                Ok(found) => {
+                    assert_eq!(found.number(), batch, "the stream is in step");
+                    self.archive.append(found).await?;
+                    *stream = Some(follower);
+                }
+                Err(FeedError::Contradiction(evidence)) => {
+                    return Err(RestoreError::Contradicted(Box::new(evidence)).into());
+                }
+                Err(_gone) => {}
+            }
+        }
+        self.reach(batch).await
     }
 
     /// A sealed header's signature from this node's archive or a peer's. A node that replays its

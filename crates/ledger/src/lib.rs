@@ -28,6 +28,8 @@ mod halt;
 mod history;
 mod node;
 mod reports;
+mod split;
+mod tree;
 mod witness;
 
 // The leader.
@@ -65,6 +67,7 @@ pub use genesis::{Genesis, MAX_ROWS, found};
 pub use old_log::{OldLog, Sealed};
 pub use revival::{Reenactor, start_log};
 pub use settings::Settings;
+pub use split::{run_worker, run_worker_on};
 pub use status::Status;
 pub use timings::{BatchTimings, Stage};
 pub use witness::{Answers, Awaited, DISMISS_PATH, Memory, Reach, Rule, Survey, Why};
@@ -72,6 +75,7 @@ pub use witness::{Answers, Awaited, DISMISS_PATH, Memory, Reach, Rule, Survey, W
 use crate::halt::Halt;
 use crate::history::History;
 use crate::node::Node;
+use crate::split::WorkersPieces;
 
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
@@ -117,6 +121,7 @@ pub async fn run(
 }
 
 /// [`run`], on a new replica that the caller has kept a reader of, to inspect it or damage it.
+/// A node that is split leaves it empty.
 pub async fn run_on(
     replica: Replica,
     host: Host,
@@ -141,7 +146,11 @@ pub async fn run_on(
     let port = transport.listen().await?;
     reached!("ledger start: listens");
 
-    let pieces = Arc::new(Pieces::new(&host, replica.reader(), keys.secret));
+    let pieces: Arc<dyn rootbook_feed::Pieces> = if settings.workers.is_empty() {
+        Arc::new(Pieces::new(&host, replica.reader(), keys.secret))
+    } else {
+        Arc::new(WorkersPieces(transport.clone()))
+    };
     let archive = history.archive.clone();
     let feed = FeedServer::new(&host, archive.clone(), board.clone(), pieces, settings.feed.server);
     let node = Node::new(host, transport, keys, trust.clone(), settings, log, (history, memory));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
-use rootbook_host::Host;
+use rootbook_host::{Host, reached};
 use rootbook_protocol::{Keyring, SignedHeader, Trust};
 use rootbook_wire::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
@@ -19,11 +19,13 @@ use crate::halt::Halt;
 use crate::history::History;
 use crate::leadership::Leadership;
 use crate::machine::Progress;
+use crate::quorum::Report;
 use crate::record::Seal;
 use crate::reports::Reports;
 use crate::result::CommandResult;
+use crate::split::WorkerStates;
 use crate::state::State;
-use crate::timings::Timings;
+use crate::timings::{Stage, Timings};
 use crate::witness::{Memory, Witnesses};
 use crate::{Keys, Settings};
 
@@ -62,6 +64,7 @@ pub struct Node {
     pub peer_clocks: PeerClocks,
     pub fence_ages: FenceAges,
     pub witnesses: Witnesses,
+    pub workers: WorkerStates,
     trust: LiveTrust,
     newest_applied: Mutex<VecDeque<Applied>>,
     /// `None` while the tree is being restored.
@@ -85,6 +88,7 @@ impl Node {
         let timings = Timings::new(&host.metrics);
         let archived = history.archive.head().map(|head| head.batch());
         let witnesses = Witnesses::new(memory, archived, &settings.consensus.absent_voters);
+        let workers = WorkerStates::new(&settings.workers, &host.metrics);
         Arc::new(Self {
             host,
             transport,
@@ -99,6 +103,7 @@ impl Node {
             peer_clocks: PeerClocks::default(),
             fence_ages: FenceAges::default(),
             witnesses,
+            workers,
             trust,
             newest_applied,
             view,
@@ -123,6 +128,14 @@ impl Node {
 
     pub fn show(&self, Progress { applied, settled, state }: Progress, newest: SignedHeader) {
         self.view.send_replace(Some(Arc::new(View { applied, settled, state, newest })));
+    }
+
+    /// Tells the other nodes of a result, unless it has just done so.
+    pub fn report(&self, report: Report) {
+        if self.reports.push(report) {
+            reached!("batch: a result is reported");
+            self.timings.reach(report.position, Stage::Computed);
+        }
     }
 
     pub fn note_applied(&self, applied: Applied) {

@@ -35,14 +35,18 @@ pub struct Reports {
 }
 
 impl Reports {
-    pub fn push(&self, report: Report) {
-        self.own.send_modify(|(newest, count)| {
-            if newest.len() == KEPT_REPORTS {
+    /// False if it is the newest already.
+    pub fn push(&self, report: Report) -> bool {
+        self.own.send_if_modified(|(newest, count)| {
+            if newest.back() == Some(&report) {
+                return false;
+            } else if newest.len() == KEPT_REPORTS {
                 newest.pop_front();
             }
             newest.push_back(report);
             *count += 1;
-        });
+            true
+        })
     }
 
     /// Why this node takes no batch, if a peer would halt on reading it.

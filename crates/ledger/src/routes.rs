@@ -15,6 +15,7 @@ use crate::clocks::CLOCK_PATH;
 use crate::fence_ages::{self, FENCE_AGE_PATH};
 use crate::node::Node;
 use crate::reports::RESULTS_PATH;
+use crate::split::{BLINDERS_PREFIX, serve_blinder};
 use crate::status::{STATUS_PATH, status};
 use crate::{files, intake, reports, witness};
 
@@ -106,6 +107,9 @@ impl Routes {
             (Method::GET, CLOCK_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reply::json(&node.host.clock.unix_ms()))
+            }
+            (Method::GET, path) if path.starts_with(BLINDERS_PREFIX) => {
+                serve_blinder(node, &caller, path)
             }
             (Method::GET, SEAL_PATH) => {
                 // An old disk's answer would have a proof server call an old root fresh.

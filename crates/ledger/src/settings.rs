@@ -26,6 +26,12 @@ pub struct Settings {
     /// `log_kept_bytes` of rows come to fewer.
     pub log_kept_entries: u64,
     pub log_kept_bytes: u64,
+    /// The roster names of the node's workers. With none, its tree is in its own process.
+    #[serde(skip)]
+    pub workers: Vec<String>,
+    /// How long after a command is sealed a head waits for its workers. Then it takes the batch from a
+    /// peer, and gives no results until they are level.
+    pub worker_patience_ms: u64,
     /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
     pub pins: rootbook_history::PinSettings,
     pub consensus: rootbook_consensus::Settings,
@@ -45,6 +51,8 @@ impl Default for Settings {
             checkpoint_ms: 1000,
             log_kept_entries: 100_000,
             log_kept_bytes: 256 << 20,
+            workers: Vec::new(),
+            worker_patience_ms: 100,
             pins: Default::default(),
             consensus: Default::default(),
             replica: Default::default(),

@@ -30,6 +30,9 @@ pub struct Status {
     pub awaited: BTreeMap<String, Why>,
     /// Whether it knows that this ledger has had a follower.
     pub relayed: bool,
+    /// Its workers if it is split, each with why it is awaited if it is.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub workers: BTreeMap<String, Option<String>>,
     /// To other members, since the node started.
     pub sent_bytes: u64,
     /// The newest batches first.
@@ -56,6 +59,7 @@ pub fn status(node: &Node) -> Status {
             node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
         ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
+        _ if let Some(reason) = node.workers.hindrance() => (State::Joining, Some(reason)),
         _ if let Some(reason) = node.reports.want_of_upgrades() => (State::Stale, Some(reason)),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(&view.state) => {
@@ -94,6 +98,7 @@ pub fn status(node: &Node) -> Status {
         witnessed,
         awaited: node.witnesses.awaited().0,
         relayed: node.witnesses.reach() > Reach::Unfollowed,
+        workers: node.workers.all(),
         sent_bytes: node.transport.vitals().sent_bytes(),
         timings: node.timings.batches(),
     }

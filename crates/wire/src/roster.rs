@@ -231,6 +231,12 @@ impl Roster {
         self.members.iter().filter(move |member| member.head() == Some(head))
     }
 
+    /// The worker of `head` that holds `slice`.
+    pub fn worker_holding(&self, head: &str, slice: usize) -> Option<&Member> {
+        let holds = |member: &&Member| member.slices().is_some_and(|range| range.contains(slice));
+        self.members.iter().filter(|member| member.head() == Some(head)).find(holds)
+    }
+
     pub fn named(&self, name: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
     }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rootbook_host::{Host, Lane, Workers};
 use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Published, SliceRange};
-use rootbook_wire::{Call, CallError, Peer, StatusCode, Transport};
+use rootbook_wire::{Call, CallError, Peer, Reply, StatusCode, Transport};
 use tokio::time::Instant;
 
 pub use follower::Follower;
@@ -195,12 +195,24 @@ impl FeedClient {
         slice: usize,
         attempt: usize,
     ) -> Result<Piece, FeedError> {
+        let path = &format!("/v1/pieces/{form}/{slice}");
         self.ask(attempt, |source| async move {
-            let reply = self.get(&source, &format!("/v1/pieces/{form}/{slice}")).send().await?;
+            let reply = match self.piece_of_worker(&source, slice, path).await {
+                Some(reply) => reply,
+                None => self.get(&source, path).send().await?,
+            };
             let silence = Duration::from_millis(self.0.settings.request_ms);
             Ok(Piece { source: source.name().into(), chunks: reply.into_stream(silence) })
         })
         .await
+    }
+
+    /// Asks a split node's worker, so that the bytes need not pass through its head.
+    async fn piece_of_worker(&self, head: &Peer, slice: usize, path: &str) -> Option<Reply> {
+        let (transport, roster) = (&self.0.transport, self.0.transport.roster());
+        let worker = roster.worker_holding(head.name(), slice)?;
+        (self.1 == Sources::Ledgers && worker.name != transport.name()).then_some(())?;
+        transport.peer(&worker.name).get(path).timeout(self.stall()).send().await.ok()
     }
 
     async fn with_digest(&self, path: &str, digest: Digest) -> Result<Bytes, FeedError> {

@@ -10,7 +10,7 @@ const LEDGER_FED: usize = 4;
 /// Looked up in the roster at each try, so a new relay is used without a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sources {
-    /// For ledger nodes, and for what a relay passes through.
+    /// For ledger nodes, for what a relay passes through, and for a worker, whose head comes first.
     Ledgers,
     /// For a relay's new batches: the relays of the level above its own, and then the ledger nodes,
     /// of which the leader is last.
@@ -53,10 +53,12 @@ impl Sources {
             }
         };
         let leader = leader.filter(|_| self == Self::Upstream);
+        let head = roster.named(follower).and_then(Member::head);
         let in_order = |tier: Vec<&Member>| {
             let names = tier.into_iter().map(|it| it.name.clone()).filter(|name| name != follower);
             let (last, mut names): (Vec<_>, Vec<_>) = names.partition(|it| Some(&**it) == leader);
-            if let Some(home) = place.checked_rem(names.len()) {
+            let of_head = names.iter().position(|name| Some(&**name) == head);
+            if let Some(home) = of_head.or(place.checked_rem(names.len())) {
                 names.swap(0, home);
                 // The followers of a source that dies must not all move to the same next one.
                 names[1..].sort_by_cached_key(|it| sha256(&[follower.as_bytes(), it.as_bytes()]));

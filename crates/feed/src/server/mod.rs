@@ -41,7 +41,7 @@ const STORING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
 const OPEN_READERS: &[Role] =
-    &[Role::Ledger, Role::Relay, Role::Prover, Role::OpenAuditor, Role::Exchange];
+    &[Role::Ledger, Role::Worker, Role::Relay, Role::Prover, Role::OpenAuditor, Role::Exchange];
 const HUBS: &[Role] = &[Role::Ledger, Role::Relay];
 const EVIDENCE_READERS: &[Role] = &[Role::Exchange, Role::Ledger, Role::Relay];
 

@@ -48,6 +48,12 @@ pub enum Event {
     Worked(Option<Executed>),
     /// The tree was rebuilt at this published header, and has nothing unpublished.
     Repaired(Header),
+    /// The tree takes no job until it is [repaired](Self::Repaired), and its last will not end.
+    /// Drafts stand, since each has all that publishing needs.
+    TreeLost,
+    /// The [awaited](Machine::awaited) command is to take effect with no result of this node's. This
+    /// is the newest published header, which is its batch or a later one if it has a batch.
+    Borrowed(Header),
 }
 
 pub enum Action {
@@ -78,7 +84,7 @@ pub enum Action {
         term: u64,
     },
     /// The command has taken effect. A new batch comes with its candidate, unless the tree was
-    /// restored past it.
+    /// restored past it or it was borrowed.
     Apply {
         seal: Seal,
         command: Command,
@@ -130,6 +136,7 @@ struct Working {
 enum Job {
     ApplyRows { is_hurried: bool },
     Execute { position: LogId, command: Command },
+    Repair,
 }
 
 struct Leading {
@@ -155,6 +162,8 @@ pub struct Machine {
     job: Option<Job>,
     /// The tree holds work that the log no longer backs.
     is_tree_stale: bool,
+    /// The oldest command needs no draft.
+    is_borrowed: bool,
     unreported: VecDeque<Report>,
     quorum: Quorum,
     leading: Option<Leading>,
@@ -176,6 +185,7 @@ impl Machine {
             working: None,
             job: None,
             is_tree_stale: false,
+            is_borrowed: false,
             unreported: VecDeque::new(),
             quorum: Quorum::new(voters),
             leading: None,
@@ -189,7 +199,12 @@ impl Machine {
     /// Whether a command is sealed that has not taken effect here. No more of the log is wanted
     /// until it has, so that a long backlog stays on disk.
     pub fn is_behind(&self) -> bool {
-        self.pending.decided().is_some()
+        self.awaited().is_some()
+    }
+
+    /// That command's seal.
+    pub fn awaited(&self) -> Option<Seal> {
+        self.pending.decided()
     }
 
     pub fn handle(&mut self, event: Event) {
@@ -222,6 +237,12 @@ impl Machine {
                 assert!(newest.batch >= self.newest.batch, "a published batch is never lost");
                 (self.newest, self.working, self.job) = (newest, None, None);
                 self.drafts.clear();
+            }
+            Event::TreeLost => (self.working, self.job) = (None, Some(Job::Repair)),
+            Event::Borrowed(newest) => {
+                assert!(matches!(self.job, Some(Job::Repair)) && self.drafts.is_empty());
+                assert!(newest.batch >= self.newest.batch, "a published batch is never lost");
+                (self.newest, self.is_borrowed) = (newest, true);
             }
         }
     }
@@ -321,7 +342,7 @@ impl Machine {
                 }
                 executed.candidate
             }
-            None if self.is_tree_ahead() => None,
+            None if std::mem::take(&mut self.is_borrowed) || self.is_tree_ahead() => None,
             None => return Ok(None),
         };
         if let CommandResult::Publish { batch, .. } = result {

@@ -10,9 +10,9 @@ use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings
 use rootbook_host::{Clock, Disk, Host, MemoryDisk};
 use rootbook_ledger::{Genesis, Keys, Settings, Status};
 use rootbook_protocol::{Amount, AssetList, Encoded, LedgerId, OpenRecord, SignedHeader};
-use rootbook_protocol::{SigningKey, Slicing, Trust};
+use rootbook_protocol::{SigningKey, SliceRange, SliceSummary, Slicing, Trust};
 use rootbook_replica::{GenesisSlice, Reader, Replica};
-use rootbook_wire::{Body, CallError, Member, Peer, Role, Roster, State, Transport};
+use rootbook_wire::{Body, CallError, Member, Part, Peer, Role, Roster, State, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -49,11 +49,22 @@ pub struct Machine {
     pub settings: Settings,
     /// In place of the cluster's.
     pub clock: Option<Arc<dyn Clock>>,
+    /// None if the node is not split.
+    pub workers: Vec<WorkerMachine>,
+    running: Option<Running>,
+}
+
+pub struct WorkerMachine {
+    pub name: String,
+    pub disk: MemoryDisk,
+    pub hashing_time: Duration,
+    range: SliceRange,
     running: Option<Running>,
 }
 
 struct Running {
     reader: Reader,
+    transport: Transport,
     killed: CancellationToken,
     task: JoinHandle<Result<(), rootbook_ledger::Error>>,
 }
@@ -82,7 +93,15 @@ impl Cluster {
         cluster
     }
 
+    /// With `WORKERS=N` in the environment, every node is split.
     pub fn found(voters: usize) -> Self {
+        let workers = std::env::var("WORKERS").map_or(0, |count| count.parse().unwrap());
+        Self::found_split(&vec![workers; voters])
+    }
+
+    /// Each node has its number of `workers`, or its own tree if that is 0.
+    pub fn found_split(workers: &[usize]) -> Self {
+        let voters = workers.len();
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _already_set =
             tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
@@ -103,9 +122,10 @@ impl Cluster {
             part: None,
         };
         let roster = Roster::new(ledgers.chain(others).zip(0..).map(member).collect()).unwrap();
-        let machine = |name: &String| Machine {
+        let machine = |(name, &workers): (&String, _)| Machine {
             name: name.clone(),
-            disk: genesis(&names),
+            disk: genesis(&names, (workers == 0).then(|| slicing().all())),
+            workers: Vec::new(),
             disk_time: DiskTime::default(),
             keys: Keys { secret: SECRET, signing: vec![key(1)] },
             settings: small_settings(),
@@ -118,8 +138,8 @@ impl Cluster {
             "exchange",
             roster.clone(),
         );
-        Self {
-            machines: names.iter().map(machine).collect(),
+        let mut cluster = Self {
+            machines: names.iter().zip(workers).map(machine).collect(),
             wires,
             archives_are_stuck: Arc::default(),
             hashing_time: Duration::ZERO,
@@ -134,6 +154,42 @@ impl Cluster {
             id: 0,
             roster,
             exchange,
+        };
+        for (node, &count) in workers.iter().enumerate() {
+            cluster.split(node, count);
+            for worker in &mut cluster.machines[node].workers {
+                write_slices(&worker.disk, worker.range);
+            }
+        }
+        cluster
+    }
+
+    /// Gives a node that is not running `count` new workers, with empty disks.
+    pub fn split(&mut self, node: usize, count: usize) {
+        let machine = &mut self.machines[node];
+        let worker = |range: SliceRange| WorkerMachine {
+            name: format!("{}-worker-{range}", machine.name),
+            disk: MemoryDisk::new(),
+            hashing_time: Duration::ZERO,
+            range,
+            running: None,
+        };
+        machine.workers = slicing().ranges(count).into_iter().flatten().map(worker).collect();
+        let mut members = self.roster.members().to_vec();
+        members.retain(|member| member.head() != Some(&machine.name));
+        members.extend(machine.workers.iter().map(|worker| Member {
+            name: worker.name.clone(),
+            role: Role::Worker,
+            key: rootbook_protocol::sha256(&[worker.name.as_bytes()]),
+            address: Some(worker.name.clone()),
+            public_url: None,
+            part: Some(Part { slices: worker.range, of: Some(machine.name.clone()) }),
+        }));
+        self.roster = Roster::new(members).unwrap();
+        let workers = self.machines.iter().flat_map(|it| &it.workers).map(|it| &it.running);
+        let running = self.machines.iter().map(|it| &it.running).chain(workers).flatten();
+        for transport in running.map(|it| &it.transport).chain([&self.exchange]) {
+            transport.set_roster(self.roster.clone());
         }
     }
 
@@ -155,6 +211,29 @@ impl Cluster {
     }
 
     pub fn boot(&mut self, node: usize) {
+        (0..self.machines[node].workers.len()).for_each(|worker| self.boot_worker(node, worker));
+        self.boot_head(node);
+    }
+
+    pub fn boot_worker(&mut self, node: usize, worker: usize) {
+        let mut settings = self.machines[node].settings.clone();
+        let (machine, killed) =
+            (&mut self.machines[node].workers[worker], CancellationToken::new());
+        let network = self.wires.host(&machine.name, killed.clone());
+        let transport = Transport::plain(network.clone(), &machine.name, self.roster.clone());
+        let hashing_time = machine.hashing_time.max(self.hashing_time);
+        let workers = Arc::new(SlowWorkers { hashing_time, disk_time: DiskTime::default() });
+        let host = Host { network, workers, ..Host::inline(machine.disk.clone()) };
+        let trust = watch::channel(Arc::new(self.trust.clone())).1;
+        settings.replica.slices = Some(machine.range);
+        let replica = Replica::new(host.clone(), settings.replica.clone());
+        let (reader, stop) = (replica.reader(), killed.clone());
+        let run =
+            rootbook_ledger::run_worker_on(replica, host, transport.clone(), trust, settings, stop);
+        machine.running = Some(Running { reader, transport, killed, task: tokio::spawn(run) });
+    }
+
+    pub fn boot_head(&mut self, node: usize) {
         let machine = &mut self.machines[node];
         let killed = CancellationToken::new();
         let network = self.wires.host(&machine.name, killed.clone());
@@ -165,19 +244,20 @@ impl Cluster {
         let clock = machine.clock.clone().unwrap_or(Arc::new(StoppedClock));
         let host = Host { network, workers, clock, ..Host::inline(disk) };
         let trust = watch::channel(Arc::new(self.trust.clone())).1;
-        let (keys, settings) = (machine.keys.clone(), machine.settings.clone());
+        let (keys, mut settings) = (machine.keys.clone(), machine.settings.clone());
+        settings.workers = machine.workers.iter().map(|worker| worker.name.clone()).collect();
         let replica = Replica::new(host.clone(), settings.replica.clone());
         let reader = replica.reader();
         let run = rootbook_ledger::run_on(
             replica,
             host,
-            transport,
+            transport.clone(),
             keys,
             trust,
             settings,
             killed.clone(),
         );
-        machine.running = Some(Running { reader, killed, task: tokio::spawn(run) });
+        machine.running = Some(Running { reader, transport, killed, task: tokio::spawn(run) });
     }
 
     pub async fn start_all(&mut self) {
@@ -187,6 +267,17 @@ impl Cluster {
 
     /// Cuts the node's power. Its old tasks can reach neither disk nor network as they wind down.
     pub fn kill(&mut self, node: usize) {
+        (0..self.machines[node].workers.len()).for_each(|worker| self.kill_worker(node, worker));
+        self.kill_head(node);
+    }
+
+    pub fn kill_worker(&mut self, node: usize, worker: usize) {
+        let machine = &mut self.machines[node].workers[worker];
+        machine.disk = machine.disk.power_cut(self.batch + worker as u64);
+        machine.running.take().expect("the worker is running").killed.cancel();
+    }
+
+    pub fn kill_head(&mut self, node: usize) {
         let machine = &mut self.machines[node];
         machine.disk = machine.disk.power_cut(self.batch + node as u64);
         machine.running.take().expect("the node is running").killed.cancel();
@@ -206,6 +297,14 @@ impl Cluster {
 
     pub fn reader(&self, node: usize) -> &Reader {
         &self.machines[node].running.as_ref().expect("the node is running").reader
+    }
+
+    /// Of whichever of the node's processes holds `slice`.
+    pub fn holder(&self, node: usize, slice: usize) -> &Reader {
+        match self.machines[node].workers.iter().find(|worker| worker.range.contains(slice)) {
+            Some(worker) => &worker.running.as_ref().expect("the worker is running").reader,
+            None => self.reader(node),
+        }
     }
 
     pub fn peer(&self, node: usize) -> Peer {
@@ -348,8 +447,13 @@ fn small_settings() -> Settings {
     settings
 }
 
-fn genesis(voters: &[String]) -> MemoryDisk {
-    let (disk, slicing) = (MemoryDisk::new(), Slicing::new(2).unwrap());
+pub fn slicing() -> Slicing {
+    Slicing::new(2).unwrap()
+}
+
+/// Gives the assets, and the summary of each slice in `range`.
+fn write_slices(disk: &MemoryDisk, range: SliceRange) -> (AssetList, Vec<SliceSummary>) {
+    let slicing = slicing();
     let mut assets = AssetList::default();
     let index = assets.insert(asset("BTC")).unwrap();
     let record = |((account, asset), amount)| {
@@ -362,11 +466,19 @@ fn genesis(voters: &[String]) -> MemoryDisk {
         let own: Vec<_> =
             records.iter().copied().filter(|(path, _)| slicing.slice_of(path) == slice).collect();
         let mut writer =
-            GenesisSlice::create(&disk, slicing, slice, Arc::new(assets.clone())).unwrap();
+            GenesisSlice::create(disk, slicing, slice, Arc::new(assets.clone())).unwrap();
         writer.push(&own).unwrap();
         writer.finish(&SECRET.blinder(&LEDGER, 0, slice)).unwrap()
     };
-    let table = (0..slicing.count()).map(write).collect();
+    let table = range.slices().map(write).collect();
+    (assets, table)
+}
+
+/// A head holds no `range`.
+fn genesis(voters: &[String], range: Option<SliceRange>) -> MemoryDisk {
+    let (disk, slicing) = (MemoryDisk::new(), slicing());
+    let (assets, table) = write_slices(&MemoryDisk::new(), slicing.all());
+    range.map(|range| write_slices(&disk, range));
     let voters = voters.to_vec();
     let genesis = Genesis {
         ledger: LEDGER,

@@ -7,18 +7,18 @@ use rootbook_wire::State;
 use tokio::time::sleep;
 
 use crate::books::{Line, asset, changes, tag};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, slicing};
 
-async fn expect_halted(cluster: &Cluster, node: usize, at_batch: u64) {
+pub async fn expect_halted(cluster: &Cluster, node: usize, at_batch: u64) {
     let status = cluster.until(node, "halted", |status| status.node.state == State::Halted).await;
     assert!(status.node.detail.unwrap().contains("disagrees with the majority"));
     assert_eq!(status.node.batch, Some(at_batch));
 }
 
 /// Flips a bit of a hash in memory, and gives a batch that needs that hash and does not redo it.
-fn damage(cluster: &Cluster, node: usize) -> Vec<Line> {
+pub fn damage(cluster: &Cluster, node: usize) -> Vec<Line> {
     let path = |account| tag(account, &asset("BTC")).path();
-    cluster.reader(node).flip_bit(&path(0), 1, 9);
+    cluster.holder(node, slicing().slice_of(&path(0))).flip_bit(&path(0), 1, 9);
     let neighbours = (0..200).filter(|&account| path(account).shared_bits(&path(0)) == 2);
     neighbours.map(|account| (account, "BTC", 1)).collect()
 }

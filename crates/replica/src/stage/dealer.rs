@@ -27,11 +27,9 @@ pub struct Dealer {
 pub struct Dealt(pub(super) Vec<Run>);
 
 impl Dealt {
-    /// Those of `range`, for [`Replica::take_rows`](crate::Replica::take_rows).
-    pub fn encode(&self, range: SliceRange) -> Vec<u8> {
-        let mut out = Vec::new();
-        self.0.iter().for_each(|run| run.encode(range, &mut out));
-        out
+    /// Appends those of `range`, for [`Replica::take_rows`](crate::Replica::take_rows).
+    pub fn encode(&self, range: SliceRange, out: &mut Vec<u8>) {
+        self.0.iter().for_each(|run| run.encode(range, out));
     }
 }
 

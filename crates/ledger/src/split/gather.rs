@@ -1,0 +1,153 @@
+//! Bringing all of a head's workers to its newest batch.
+//!
+//! Each is sent after every batch by itself, so one that is away holds back no other.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rootbook_host::reached;
+use rootbook_protocol::{AssetList, Digest, Encoded, SignedHeader, SliceRange, Slicing};
+use tokio::time::sleep;
+
+use super::LINK_PATH;
+use super::link::{Link, out_of_turn};
+use super::messages::{Order, Reply};
+use super::remote_tree::{RemoteTree, Worker};
+use crate::halt::Halt;
+use crate::node::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A worker, and the batch that it has reached.
+struct Level {
+    worker: Worker,
+    signed: SignedHeader,
+    assets: Bytes,
+}
+
+/// Ends once every worker is at one batch, which the archive has: the newest in the node's view at
+/// that moment, or a later one. `first` is the newest now.
+pub async fn gather(
+    node: Arc<Node>,
+    first: SignedHeader,
+) -> Result<(RemoteTree, SignedHeader), Halt> {
+    let node = &node;
+    let ranges = ranges(node, first.header.slicing).await;
+    let call =
+        |(name, range): (String, SliceRange), link, goal| level(node, name, range, link, goal);
+    let mut busy = FuturesUnordered::from_iter(ranges.into_iter().map(|it| call(it, None, first)));
+    let (mut goal, mut idle) = (first, Vec::<Level>::new());
+    loop {
+        if let Some(view) = node.view().filter(|it| it.newest.header.batch > goal.header.batch) {
+            goal = view.newest;
+        }
+        for Level { worker, .. } in idle.extract_if(.., |it| it.signed.header != goal.header) {
+            busy.push(call((worker.name, worker.range), Some(worker.link), goal));
+        }
+        if busy.is_empty() {
+            break;
+        }
+        let batch = goal.header.batch;
+        tokio::select! {
+            biased;
+            Some(level) = busy.next() => {
+                if level.signed.header.batch > batch {
+                    reached!("head: a worker is ahead of it");
+                    goal = node.history.reach(level.signed.header.batch).await?;
+                }
+                idle.push(level);
+            }
+            _ = node.view_when(|view| view.newest.header.batch > batch) => {}
+        }
+    }
+    reached!("head: its workers are level");
+    node.workers.note_level();
+    let assets = AssetList::decode(&idle[0].assets).expect("it has the digest that was signed");
+    idle.sort_by_key(|level| level.worker.range);
+    let workers = idle.into_iter().map(|level| level.worker).collect();
+    Ok((RemoteTree::new(node.clone(), workers, &goal.header, assets), goal))
+}
+
+/// Waits until the roster deals every slice to just one of the node's workers.
+async fn ranges(node: &Node, slicing: Slicing) -> Vec<(String, SliceRange)> {
+    let (mut rosters, names) = (node.transport.watch_roster(), &node.settings.workers);
+    loop {
+        let roster = rosters.borrow_and_update().clone();
+        let own = roster.workers_of(node.transport.name()).filter(|it| names.contains(&it.name));
+        let mut ranges = Vec::from_iter(own.filter_map(|it| Some((it.name.clone(), it.slices()?))));
+        ranges.sort_by_key(|(_, range)| *range);
+        if ranges.iter().flat_map(|(_, range)| range.slices()).eq(slicing.all().slices()) {
+            return ranges;
+        }
+        let why =
+            "the roster does not give each slice to one of the workers that this node started with";
+        names.iter().for_each(|name| node.workers.note_awaited(name, why));
+        rosters.changed().await.expect("the transport holds the sender");
+    }
+}
+
+/// Brings one worker to `goal` or a later batch, however long that takes.
+async fn level(
+    node: &Arc<Node>,
+    name: String,
+    range: SliceRange,
+    mut link: Option<Link<Order, Reply>>,
+    mut goal: SignedHeader,
+) -> Level {
+    loop {
+        let attempt = async {
+            let mut link = match link.take() {
+                Some(link) => link,
+                None => connect(node, &name, range).await?,
+            };
+            node.workers.note_awaited(&name, format!("it is fetching batch {}", goal.header.batch));
+            // A worker cannot undo a published batch, so it gets none that a crash could take from here.
+            node.history.until_durable(goal.header.batch).await;
+            link.outbox.send(&Order::Level(Box::new(goal)));
+            match link.next().await? {
+                Reply::Level { signed, assets }
+                    if (signed.header == goal.header
+                        || signed.header.batch > goal.header.batch)
+                        && Digest::of(&assets) == signed.header.assets =>
+                {
+                    Ok((link, *signed, assets))
+                }
+                _ => Err(out_of_turn()),
+            }
+        };
+        match attempt.await {
+            Ok((link, signed, assets)) => {
+                node.workers.note_reached(&name);
+                return Level { worker: Worker { name, range, link }, signed, assets };
+            }
+            Err(error) => node.workers.note_awaited(&name, error),
+        }
+        sleep(RETRY_PAUSE).await;
+        // The delta after an old goal may be gone by the time that the worker is back.
+        if let Some(view) = node.view().filter(|it| it.newest.header.batch > goal.header.batch) {
+            goal = view.newest;
+        }
+    }
+}
+
+async fn connect(
+    node: &Arc<Node>,
+    name: &str,
+    range: SliceRange,
+) -> io::Result<Link<Order, Reply>> {
+    let path = format!("{LINK_PATH}?slices={range}");
+    let stream = node.transport.peer(name).upgrade(&path, CALL_TIMEOUT).await;
+    let (node, name) = (node.clone(), name.to_owned());
+    let (link, carry) = Link::over(stream.map_err(io::Error::other)?, move |reply| {
+        let Reply::OldestSegment(batch) = *reply else { return true };
+        node.workers.note_segment(&name, batch);
+        false
+    });
+    tokio::spawn(carry);
+    Ok(link)
+}

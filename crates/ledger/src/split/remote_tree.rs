@@ -1,0 +1,233 @@
+//! A head's tree while all of its workers are level: it deals the rows, and joins their answers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{select_all, try_join_all};
+use rootbook_client::submit::{Kind, Reason, RowsChunk};
+use rootbook_consensus::LogId;
+use rootbook_feed::Inserts;
+use rootbook_host::{Lane, reached};
+use rootbook_protocol::{AssetList, Header, LedgerId, Published, SliceRange, Slicing};
+use rootbook_replica::{Dealer, Dealt, Part, StageError, Staged};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::link::{Link, out_of_turn};
+use super::messages::{Order, Reply};
+use crate::execute::{Executed, Execution, reader};
+use crate::node::Node;
+use crate::quorum::Report;
+use crate::timings::Stage;
+
+pub struct Worker {
+    pub name: String,
+    pub range: SliceRange,
+    pub link: Link<Order, Reply>,
+}
+
+/// After an error it is of no more use.
+pub struct RemoteTree {
+    node: Arc<Node>,
+    /// In the order of their slices.
+    workers: Vec<Worker>,
+    ledger: LedgerId,
+    slicing: Slicing,
+    /// The newest published batch and the staged ones, each with its list.
+    batches: BTreeMap<u64, Arc<AssetList>>,
+    /// Of the open batch.
+    dealer: Option<Dealer>,
+    published: UnboundedSender<Arc<Published>>,
+    _publishing: AbortOnDropHandle<()>,
+}
+
+/// How far a command has come when the head's own threads are done with it.
+enum Begun {
+    Ended(Executed),
+    Closing(Kind, Arc<AssetList>),
+}
+
+impl RemoteTree {
+    pub(super) fn new(
+        node: Arc<Node>,
+        workers: Vec<Worker>,
+        at: &Header,
+        assets: AssetList,
+    ) -> Self {
+        let (published, mut unsent) = unbounded_channel::<Arc<Published>>();
+        let outboxes = Vec::from_iter(workers.iter().map(|worker| worker.link.outbox.clone()));
+        let archiver = node.clone();
+        // If every head lost a batch in a crash, they must compute it again. So until then it stays
+        // staged in the workers, who can undo nothing else.
+        let publishing = async move {
+            while let Some(published) = unsent.recv().await {
+                archiver.history.until_durable(published.batch()).await;
+                let order = Order::Publish(Box::new(Published::clone(&published)));
+                outboxes.iter().for_each(|outbox| outbox.send(&order));
+            }
+        };
+        Self {
+            node,
+            workers,
+            ledger: at.ledger,
+            slicing: at.slicing,
+            batches: [(at.batch, Arc::new(assets))].into(),
+            dealer: None,
+            published,
+            _publishing: AbortOnDropHandle::new(tokio::spawn(publishing)),
+        }
+    }
+
+    /// Adds rows to the open batch, or opens one with them. Blocks, but waits for no worker.
+    pub fn apply(&mut self, kind: Kind, chunks: &[RowsChunk]) {
+        // The close repeats any error.
+        if let Ok(dealt) = self.opened(kind).deal(chunks, reader(kind)) {
+            self.send_rows(&[dealt], Order::Rows);
+        }
+    }
+
+    /// Leaves no batch open. It reports a new header as soon as it has one, ahead of the deltas.
+    pub async fn execute(
+        mut self: Box<Self>,
+        position: LogId,
+        execution: Box<Execution>,
+    ) -> io::Result<(Box<Self>, Executed)> {
+        let node = self.node.clone();
+        let begin = move || (self.begin(&execution), self, execution);
+        let (begun, mut tree, execution) = node.host.workers.run(Lane::Compute, begin).await;
+        let (kind, assets) = match begun {
+            Begun::Ended(executed) => return Ok((tree, executed)),
+            Begun::Closing(kind, assets) => (kind, assets),
+        };
+        node.timings.reach(position, Stage::Tagged);
+        reached!("head: it has sent a close to its workers");
+
+        let closed = try_join_all(tree.workers.iter_mut().map(Worker::closed)).await?;
+        let refusals = closed.iter().filter_map(|part| part.as_ref().err().copied());
+        let refusal = refusals.min_by_key(Reason::row);
+        let batch = tree.newest_staged().0 + 1;
+        if let Some(first) = refusal {
+            reached!("head: a worker refuses a batch");
+            let staging = tree.workers.iter_mut().zip(closed).filter(|(_, part)| part.is_ok());
+            try_join_all(staging.map(|(worker, _)| worker.deltas()).collect::<Vec<_>>()).await?;
+            tree.discard_after(batch - 1);
+            return Ok((tree, execution.reject(first).into()));
+        }
+        let parts = closed.into_iter().flatten();
+        let staged = Staged::join((batch, tree.slicing), kind, assets.clone(), parts);
+        let mut executed = execution.conclude(&node.keys.secret, staged);
+        node.report(Report { position, result: executed.result });
+        reached!("head: it has a result, and no deltas yet");
+
+        let deltas = try_join_all(tree.workers.iter_mut().map(Worker::deltas)).await?;
+        let staged = &mut executed.candidate.as_mut().expect("the batch was staged").staged;
+        for (open, inserts) in deltas {
+            staged.open.extend(open);
+            staged.inserts.extend(inserts);
+        }
+        tree.batches.insert(batch, assets);
+        Ok((tree, executed))
+    }
+
+    fn begin(&mut self, execution: &Execution) -> Begun {
+        let node = self.node.clone();
+        let executed = match execution.without_tree(&*node.host.workers, &node.keys.secret) {
+            Ok(result) => result.into(),
+            Err(kind) => match self.close(kind, execution.unapplied()) {
+                Ok(assets) => return Begun::Closing(kind, assets),
+                Err(error) => {
+                    execution.fail(error).ok().expect("a dealer has no tree to damage").into()
+                }
+            },
+        };
+        self.discard_after(self.newest_staged().0);
+        Begun::Ended(executed)
+    }
+
+    fn close(&mut self, kind: Kind, chunks: &[RowsChunk]) -> Result<Arc<AssetList>, StageError> {
+        let last = self.opened(kind).deal(chunks, reader(kind))?;
+        let (listed, assets) = self.dealer.take().expect("it is open").finish()?;
+        let longer = (assets.count() > self.newest_staged().1.count()).then_some(&*assets);
+        self.send_rows(&[last, listed], |rows| Order::Close { rows, assets: longer.cloned() });
+        Ok(assets)
+    }
+
+    fn opened(&mut self, kind: Kind) -> &mut Dealer {
+        let dealer = self.dealer.take().unwrap_or_else(|| {
+            let (Node { host, keys, settings, .. }, (newest, assets)) =
+                (&*self.node, self.newest_staged());
+            for Worker { range, link, .. } in &self.workers {
+                let blinder = |slice| keys.secret.blinder(&self.ledger, newest + 1, slice);
+                link.outbox
+                    .send(&Order::Open { kind, blinders: range.slices().map(blinder).collect() });
+            }
+            let tagging = (&keys.secret, self.slicing);
+            Dealer::new(host.workers.clone(), &settings.replica, tagging, kind, assets.clone())
+        });
+        self.dealer.insert(dealer)
+    }
+
+    fn send_rows(&self, dealt: &[Dealt], order: impl Fn(Bytes) -> Order) {
+        for Worker { range, link, .. } in &self.workers {
+            let mut rows = Vec::new();
+            dealt.iter().for_each(|dealt| dealt.encode(*range, &mut rows));
+            link.outbox.send(&order(rows.into()));
+        }
+    }
+
+    fn newest_staged(&self) -> (u64, &Arc<AssetList>) {
+        let (batch, assets) = self.batches.last_key_value().expect("the published one stays");
+        (*batch, assets)
+    }
+
+    /// Drops the staged batches after `batch`, and the open one.
+    pub fn discard_after(&mut self, batch: u64) {
+        self.dealer = None;
+        self.batches.split_off(&(batch + 1));
+        self.workers.iter().for_each(|it| it.link.outbox.send(&Order::Discard { after: batch }));
+    }
+
+    pub fn publish(&mut self, published: Arc<Published>) {
+        self.batches = self.batches.split_off(&published.batch());
+        _ = self.published.send(published);
+    }
+
+    /// Returns once a link has ended between commands. Safe to cancel.
+    pub async fn broken(&mut self) -> io::Error {
+        let ended = self.workers.iter_mut().map(|worker| {
+            async { worker.next(|_| None::<()>).await.expect_err("no reply is expected") }.boxed()
+        });
+        select_all(ended).await.0
+    }
+}
+
+impl Worker {
+    async fn closed(&mut self) -> io::Result<Result<Part, Reason>> {
+        let slices = self.range.slices().count();
+        self.next(|reply| match reply {
+            Reply::Closed(part) if part.table.len() == slices => Some(Ok(part)),
+            Reply::Refused(reason) => Some(Err(reason)),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn deltas(&mut self) -> io::Result<(Vec<Bytes>, Vec<Inserts>)> {
+        let slices = self.range.slices().count();
+        self.next(|reply| match reply {
+            Reply::Deltas(open, inserts) if open.len() == slices => Some((open, inserts)),
+            _ => None,
+        })
+        .await
+    }
+
+    /// The next reply, which must be what `expected` takes.
+    async fn next<T>(&mut self, expected: impl Fn(Reply) -> Option<T>) -> io::Result<T> {
+        let reply =
+            self.link.next().await.and_then(|reply| expected(reply).ok_or_else(out_of_turn));
+        reply.map_err(|error| io::Error::other(format!("{}: {error}", self.name)))
+    }
+}

@@ -1,0 +1,291 @@
+//! A worker's process: a replica of one key range, which does as its head says.
+//!
+//! It keeps only segments, and has no key that signs. Whatever goes wrong, it ends the link, and the
+//! next link begins with a restore.
+
+use std::future::{pending, ready};
+use std::io;
+use std::mem::take;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rootbook_feed::{FeedClient, LiveTrust, Pieces as _, Sources};
+use rootbook_host::{Host, Lane, reached};
+use rootbook_protocol::{Encoded, SignedHeader, SliceRange};
+use rootbook_replica::{Hurry, Pieces, Reader, Replica, RestoreError, StageError};
+use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
+use rootbook_wire::{Transport, parse, query, reply, segments, upgrade};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio_util::sync::CancellationToken;
+
+use super::LINK_PATH;
+use super::link::{Link, Outbox, out_of_turn};
+use super::messages::{Order, Reply};
+use super::pieces::HeadsBlinders;
+use crate::{Error, Settings};
+
+/// Auditors get their pieces from hubs, which limit how many each may have open.
+const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::Exchange];
+
+struct Worker {
+    host: Host,
+    name: String,
+    head: String,
+    range: SliceRange,
+    feed: FeedClient,
+    reader: Reader,
+    hurry: Hurry,
+    pieces: Pieces,
+    links: UnboundedSender<Link<Reply, Order>>,
+    state: Mutex<(State, Option<String>)>,
+}
+
+/// Runs until `shutdown`. Its head and its key range are those of its own entry in the roster. One
+/// that halts keeps running, to say why.
+pub async fn run_worker(
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    mut settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    settings.replica.slices = Some(place(&transport)?.1);
+    let replica = Replica::new(host.clone(), settings.replica.clone());
+    run_worker_on(replica, host, transport, trust, settings, shutdown).await
+}
+
+/// [`run_worker`], on a new replica of its key range that the caller has kept a reader of.
+pub async fn run_worker_on(
+    replica: Replica,
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let ((head, range), (links, new_links)) = (place(&transport)?, unbounded_channel());
+    let feed =
+        FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.feed.client);
+    let worker = Arc::new(Worker {
+        name: transport.name().into(),
+        range,
+        feed,
+        reader: replica.reader(),
+        hurry: replica.hurry(),
+        pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head))),
+        links,
+        state: Mutex::new((State::Joining, Some(format!("waiting for {head}")))),
+        head,
+        host,
+    });
+    let port = transport.listen().await?;
+    let (watched, served) = (worker.clone(), worker.clone());
+    let _answering = transport.vitals().answer_from(move || ready(watched.status()));
+    let upkeep = replica.upkeep(None, shutdown.clone());
+    tokio::join!(
+        biased;
+        shutdown.run_until_cancelled(worker.work(Box::new(replica), new_links)),
+        port.serve(move |caller, request| served.clone().answer(caller, request), shutdown.clone()),
+        upkeep,
+    );
+    Ok(())
+}
+
+fn place(transport: &Transport) -> io::Result<(String, SliceRange)> {
+    let roster = transport.roster();
+    let place =
+        roster.named(transport.name()).and_then(|it| Some((it.head()?.into(), it.slices()?)));
+    place.ok_or_else(|| io::Error::other("the roster does not list it as a worker"))
+}
+
+impl Worker {
+    async fn work(
+        &self,
+        mut replica: Box<Replica>,
+        mut links: UnboundedReceiver<Link<Reply, Order>>,
+    ) {
+        let mut next = links.recv().await;
+        while let Some(mut link) = next.take() {
+            let mut is_level = false;
+            let error = loop {
+                let order = tokio::select! {
+                    biased;
+                    // The head has given up on the old one, or has restarted.
+                    Some(newer) = links.recv() => {
+                        next = Some(newer);
+                        break io::Error::other("its head has called again");
+                    }
+                    () = self.reader.damaged(), if is_level => break io::Error::other("a slice is damaged"),
+                    order = link.next() => order,
+                };
+                let obeyed = match order {
+                    Ok(Order::Level(goal)) => {
+                        match self.level(&mut replica, *goal, &link.outbox).await {
+                            Ok(()) => {
+                                is_level = true;
+                                Ok(())
+                            }
+                            Err(error) => {
+                                drop((link, links));
+                                return self.halt(&error).await;
+                            }
+                        }
+                    }
+                    Ok(first) if is_level => {
+                        // All that has come since the last job makes one step.
+                        let waiting = std::iter::from_fn(|| link.waiting());
+                        let orders = Vec::from_iter([Ok(first)].into_iter().chain(waiting));
+                        let (outbox, range) = (link.outbox.clone(), self.range);
+                        let job = move || (obey(&mut replica, range, orders, &outbox), replica);
+                        let obeyed;
+                        (obeyed, replica) = self.host.workers.run(Lane::Compute, job).await;
+                        obeyed
+                    }
+                    other => other.and(Err(out_of_turn())),
+                };
+                if let Err(error) = obeyed {
+                    break error;
+                }
+            };
+            drop(link);
+            tracing::info!(%error, "the link to the head has ended");
+            *self.state.lock() =
+                (State::Joining, Some(format!("waiting for {}: {error}", self.head)));
+            if next.is_none() {
+                next = links.recv().await;
+            }
+        }
+    }
+
+    async fn level(
+        &self,
+        replica: &mut Replica,
+        goal: SignedHeader,
+        outbox: &Outbox<Reply>,
+    ) -> Result<(), RestoreError> {
+        reached!("worker: it begins a restore");
+        let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
+        let newest = replica.restore_from(&self.feed, goal, &tell).await?;
+        reached!("worker: it is level");
+        *self.state.lock() = (State::Ready, None);
+        tell_oldest_segment(replica, outbox);
+        let (signed, assets) =
+            (Box::new(newest.published().signed), newest.assets().encode().into());
+        outbox.send(&Reply::Level { signed, assets });
+        Ok(())
+    }
+
+    async fn halt(&self, error: &RestoreError) {
+        tracing::error!("this worker has halted: {error}");
+        *self.state.lock() = (State::Halted, Some(format!("it cannot restore its tree: {error}")));
+        pending().await
+    }
+
+    fn status(&self) -> NodeStatus {
+        let header = self.reader.newest().map(|newest| *newest.published().header());
+        let (state, detail) = self.state.lock().clone();
+        NodeStatus {
+            batch: header.map(|header| header.batch),
+            root: header.map(|header| header.post_root.to_hex()),
+            id: header.map(|header| header.id),
+            time_ms: header.map(|header| header.time_ms),
+            detail,
+            ..NodeStatus::new(&self.name, Role::Worker, state)
+        }
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        let (uri, status) = (request.uri().clone(), self.status());
+        match (request.method(), &segments(&uri)[..]) {
+            (&Method::GET, ["v1", "status"]) => Ok(reply::json(&status)),
+            _ if status.state == State::Halted => status.readiness(),
+            (&Method::GET, ["v1", "pieces", form, slice]) => {
+                caller.require(PIECE_READERS)?;
+                let piece = self.pieces.piece(parse(form, "the form")?, parse(slice, "the slice")?);
+                Ok(reply::stream(piece.await?))
+            }
+            (&Method::GET, _) if uri.path() == LINK_PATH => {
+                if (caller.role, &caller.name) != (Role::Ledger, &self.head) {
+                    return Err(Refusal::forbidden(format!("this worker works for {}", self.head)));
+                } else if query(&uri, "slices")? != Some(self.range) {
+                    return Err(Refusal::unavailable(format!("it holds slices {}", self.range)));
+                }
+                upgrade(request, move |stream| {
+                    let hurry = self.hurry.clone();
+                    let (link, carry) = Link::over(stream, move |order| {
+                        if let Order::Close { .. } = order {
+                            hurry.ask();
+                        }
+                        true
+                    });
+                    _ = self.links.send(link);
+                    carry.boxed()
+                })
+            }
+            _ => Err(Refusal::no_route()),
+        }
+    }
+}
+
+/// Blocks, on all the compute threads.
+fn obey(
+    replica: &mut Replica,
+    range: SliceRange,
+    orders: Vec<io::Result<Order>>,
+    outbox: &Outbox<Reply>,
+) -> io::Result<()> {
+    let mut rows = Vec::<Bytes>::new();
+    for order in orders {
+        match (order?, replica.open_rows().is_some()) {
+            (Order::Open { kind, blinders }, false) if blinders.len() == range.slices().count() => {
+                replica.open_part(kind, &blinders);
+            }
+            (Order::Rows(more), true) => rows.push(more),
+            (Order::Close { rows: last, assets }, true) => {
+                rows.push(last);
+                replica.take_rows(&take(&mut rows)).map_err(io::Error::other)?;
+                reached!("worker: it has a batch's last rows");
+                let assets = assets.map(|list| Arc::new(list.sharing(replica.staged_assets())));
+                match replica.close_part(assets) {
+                    Ok(mut part) => {
+                        let deltas = Reply::Deltas(take(&mut part.open), take(&mut part.inserts));
+                        outbox.send(&Reply::Closed(part));
+                        reached!("worker: it has sent its summaries");
+                        outbox.send(&deltas);
+                    }
+                    Err(StageError::Refused(reason)) => outbox.send(&Reply::Refused(reason)),
+                    Err(damage) => return Err(io::Error::other(damage)),
+                }
+            }
+            (Order::Discard { after }, _) => {
+                rows.clear();
+                replica.discard_after(after);
+            }
+            (Order::Publish(published), _) => {
+                let other = || io::Error::other("a published batch is not the one that it staged");
+                replica.publish_part(published.into()).ok_or_else(other)?;
+                reached!("worker: it has published a batch");
+                tell_oldest_segment(replica, outbox);
+            }
+            _ => return Err(out_of_turn()),
+        }
+    }
+    if !rows.is_empty() {
+        reached!("worker: a step begins");
+        replica.take_rows(&rows).map_err(io::Error::other)?;
+        replica.step().map_err(io::Error::other)?;
+    }
+    Ok(())
+}
+
+fn tell_oldest_segment(replica: &Replica, outbox: &Outbox<Reply>) {
+    if let Some(batch) = replica.reader().oldest_segment() {
+        outbox.send(&Reply::OldestSegment(batch));
+    }
+}
