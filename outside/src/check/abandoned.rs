@@ -34,6 +34,9 @@ pub fn check(story: &[Event], report: &mut Report) {
         if ending == Ending::Silence && is_calm_for(SILENCE_US + LONG_WAIT_US, span) {
             report.breach(Rule::HeldUp, format!("{} was not cut off", what()));
         }
+        if ending == Ending::Linger && status == Some(408) && polls::were_calm(&polls, span) {
+            report.breach(Rule::GoodRequestRefused, format!("{} was cut off", what()));
+        }
         for submit in &submits {
             let began = submit.span.began.max(span.began);
             if is_calm_for(LONG_WAIT_US, Span { began, ended: submit.span.ended.min(span.ended) }) {

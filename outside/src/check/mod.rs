@@ -18,11 +18,13 @@ use serde::Serialize;
 use serde_json::Value;
 
 use self::{batches::Replayed, chain::Chain};
-use crate::event::{Ask, Command, Event, Garbled, Purpose, Setup, Time};
+use crate::event::{Answer, Ask, Command, Event, Garbled, Purpose, Setup, Time};
 
 const EXAMPLES: usize = 5;
 /// The target for the next root after a leader is killed: a period and a second.
 const LONG_GAP_US: Time = 1_500_000;
+/// The target for a root whose leader is paused or cut off.
+const LONG_WAIT_MS: u64 = 250;
 
 /// `README.md` gives the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -103,6 +105,7 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     report.note_gaps("roots", &chain.seen_at[..seen_under_load]);
     let facts = Facts { setup, chain, replayed, pins: pins(story, setup), closing };
 
+    note_waits(story, setup, &mut report);
     check_times(&facts, &mut report);
     proofs::check(asks, &facts, &mut report)?;
     for event in story {
@@ -118,6 +121,21 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
     archive::check(story, &facts, &mut report);
     recovery::check(story, &cosigned, &facts, &mut report);
     Ok(report)
+}
+
+/// A gap between roots includes the wait for the next close, which hides a quick failover.
+fn note_waits(story: &[Event], setup: &Setup, report: &mut Report) {
+    let long = story.iter().filter_map(|event| match event {
+        Event::Submit(submit) if matches!(submit.answer, Answer::Saved { .. }) => {
+            let closed_ms = submit.closed_ms.saturating_sub(setup.began_ms);
+            let wait_ms = (submit.span.ended / 1000).saturating_sub(closed_ms);
+            let (way, attempts) = (submit.way, submit.attempts);
+            (wait_ms > LONG_WAIT_MS)
+                .then(|| format!("{wait_ms} ms from {closed_ms} ms, {way:?}, {attempts} attempts"))
+        }
+        _ => None,
+    });
+    report.gaps.insert("a close and its answer".into(), long.collect());
 }
 
 /// Regulators name a batch by its time, so that must be its stated close, unless time would then fall.

@@ -94,7 +94,7 @@ impl Exchange {
                 2 | 14 => self.overdraw().await,
                 4 => self.repeat(saved).await,
                 7 => self.skip_a_batch().await,
-                8 => self.pipe(Stop::ALL[tick / 24 % Stop::ALL.len()]).await?,
+                0 | 8 | 15 => self.pipe(Stop::ALL[tick / 24 % Stop::ALL.len()]).await?,
                 10 | 22 => self.ask_about_the_past().await,
                 12 => self.race_a_rival().await,
                 16 => drop(self.save_new(0).await),

@@ -239,7 +239,10 @@ impl Ledger {
             (post("/v1/submit", BINARY), parts.concat())
         } else {
             let ticket = (batch.way == Way::File).then_some(submit.ticket);
-            (put(batch, ticket), wire::csv(&batch.rows).into())
+            // JSON Lines cannot say that a batch has no rows.
+            let is_csv = batch.id.is_multiple_of(2) || batch.rows.rows.is_empty();
+            let write = if is_csv { wire::csv } else { wire::json_lines };
+            (put(batch, ticket), write(&batch.rows).into())
         };
         submit.is_closed = true;
         let request = request.header("rootbook-time", submit.closed_ms);

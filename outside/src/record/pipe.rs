@@ -14,6 +14,7 @@ use crate::event::{Abandoned, Command, Ending, Event, Purpose, Submit, Way};
 
 const KILL_MS: u64 = 60;
 const LIMIT_MS: u64 = 300_000;
+const PIECES: usize = 16;
 
 /// What follows the sound batches.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,8 +82,12 @@ async fn stream(run: &Run, purpose: Purpose, input: &[u8], kill_ms: Option<u64>)
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     let mut child = command.kill_on_drop(true).spawn()?;
     let mut stdin = child.stdin.take().expect("it is piped");
-    // It may stop before it has read everything.
-    let _ = stdin.write_all(input).await;
+    // In pieces, so that faults find the command with a batch open.
+    for piece in input.chunks(input.len() / PIECES + 1) {
+        pause(run.options.period_ms / 2 / PIECES as u64).await;
+        // It may stop before it has read everything.
+        let _ = stdin.write_all(piece).await;
+    }
     if let Some(kill_ms) = kill_ms {
         pause(kill_ms).await;
     } else {

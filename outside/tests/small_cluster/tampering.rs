@@ -63,6 +63,13 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             let span = Span { began: 0, ended: 20_000_000 };
             record.abandoned().map(|it| (it.ending, it.span) = (Ending::Silence, span))
         }),
+        (GoodRequestRefused, |record| {
+            record.calm();
+            let span = Span { began: 0, ended: 10_000_000 };
+            let batch = record.abandoned()?;
+            (batch.ending, batch.span, batch.status) = (Ending::Linger, span, Some(408));
+            Some(())
+        }),
         (FalseReason, |record| record.fence(0, 1).map(|submit| submit.way = Way::BareFile)),
         (FalseReason, |record| {
             record.fence(1, 1).map(|submit| submit.answer = rejected("saved_with_other_rows"))
