@@ -150,7 +150,7 @@ impl Machine {
     pub fn network_threads(&self, role: Role) -> usize {
         self.network_threads.map(NonZero::get).unwrap_or_else(|| match role {
             Role::Prover => cores(2.0 * self.share),
-            Role::Ledger | Role::Relay => cores(self.share).clamp(2, 8),
+            Role::Ledger | Role::Worker | Role::Relay => cores(self.share).clamp(2, 8),
             _ => cores(self.share).min(2),
         })
     }

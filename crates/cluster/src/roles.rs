@@ -21,6 +21,7 @@ use crate::identity::form_of;
 #[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Part {
     Ledger(rootbook_ledger::Keys, rootbook_ledger::Settings),
+    Worker(rootbook_ledger::Settings),
     Prover(Exposure, rootbook_prover::Settings),
     Relay(relay::Settings),
     Auditor(Identity, rootbook_auditor::Settings),
@@ -36,7 +37,7 @@ impl Part {
             }
         };
         Ok(match (config.role, &config.public, form_of(config.role)) {
-            (Role::Ledger, ..) => {
+            (Role::Ledger | Role::Worker, ..) => {
                 ensure!(
                     !genesis::is_pending(folder)?,
                     "this node has no data yet. In a new cluster, make it with `rootbook genesis`. \
@@ -46,6 +47,12 @@ impl Part {
                 settings.consensus.absent_voters = absent_voters;
                 size(&mut settings.replica);
                 settings.replica.store.serves_proofs = false;
+                if config.role == Role::Worker {
+                    return Ok(Self::Worker(settings));
+                }
+                let roster = folder.roster()?;
+                settings.workers =
+                    roster.workers_of(&config.name).map(|it| it.name.clone()).collect();
                 let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
                 Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
             }
@@ -73,7 +80,7 @@ impl Part {
     /// Every setting, as `node.toml` would hold it.
     pub fn settings(&self) -> Result<Table> {
         let settings = match self {
-            Self::Ledger(_, settings) => Value::try_from(settings),
+            Self::Ledger(_, settings) | Self::Worker(settings) => Value::try_from(settings),
             Self::Prover(_, settings) => Value::try_from(settings),
             Self::Relay(settings) => Value::try_from(settings),
             Self::Auditor(_, settings) => Value::try_from(settings),
@@ -91,6 +98,9 @@ impl Part {
         match self {
             Self::Ledger(keys, settings) => {
                 rootbook_ledger::run(host, transport, keys, trust, settings, shutdown).await?
+            }
+            Self::Worker(settings) => {
+                rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
             }
             Self::Prover(exposure, settings) => {
                 rootbook_prover::run(host, transport, trust, exposure, settings, shutdown).await?

@@ -23,6 +23,9 @@ impl Cluster {
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
         let node = node.with_context(|| format!("there is no node named {name}"))?;
+        // A ledger node that lacks one worker gives no results, just as if it had stopped.
+        let node = node.head().and_then(|head| roster.named(head)).unwrap_or(node);
+        let name = node.name.as_str();
         // States are judged by the furthest node in reach, which may itself be cut off.
         let newest = newest(&transport, NEWEST_PATIENCE).await;
         let states = status(&transport).await.nodes;

@@ -146,6 +146,25 @@ tests:
           - exp_labels: { severity: warning, node: prover-1, role: prover, state: joining }
             exp_annotations: { summary: prover-1 has been joining for 15 minutes }
 
+  - name: a worker's restart is no alarm, and a long absence or many short ones are
+    interval: 30s
+    input_series:
+      - { series: 'rootbook_member_state{node="ledger-1-worker-1",role="worker",state="ready"}', values: 1 0 0 1x7 }
+      - { series: 'rootbook_member_state{node="ledger-2-worker-1",role="worker",state="ready"}', values: 1 0x9 }
+      - { series: 'rootbook_lost_workers_total{instance="ledger-1"}', values: 0 1x9 }
+      - { series: 'rootbook_lost_workers_total{instance="ledger-3"}', values: 0+1x10 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: RootbookWorkerNotReady
+        exp_alerts:
+          - exp_labels: { severity: warning, node: ledger-2-worker-1, role: worker, state: ready }
+            exp_annotations: { summary: "ledger-2-worker-1 is not ready, so its ledger node gives no results" }
+      - eval_time: 5m
+        alertname: RootbookWorkersLostOften
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ledger-3 }
+            exp_annotations: { summary: ledger-3 keeps losing its workers }
+
   - name: disks, damage, refusals and certificates
     interval: 30s
     input_series:

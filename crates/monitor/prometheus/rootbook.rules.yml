@@ -79,6 +79,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is behind the ledger or out of touch with it"
 
+      # Its ledger node gives no results meanwhile, so the ledger can stand one failure fewer.
+      - alert: RootbookWorkerNotReady
+        expr: rootbook_member_state{role="worker", state="ready"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is not ready, so its ledger node gives no results"
+
+      - alert: RootbookWorkersLostOften
+        expr: increase(rootbook_lost_workers_total[1h]) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its workers"
+
       # One that holds no batch yet is not behind by any number.
       - alert: RootbookNodeStillJoining
         expr: rootbook_member_state{state="joining"} == 1

@@ -112,7 +112,7 @@ fn troubled(nodes: &[NodeStatus]) -> String {
 
 /// With key ranges, a count of nodes does not say whether the cluster can do its job.
 fn coverage(nodes: &[NodeStatus], slicing: Slicing) -> String {
-    if nodes.iter().all(|node| node.part.is_none()) {
+    if nodes.iter().all(|node| node.part.is_none() || node.role == Role::Worker) {
         return String::new();
     }
     let is_serving = |node: &&NodeStatus| {
@@ -138,7 +138,7 @@ fn row(node: &NodeStatus, latency_ms: Option<&u64>, width: usize) -> String {
     let batch = node.batch.map_or("-".to_owned(), |batch| batch.to_string());
     let root = harmless(node.root.as_deref().unwrap_or("-"));
     let range = node.part.as_ref().map(|part| match &part.of {
-        Some(auditor) => format!("slices {} for {auditor}", part.slices),
+        Some(whole) => format!("slices {} for {whole}", part.slices),
         None => format!("slices {}", part.slices),
     });
     let latency = latency_ms.map(|ms| format!("cosigned after {ms} ms"));
