@@ -31,8 +31,8 @@ const REDEEMING_PROBES: u32 = 20;
 
 pub(super) struct Advice {
     pub(super) better: Peer,
-    /// Whether to move without waiting for the rest of a batch.
-    pub(super) is_urgent: bool,
+    /// What is wrong with the present source. If nothing is, the better one is the follower's own.
+    pub(super) lag: Option<Lag>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,8 +148,8 @@ impl Progress {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
-enum Lag {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lag {
     /// It has nothing to send, or has never sent quickly enough.
     Behind,
     /// It used to keep up. Only a connection that did can earn this, so a follower that drops half
@@ -255,8 +255,7 @@ pub(super) async fn run(client: &FeedClient, Gauge { progress, advised, .. }: &G
             heads.iter().find(|(source, head)| Some(source.name()) == home && is_ready(*head))
         };
         if let Some((source, _)) = better {
-            let is_urgent = lag == Some(Lag::Slowed);
-            progress.advice = Some(Advice { better: source.clone(), is_urgent });
+            progress.advice = Some(Advice { better: source.clone(), lag });
             advised.notify_one();
         }
     }

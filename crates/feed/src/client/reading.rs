@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::pending;
 use parking_lot::Mutex;
+use rootbook_host::reached;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
 use rootbook_wire::{CallError, Peer};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::outlet::{Outlet, Slice};
-use super::probe::{self, Activity, Advice, Gauge, Progress};
+use super::probe::{self, Activity, Gauge, Lag, Progress};
 use super::{FeedClient, FeedError, Miss, Round, expect};
 use crate::frames::{Extra, Frames, head_in, malformed};
 use crate::{Batch, Inserts};
@@ -43,6 +45,21 @@ pub(super) struct Reading<'a> {
     progress: &'a Mutex<Progress>,
 }
 
+/// An open stream, between two frames.
+struct Connection {
+    source: Peer,
+    frames: Frames,
+    assets: Option<Arc<AssetList>>,
+    /// For the batch that comes next.
+    inserts: Vec<Inserts>,
+}
+
+pub(super) struct Move {
+    to: Peer,
+    /// The stream that is left, if it is still good.
+    from: Option<Connection>,
+}
+
 impl<'a> Reading<'a> {
     pub(super) fn new(subscription: &'a Subscription, range: SliceRange, gauge: &'a Gauge) -> Self {
         let Subscription { ref client, form, extra, ref outlet } = *subscription;
@@ -60,19 +77,26 @@ impl<'a> Reading<'a> {
     }
 
     async fn read_any(&mut self) -> FeedError {
-        let mut better: Option<Peer> = None;
+        let mut better: Option<Move> = None;
         'rounds: loop {
             let (mut round, began_at) = (Round::default(), self.outlet.last().header.batch);
             let mut untried = VecDeque::from(self.client.order());
-            while let Some(source) = better.take().or_else(|| untried.pop_front()) {
+            while let Some(Move { to: source, from }) =
+                better.take().or_else(|| Some(Move { to: untried.pop_front()?, from: None }))
+            {
                 untried.retain(|other| other.name() != source.name());
-                let ended = self.read(&source).await;
+                let overlap = self.overlap(from);
+                let ended = tokio::select! {
+                    biased;
+                    ended = self.read(&source) => ended,
+                    evidence = overlap => Err(Miss::Ledger(evidence)),
+                };
                 self.progress.lock().source = None;
                 match ended {
                     // A source that is far ahead looks best, and may be the one that pruned the
                     // batch. Going back to it would keep the round from ever reaching a verdict.
                     Ok(advice) => {
-                        better = Some(advice).filter(|it| !round.gone.contains(it.name()))
+                        better = Some(advice).filter(|it| !round.gone.contains(it.to.name()))
                     }
                     Err(Miss::Ledger(evidence)) => return FeedError::Contradiction(evidence),
                     Err(Miss::Source(error)) => round.note(self.client, &source, error),
@@ -89,25 +113,52 @@ impl<'a> Reading<'a> {
         }
     }
 
+    /// Goes on reading the stream that is left until the next has brought a batch. A new connection
+    /// takes several round trips over its first, and a new relay moves most followers at once.
+    /// Ends only on a contradiction.
+    fn overlap(&self, left: Option<Connection>) -> impl Future<Output = Evidence> + use<'a> {
+        let Self { client, form, extra, outlet, range, last, gauge: main, .. } = *self;
+        async move {
+            let Some(left) = left else { return pending().await };
+            reached!("feed: a follower goes back to its own source");
+            let gauge = &Gauge::at(last.header.batch);
+            let progress = &gauge.progress;
+            let mut old = Reading { client, form, extra, outlet, range, last, gauge, progress };
+            tokio::select! {
+                biased;
+                _ = timeout(client.stall(), main.finished(last.header.batch + 1)) => {}
+                Err(Miss::Ledger(evidence)) = old.read_on(left) => return evidence,
+            }
+            pending().await
+        }
+    }
+
     /// Reads one source until it fails, or the probe names a better one.
-    pub(super) async fn read(&mut self, source: &Peer) -> Result<Peer, Miss> {
+    pub(super) async fn read(&mut self, source: &Peer) -> Result<Move, Miss> {
         self.last = self.outlet.last();
         let (form, from, range) = (self.form, self.last.header.batch + 1, self.range);
         let extra = self.extra.query();
         let call = source.get(&format!("/v1/stream/{form}?from={from}&slices={range}{extra}"));
         let reply = self.client.as_witness(call).timeout(self.client.stall()).send().await?;
-        let mut frames = Frames::new(reply, self.client.stall());
+        let frames = Frames::new(reply, self.client.stall());
         self.progress.lock().connect(source, from - 1);
         self.gauge.connected.notify_one();
         tracing::debug!(source = source.name(), from, "following");
+        self.read_on(Connection { source: source.clone(), frames, assets: None, inserts: vec![] })
+            .await
+    }
 
-        let (mut assets, mut inserts) = (None, Vec::new());
+    async fn read_on(&mut self, mut connection: Connection) -> Result<Move, Miss> {
         loop {
+            if let Some(to) = self.take_advice(|lag| lag.is_none()) {
+                return Ok(Move { to, from: Some(connection) });
+            }
+            let Connection { source, frames, assets, inserts } = &mut connection;
             // Moving between batches wastes no bytes, so even a follower that moves at every such
             // chance gets somewhere.
             let (kind, payload) = tokio::select! {
                 biased;
-                better = self.advice(|_| true) => return Ok(better),
+                to = self.advice(|lag| lag.is_some()) => return Ok(Move { to, from: None }),
                 frame = frames.next() => frame?,
             };
             match kind {
@@ -116,16 +167,15 @@ impl<'a> Reading<'a> {
                     (progress.announced, progress.head) = (head, head);
                 }
                 FrameKind::Inserts if self.extra == Extra::Inserts => {
-                    let split = Inserts::split(payload, range.slices().count());
-                    inserts = split.ok_or_else(|| malformed("the inserts are of other slices"))?;
+                    let split = Inserts::split(payload, self.range.slices().count());
+                    *inserts = split.ok_or_else(|| malformed("the inserts are of other slices"))?;
                 }
                 FrameKind::Published => {
                     let published = self.client.accept(source, &payload).await?;
                     tracing::debug!(source = source.name(), batch = published.batch(), "arriving");
-                    let inserts = mem::take(&mut inserts);
-                    self.start(source, &mut frames, &published, &mut assets, inserts).await?;
-                    if let Some(better) = self.read_slices(&mut frames, &published).await? {
-                        return Ok(better);
+                    self.start(source, frames, &published, assets, mem::take(inserts)).await?;
+                    if let Some(to) = self.read_slices(frames, &published).await? {
+                        return Ok(Move { to, from: None });
                     }
                 }
                 _ => return Err(malformed("a frame is out of place").into()),
@@ -133,10 +183,14 @@ impl<'a> Reading<'a> {
         }
     }
 
-    async fn advice(&self, is_heeded: impl Fn(&Advice) -> bool) -> Peer {
+    fn take_advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Option<Peer> {
+        Some(self.progress.lock().advice.take_if(|advice| is_heeded(advice.lag))?.better)
+    }
+
+    async fn advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Peer {
         loop {
-            if let Some(advice) = self.progress.lock().advice.take_if(|it| is_heeded(it)) {
-                return advice.better;
+            if let Some(better) = self.take_advice(is_heeded) {
+                return better;
             }
             self.gauge.advised.notified().await;
         }
@@ -210,7 +264,7 @@ impl<'a> Reading<'a> {
         for slice in self.range.slices() {
             let (kind, bytes) = tokio::select! {
                 biased;
-                better = self.advice(|advice| advice.is_urgent) => return Ok(Some(better)),
+                better = self.advice(|lag| lag == Some(Lag::Slowed)) => return Ok(Some(better)),
                 frame = next_part(frames) => frame?,
             };
             self.progress.lock().receive(bytes.len());

@@ -102,3 +102,26 @@ async fn a_bad_slice_in_one_of_several_streams_is_fetched_elsewhere() {
     expect_batches(&mut follow(&cluster, &chain, 0), &chain, 1..=60).await;
     assert_eq!(other.calls_to("slices=12-15"), 1);
 }
+
+/// The first batch on a new connection took half a second over a round trip of 100 ms.
+#[tokio::test(start_paused = true)]
+async fn going_back_to_its_own_source_delays_no_batch() {
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::new(40));
+    cluster.settings.client.hedge_ms = 0;
+    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let mut follower = follow(&cluster, &chain, 0);
+    pass_seconds(1).await;
+    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
+    home.conduct.lock().delay_per_chunk = Duration::from_millis(20);
+
+    let mut batch = 1;
+    while home.calls_to("stream") == 0 {
+        let delay = worst_delay([&home, &other], &mut follower, &chain, batch..=batch).await;
+        assert!(delay < Duration::from_millis(10), "batch {batch}: {delay:?}");
+        batch += 1;
+    }
+    let mut next =
+        async |batch| worst_delay([&home, &other], &mut follower, &chain, batch..=batch).await;
+    assert!(next(batch).await < Duration::from_millis(10), "the old stream still brings it");
+    assert!(next(batch + 1).await > Duration::from_millis(100), "and then it is closed");
+}
