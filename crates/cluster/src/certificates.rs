@@ -87,6 +87,7 @@ impl Cluster {
         let _alone = self.lock_if_up_to_date()?;
         let old = self.roster()?;
         ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
+        self.spread().await?;
         let mut next = Vec::new();
         for member in changing(&old) {
             let folder = self.folder(&member.name);
@@ -100,7 +101,7 @@ impl Cluster {
             let trial = self.platform().transport(&member.name, &trial, old.clone())?;
             let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
             let silent = self.until_answered(&trial, asked.collect()).await.context(
-                "a node does not accept the next keys: copy roster.toml and ca.pem to it",
+                "a node does not accept the next keys: copy ca.pem to it, and roster.toml if it is of 0.3.0",
             )?;
             unchecked.extend(silent);
         }
@@ -165,7 +166,7 @@ impl Cluster {
         key: &NodeKey,
     ) -> Result<rootbook_wire::Credentials> {
         let mut issued = self.authority()?.issue(&member.name, &hosts(member)?, key)?;
-        issued.authority_pem = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
+        issued.authority_pem = self.folder(EXCHANGE).authorities()?;
         Ok(issued)
     }
 

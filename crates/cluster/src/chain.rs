@@ -19,6 +19,11 @@ pub fn first(pem: &str) -> Result<Certificate> {
     describe(&certificates_in(pem)?[0])
 }
 
+/// The public key of each.
+pub fn keys(pem: &str) -> Result<Vec<Vec<u8>>> {
+    certificates_in(pem)?.iter().map(|der| Ok(describe(der)?.key)).collect()
+}
+
 /// In Unix seconds. A chain is good until the first of its certificates runs out.
 pub fn expiry(pem: &str) -> Option<i64> {
     let chain = certificates_in(pem).ok()?;

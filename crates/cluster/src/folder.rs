@@ -1,6 +1,7 @@
 //! One member's folder: a node's, or the exchange's.
 
 use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -9,11 +10,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rootbook_protocol::{Digest, Secret, SigningKey, Trust};
 use rootbook_wire::{Credentials, NodeKey, Roster, Transport};
 
+use crate::edition::Edition;
 use crate::files::{self, Readers};
 use crate::{Platform, chain, fields};
 
 pub const CONFIG: &str = "node.toml";
 pub const ROSTER: &str = "roster.toml";
+pub const ADDRESSES: &str = "addresses.toml";
 pub const TRUST: &str = "trust.json";
 pub const AUTHORITY: &str = "ca.pem";
 pub const CERTIFICATE: &str = "cert.pem";
@@ -66,12 +69,47 @@ impl Folder {
         files::replace(&self.file(name), contents, readers)
     }
 
-    pub fn roster(&self) -> Result<Roster> {
-        files::parse(&self.file(ROSTER), fields::roster)
+    pub fn edition(&self) -> Result<Edition> {
+        files::parse(&self.file(ROSTER), Edition::read)
     }
 
-    pub fn write_roster(&self, roster: &Roster) -> Result<()> {
-        self.write(ROSTER, toml::to_string(roster)?, Readers::Anyone)
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(self.edition()?.roster)
+    }
+
+    /// `roster` with the addresses by which this member reaches others, where those differ.
+    pub fn as_dialled(&self, roster: &Roster) -> Result<Roster> {
+        if !self.has(ADDRESSES)? {
+            return Ok(roster.clone());
+        }
+        files::parse(&self.file(ADDRESSES), |text| {
+            let mut members = roster.members().to_vec();
+            for (name, address) in fields::from_toml::<BTreeMap<String, String>>(text)? {
+                fields::check_address(&name, &address)?;
+                let named = members.iter_mut().find(|it| it.name == name && it.address.is_some());
+                named.into_iter().for_each(|member| member.address = Some(address.clone()));
+            }
+            anyhow::Ok(roster.with_members(members)?)
+        })
+    }
+
+    pub fn write_roster(&self, edition: &Edition) -> Result<()> {
+        self.write(ROSTER, &edition.text, Readers::Anyone)
+    }
+
+    /// Writes it unless the file is as late, or a command is at work here and may write a later one.
+    pub fn advance_roster(&self, edition: &Edition) -> Result<()> {
+        let folder = File::open(&self.0)?;
+        let is_busy = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+        if is_busy || self.edition().is_ok_and(|own| own.number >= edition.number) {
+            return Ok(());
+        }
+        self.write_roster(edition)
+    }
+
+    /// The text of `ca.pem`.
+    pub fn authorities(&self) -> Result<String> {
+        files::read(&self.file(AUTHORITY))
     }
 
     pub fn trust(&self) -> Result<Trust> {
@@ -147,7 +185,7 @@ impl Folder {
     pub fn made(self) -> Result<Self> {
         if !self.is_there()? {
             files::make_private_folder(&self.0)?;
-            std::fs::File::open(self.0.join(".."))?.sync_all()?;
+            File::open(self.0.join(".."))?.sync_all()?;
         }
         Ok(self)
     }
@@ -159,7 +197,7 @@ impl Folder {
         let certificate_pem = files::read(&self.file(CERTIFICATE))?;
         let next = next.filter(|next| certifies(&certificate_pem, next));
         Ok(Credentials {
-            authority_pem: files::read(&self.file(AUTHORITY))?,
+            authority_pem: self.authorities()?,
             certificate_pem,
             key_pem: next.map_or(key_pem, |next| next.to_pem()),
         })
@@ -187,7 +225,7 @@ impl Folder {
 
     pub fn transport(&self, platform: &dyn Platform, name: &str) -> Result<Transport> {
         platform
-            .transport(name, &self.credentials()?, self.roster()?)
+            .transport(name, &self.credentials()?, self.as_dialled(&self.roster()?)?)
             .with_context(|| format!("in {}", self.0.display()))
     }
 }

@@ -10,6 +10,7 @@ use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
 use rootbook_wire::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
+use crate::edition::Edition;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::genesis::{self, Books, Charter};
@@ -75,7 +76,7 @@ struct Founding<'a> {
     exchange_key: NodeKey,
     /// One for each seat.
     keys: Vec<NodeKey>,
-    roster: Roster,
+    edition: Edition,
     trust: Trust,
 }
 
@@ -93,16 +94,17 @@ impl<'a> Founding<'a> {
         members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
         let signing_key = SigningKey::from_seed(platform.random());
         let auditors = members.iter().filter_map(trusted_auditor).collect();
+        let authority = Authority::new(platform.new_key());
         Ok(Self {
+            edition: Edition::sign(&Roster::new(members)?, 1, authority.key())?,
             plan,
             path,
             secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),
             trust: Trust::new(LedgerId(platform.random()), signing_key.public(), auditors),
             signing_key,
-            authority: Authority::new(platform.new_key()),
+            authority,
             exchange_key,
             keys,
-            roster: Roster::new(members)?,
             platform,
         })
     }
@@ -110,7 +112,7 @@ impl<'a> Founding<'a> {
     fn write_member(&self, name: &str) -> Result<Folder> {
         let folder = Folder(self.path.join(name));
         files::make_private_folder(&folder.0)?;
-        folder.write_roster(&self.roster)?;
+        folder.write_roster(&self.edition)?;
         Ok(folder)
     }
 
@@ -125,7 +127,7 @@ impl<'a> Founding<'a> {
         folder.write_credentials(&self.authority.issue(EXCHANGE, &[], &self.exchange_key)?)?;
         self.write_ledger_keys(&folder)?;
         folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
-        let mut urls = self.roster.members().iter().flat_map(|member| &member.public_url);
+        let mut urls = self.edition.roster.members().iter().flat_map(|member| &member.public_url);
         let public_authority =
             urls.any(|url| url.starts_with("https:")).then(|| folder::AUTHORITY.into());
         let terms = Terms {
@@ -140,7 +142,7 @@ impl<'a> Founding<'a> {
     fn split_keys(&mut self) -> Result<()> {
         let cluster = Cluster::open(self.path)?.on(self.platform.clone());
         cluster.split_keys()?;
-        (self.roster, self.trust) = (cluster.roster()?, cluster.trust()?);
+        (self.edition, self.trust) = (cluster.folder(EXCHANGE).edition()?, cluster.trust()?);
         Ok(())
     }
 
@@ -152,7 +154,7 @@ impl<'a> Founding<'a> {
     }
 
     fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
-        let voters = self.roster.with_role(Role::Ledger).map(|member| member.name.clone());
+        let voters = self.edition.roster.with_role(Role::Ledger).map(|member| member.name.clone());
         let charter = Charter {
             id: self.plan.genesis_id,
             time_ms: self.plan.genesis_time_ms.unwrap_or_else(|| self.platform.clock().unix_ms()),
@@ -165,7 +167,7 @@ impl<'a> Founding<'a> {
         let data = |name: &str| folder(name).file(folder::DATA);
         // Who holds a ledger node's tree: its workers, or else itself.
         let holders = |node: &str| {
-            let workers = self.roster.workers_of(node);
+            let workers = self.edition.roster.workers_of(node);
             let held =
                 Vec::from_iter(workers.filter_map(|it| Some((it.slices()?, it.name.clone()))));
             if held.is_empty() { vec![(all, node.to_owned())] } else { held }

@@ -18,6 +18,7 @@ mod addresses;
 mod chain;
 mod cluster;
 mod config;
+mod edition;
 mod fields;
 mod files;
 mod folder;
@@ -40,10 +41,12 @@ mod members;
 mod old_copies;
 mod pins;
 mod provers;
+mod rosters;
 mod signing;
 mod split_keys;
 
 // Running one node.
+mod membership;
 mod node;
 mod process;
 mod reload;

@@ -15,7 +15,6 @@ use crate::config::Config;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::identity::{dialling_member, role_of};
-use crate::issuing::ISSUER;
 use crate::split_keys::RESERVED;
 use crate::{Cluster, reload};
 
@@ -131,11 +130,9 @@ impl Cluster {
                 // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
                 let (roster, trust) = self.without_auditor(revoking, newest().await?)?;
                 self.require_up_to_date(&roster, &trust)?;
-                for hub in roster.hubs().map(|hub| self.folder(&hub.name)) {
-                    if files::is_there(&hub.0)? {
-                        hub.write_roster(&roster)?;
-                    }
-                }
+                self.hand_out(&self.edition_of(&roster)?)?;
+                self.spread().await?;
+                // Hubs of 0.3.0 take no push, but look at their files.
                 tokio::time::sleep(2 * reload::PERIOD).await;
                 newest().await?
             }
@@ -200,25 +197,6 @@ impl Cluster {
         self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
     }
 
-    /// The exchange's own copies go last, so an unfinished change shows as not made.
-    pub(crate) fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        self.require_up_to_date(roster, trust)?;
-        let others = roster.members().iter().filter(|member| member.name != EXCHANGE);
-        let authorities = files::read(&self.folder(EXCHANGE).file(folder::AUTHORITY))?;
-        for folder in others.map(|member| self.folder(&member.name)) {
-            if folder.is_there()? {
-                folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
-                folder.write_trust(trust)?;
-                folder.write_roster(roster)?;
-            }
-        }
-        if self.folder(ISSUER).is_there()? {
-            self.folder(ISSUER).write_trust(trust)?;
-        }
-        self.top().write_trust(trust)?;
-        self.folder(EXCHANGE).write_roster(roster)
-    }
-
     /// Keeps two changes from each overwriting the other.
     pub(crate) fn lock(&self) -> Result<File> {
         let path = self.folder(EXCHANGE).0;
@@ -227,7 +205,7 @@ impl Cluster {
     }
 }
 
-/// The exchange stays last, which [shows a roster to be whole](reload::require_whole).
+/// The exchange stays last, which [shows a roster to be whole](crate::membership::require_whole).
 pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
     members.push(member);
     members.sort_by_key(|member| member.name == EXCHANGE);

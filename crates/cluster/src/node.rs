@@ -15,7 +15,7 @@ use crate::folder::{self, Folder};
 use crate::process::{stop_signal, supervisor_gone};
 use crate::retention::Retention;
 use crate::roles::Part;
-use crate::{Platform, RealPlatform, genesis, reload, service, vitals};
+use crate::{Platform, RealPlatform, genesis, membership, reload, service, vitals};
 
 /// All that a node has promised is on disk already, so a slow stop is simply cut short.
 const STOP_LIMIT: Duration = Duration::from_secs(5);
@@ -124,7 +124,7 @@ impl Node {
         }
         vitals::start(platform.clone(), &self.folder, &self.config, transport.vitals()).await?;
         let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
-        tokio::spawn(reload::membership(platform.clone(), self.folder.clone(), transport.clone()));
+        tokio::spawn(membership::keep(platform.clone(), self.folder.clone(), transport.clone()));
         tokio::spawn(reload::trust(platform.clone(), self.folder.clone(), trust));
         if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
             let (folder, metrics) = (&self.folder, &host.metrics);
@@ -170,7 +170,7 @@ impl Node {
         let member = roster.named(name);
         let member = member
             .with_context(|| format!("`name`: {name} is not in {}", roster_path.display()))?;
-        reload::require_whole(&roster, name)?;
+        membership::require_whole(&roster, name)?;
         ensure!(member.role == *role, "`role`: {name} is enrolled as {}, not {role}", member.role);
         let key = self.folder.key(folder::KEY)?.public();
         ensure!(

@@ -35,6 +35,13 @@ impl Cluster {
                 );
             }
         }
+        let later = self.later_copy(roster, self.folder(EXCHANGE).edition()?.number);
+        if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
+            bail!(
+                "{name}/roster.toml is later than {EXCHANGE}/roster.toml, so that is an old copy: put \
+                 the newest in its place"
+            );
+        }
         let mut revoked = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_some());
         if let Some(Auditor { name, key, .. }) =
             revoked.find(|it| roster.admit(&it.key.0).is_some())

@@ -7,84 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rootbook_host::Metrics;
 use rootbook_protocol::Trust;
-use rootbook_wire::{Exposure, NodeKey, Roster, Transport};
+use rootbook_wire::Exposure;
 use tokio::sync::watch;
 
-use crate::cluster::EXCHANGE;
 use crate::config::Public;
 use crate::folder::{self, Folder};
-use crate::{Cluster, Platform, chain, files};
+use crate::{Platform, chain, files};
 
 pub const PERIOD: Duration = Duration::from_millis(500);
-const MEMBERSHIP: [&str; 4] = [folder::ROSTER, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
-
-impl Cluster {
-    /// Keeps a long-lived [transport](Self::transport) in step with the roster and the
-    /// certificates in its own folder. It never ends.
-    pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
-        membership(self.platform().clone(), self.folder(transport.name()), transport)
-    }
-
-    /// Whether the key that is in `transport`'s folder now is certainly in the roster that it holds.
-    pub fn is_key_known_to(&self, transport: &Transport) -> bool {
-        let credentials = self.folder(transport.name()).credentials();
-        credentials.is_ok_and(|own| {
-            NodeKey::from_pem(&own.key_pem)
-                .is_ok_and(|key| transport.roster().admit(&key.public()).is_some())
-        })
-    }
-}
-
-/// The roster, and the member's own key and certificates.
-pub fn membership(
-    platform: Arc<dyn Platform>,
-    folder: Folder,
-    transport: Transport,
-) -> impl Future<Output = ()> + Send {
-    // Read now, since the key may be replaced before the task first runs.
-    let mut in_force = folder.credentials().ok();
-    on_change(platform, MEMBERSHIP.map(|name| folder.file(name)), move || {
-        let (roster, credentials) = (folder.roster()?, folder.credentials());
-        let name = transport.name();
-        require_whole(&roster, name)?;
-        let holder = |key_pem: &str| Some(roster.admit(&NodeKey::from_pem(key_pem).ok()?.public()));
-        let is_own =
-            |key_pem: &str| holder(key_pem).flatten().is_some_and(|member| member.name == name);
-        // Credentials go first, so that whoever accepts a new key knows its authority too.
-        let renewed = credentials.and_then(|new| {
-            let old = in_force.as_ref().unwrap_or(&new);
-            // `move` and `restore` shut a process out by replacing its key with no overlap.
-            ensure!(
-                old.key_pem == new.key_pem || (is_own(&old.key_pem) && is_own(&new.key_pem)),
-                "the roster does not list both the running key and the one in {}",
-                folder::KEY
-            );
-            transport.set_credentials(&new)?;
-            if old.certificate_pem != new.certificate_pem {
-                tracing::info!("the certificate has changed");
-            }
-            in_force = Some(new);
-            Ok(())
-        });
-        if roster != *transport.roster() {
-            tracing::info!(members = roster.members().len(), "the roster has changed");
-            transport.set_roster(roster);
-        }
-        renewed
-    })
-}
-
-/// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server
-/// counts, or witnesses that a ledger node must hear. The exchange is listed after all of those.
-/// An auditor counts neither, and `conform --live` gives it a roster with just one relay.
-pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
-    let is_auditor = roster.named(own_name).is_some_and(|own| own.role.is_auditor());
-    for name in [own_name].into_iter().chain((!is_auditor).then_some(EXCHANGE)) {
-        let file = folder::ROSTER;
-        ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
-    }
-    Ok(())
-}
 
 pub async fn trust(platform: Arc<dyn Platform>, folder: Folder, trust: watch::Sender<Arc<Trust>>) {
     on_change(platform, [folder.file(folder::TRUST)], move || {
@@ -142,10 +72,22 @@ async fn on_change<const N: usize>(
     paths: [PathBuf; N],
     take_up: impl FnMut() -> Result<()> + Send + 'static,
 ) {
+    on_change_of(platform, move || contents(&paths), take_up).await;
+}
+
+pub(crate) fn contents<const N: usize>(paths: &[PathBuf; N]) -> [Option<Vec<u8>>; N] {
+    paths.each_ref().map(|path| std::fs::read(path).ok())
+}
+
+/// Like [`on_change`], for whatever `observe` gives.
+pub(crate) async fn on_change_of<T: PartialEq + Send + 'static>(
+    platform: Arc<dyn Platform>,
+    observe: impl Fn() -> T + Send + 'static,
+    take_up: impl FnMut() -> Result<()> + Send + 'static,
+) {
     let (mut seen, mut take_up, mut complaint) = (None, take_up, None);
     let mut look = move || {
-        let contents = Some(paths.each_ref().map(|path| std::fs::read(path).ok()));
-        let has_changed = std::mem::replace(&mut seen, contents) != seen;
+        let has_changed = seen.replace(observe()) != seen;
         // A refusal may pass by itself, as when a certificate's first day comes.
         if has_changed || complaint.is_some() {
             let refusal = take_up().err().map(|error| format!("{error:#}"));
@@ -168,7 +110,7 @@ async fn on_change<const N: usize>(
 
 #[cfg(test)]
 mod tests {
-    use rootbook_wire::Authority;
+    use rootbook_wire::{Authority, NodeKey};
     use tokio::time::{sleep, timeout};
 
     use super::*;

@@ -15,11 +15,11 @@ pub(crate) fn require(caller: &Member, method: &Method, uri: &Uri) -> Result<(),
     let may_read = match (caller.role, caller.name.as_str()) {
         (Role::Exchange, MONITOR) => matches!(
             segments(uri)[..],
-            ["healthz" | "readyz" | "metrics"] | ["v1", "status" | "reports" | "recent"]
+            ["healthz" | "readyz" | "metrics"] | ["v1", "status" | "reports" | "recent" | "roster"]
         ),
         (Role::Exchange, BACKUP) => matches!(
             segments(uri)[..],
-            ["v1", "status" | "seal" | "head" | "headers" | "handovers"]
+            ["v1", "status" | "seal" | "head" | "headers" | "handovers" | "roster"]
                 | ["v1", "batches" | "assets" | "stream" | "pieces", ..]
         ),
         _ => return Ok(()),

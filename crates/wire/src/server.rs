@@ -97,6 +97,9 @@ where
 
     async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
         crate::rights::require(caller, request.method(), request.uri())?;
+        if request.uri().path() == crate::ROSTER_PATH {
+            return self.transport.roster_desk().answer(request).await;
+        }
         let Some(probe) = Probe::of(&request) else {
             return (self.handler)(caller.clone(), request).await;
         };

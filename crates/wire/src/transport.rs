@@ -14,7 +14,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::guarded::Guarded;
 use crate::peer::{Pool, Target};
 use crate::{
-    CredentialError, Credentials, Member, NodeKey, Peer, Role, Roster, Server, Vitals, tls,
+    CredentialError, Credentials, Member, NodeKey, Peer, Role, Roster, RosterDesk, Server, Vitals,
+    tls,
 };
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
@@ -35,6 +36,7 @@ struct Shared {
     roster: watch::Sender<Arc<Roster>>,
     pools: Mutex<BTreeMap<String, Arc<Pool>>>,
     vitals: Vitals,
+    roster_desk: RosterDesk,
 }
 
 #[derive(Clone)]
@@ -96,6 +98,7 @@ impl Transport {
             roster,
             pools: Mutex::default(),
             vitals: Vitals::default(),
+            roster_desk: RosterDesk::default(),
         };
         Self { shared: Arc::new(shared), listen_address: None }
     }
@@ -116,6 +119,10 @@ impl Transport {
     /// What the member's port answers to probes with.
     pub fn vitals(&self) -> &Vitals {
         &self.shared.vitals
+    }
+
+    pub fn roster_desk(&self) -> &RosterDesk {
+        &self.shared.roster_desk
     }
 
     pub fn roster(&self) -> Arc<Roster> {

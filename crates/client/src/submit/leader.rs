@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_protocol::SignedHeader;
@@ -192,13 +192,17 @@ impl Finder {
                 }
             }
         };
-        let peers = self.transport.peers(Role::Ledger);
-        let mut asking: FuturesUnordered<_> = peers.into_iter().map(keep_asking).collect();
-        match asking.next().await {
-            Some(leader) => leader,
-            None => {
+        let mut roster = self.transport.watch_roster();
+        loop {
+            let peers = self.transport.peers(Role::Ledger);
+            if peers.is_empty() {
                 *self.trouble.lock() = Some("the roster has no ledger node".into());
-                pending().await
+            }
+            let mut asking: FuturesUnordered<_> = peers.into_iter().map(keep_asking).collect();
+            tokio::select! {
+                biased;
+                Some(leader) = asking.next() => return leader,
+                _ = roster.changed() => {}
             }
         }
     }

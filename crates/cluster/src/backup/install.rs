@@ -16,8 +16,11 @@ use crate::cluster::EXCHANGE;
 use crate::config::Config;
 use crate::files::{self, Draft};
 use crate::folder::{self, Folder};
+use crate::rosters::push;
 
 const NEW_KEYS: &str = "keys";
+/// Beside them, the exchange's old key. No member has this name.
+const FORMER_EXCHANGE: &str = "exchange.old";
 const COPIED: [&str; 2] = [rootbook_replica::SEGMENTS_FOLDER, "archive"];
 /// With a number, names a folder that holds what a restore replaced.
 const OLD_DATA: &str = "data.old-";
@@ -44,6 +47,10 @@ impl NewLedger<'_> {
         if !self.has_keys()? {
             files::make_private_folder(&keys.0)?;
         }
+        let former = Folder(keys.file(FORMER_EXCHANGE)).made()?;
+        if !former.has(folder::KEY)? {
+            former.write_credentials(&cluster.folder(EXCHANGE).credentials()?)?;
+        }
         let mut members = old.members().to_vec();
         for member in &mut members {
             if member.role == Role::Ledger || member.name == EXCHANGE {
@@ -57,6 +64,17 @@ impl NewLedger<'_> {
             }
         }
         cluster.publish(&old.with_members(members)?, &cluster.trust()?)
+    }
+
+    /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
+    pub async fn tell_followers(&self) -> Result<()> {
+        let (exchange, keys) = (self.cluster.folder(EXCHANGE), Folder(self.bench.file(NEW_KEYS)));
+        let (former, edition) = (Folder(keys.file(FORMER_EXCHANGE)), exchange.edition()?);
+        let roster = exchange.as_dialled(&edition.roster)?;
+        let transport =
+            self.cluster.platform().transport(EXCHANGE, &former.credentials()?, roster)?;
+        push(&transport, &edition).await;
+        Ok(())
     }
 
     /// The new keys leave the workbench first, so no later restore takes them for unused.
@@ -112,7 +130,7 @@ impl NewLedger<'_> {
 
     fn admit(&self, member: &Member, key: &NodeKey, folder: &Folder) -> Result<()> {
         folder.write_trust(&self.cluster.trust()?)?;
-        folder.write_roster(&self.cluster.roster()?)?;
+        folder.write_roster(&self.cluster.folder(EXCHANGE).edition()?)?;
         folder.write_credentials(&self.cluster.credentials_for(member, key)?)
     }
 }

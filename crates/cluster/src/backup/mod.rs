@@ -19,6 +19,7 @@ use rootbook_feed::newest::newest;
 use rootbook_protocol::{Published, Root, Trust};
 use rootbook_wire::BACKUP;
 use serde::Serialize;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::mirror::Mirror;
 pub use self::restore::{Restored, Restoring};
@@ -49,6 +50,7 @@ impl Cluster {
     pub async fn back_up(&self, path: &Path, patience: Duration) -> Result<Backup> {
         let (folder, trust) = (Folder(path.to_owned()), self.trust()?);
         let transport = self.transport_of(BACKUP)?;
+        let _watching = AbortOnDropHandle::new(tokio::spawn(self.keep_current(transport.clone())));
         let has = |name| files::is_there(&folder.file(name));
         if has(folder::TRUST)? && has(folder::DATA)? {
             ensure!(!has(folder::CONFIG)?, "{} is a node's folder", path.display());

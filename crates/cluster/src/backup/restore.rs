@@ -26,6 +26,7 @@ use super::mirror::Mirror;
 use super::old_disks::OldLogs;
 use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
+use crate::cluster::EXCHANGE;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::{Cluster, Platform};
@@ -64,6 +65,7 @@ pub struct Restored {
 impl Cluster {
     /// After a failure, mend what it names and call it again.
     pub async fn restore(&self, restoring: Restoring) -> Result<Restored> {
+        self.catch_up(EXCHANGE).await?;
         let _alone = self.lock()?;
         let roster = self.roster()?;
         let trust = self.trust()?;
@@ -111,6 +113,7 @@ impl Restore<'_> {
         }
         reached!("restore: about to change the keys");
         new.shut_out_old_ledger()?;
+        new.tell_followers().await?;
         // Whoever answers the new exchange key has the new roster, so has heard the last of the old
         // ledger. Only now is what they say final.
         let (newest, ids_only_in_log) = self.catch_up(&mut mirror, Round::Final).await?;
@@ -272,7 +275,7 @@ impl Restore<'_> {
         let deadline = Instant::now() + self.restoring.patience;
         let advice = match round {
             Round::Final => {
-                "Copy the new roster.toml to relays and proof servers on other machines, start what is down"
+                "Copy the new roster.toml to relays and proof servers of 0.3.0, start what is down"
             }
             Round::Trial => "Start what is down",
         };

@@ -13,8 +13,7 @@ use serde_json::json;
 use super::{ClusterFlag, heads};
 use crate::output::Output;
 
-const SPREAD_THE_FILES: &str = "Nodes on this machine take this up within a second. \
-    Copy roster.toml and trust.json to the others, and publish trust.json.";
+const SPREAD_THE_FILES: &str = "Copy trust.json to nodes on other machines, and publish it.";
 
 #[derive(Subcommand)]
 pub enum Auditor {
@@ -35,7 +34,7 @@ impl Auditor {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Keygen(keygen) => keygen.run(output),
-            Self::Enrol(enrol) => enrol.run(output),
+            Self::Enrol(enrol) => enrol.run(output).await,
             Self::Revoke(revoke) => revoke.run(output).await,
             Self::Heads(show) => show.run(output),
             Self::Compare(compare) => compare.run(output).await,
@@ -106,14 +105,14 @@ pub struct Enrol {
 }
 
 impl Enrol {
-    fn run(self, output: Output) -> Result<ExitCode> {
+    async fn run(self, output: Output) -> Result<ExitCode> {
         let Self { cluster, identity, key, slices, part_of, groups, require } = self;
         let (form, name) = (identity.form(), identity.name);
         let auditor =
             rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
         let part = slices.map(|slices| Part { slices, of: part_of });
-        let cluster = cluster.open()?;
-        let files = cluster.enrol(auditor, part, require)?.display().to_string();
+        let files = cluster.change(async |it| it.enrol(auditor, part, require)).await?;
+        let (cluster, files) = (cluster.open()?, files.display().to_string());
         let mut text =
             format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
         if let Some(old) = cluster.roster()?.named(&name).filter(|known| known.key != key.0) {
@@ -152,7 +151,7 @@ impl Revoke {
     async fn run(self, output: Output) -> Result<ExitCode> {
         let Self { cluster, name, key, same_as, last_batch, require } = self;
         let revoking = Revoking { name: name.clone(), key, same_as, last_batch, require };
-        let last_batch = cluster.open()?.revoke(&revoking).await?;
+        let last_batch = cluster.change(async |it| it.revoke(&revoking).await).await?;
         let part = if key.is_some() { "that key of " } else { "" };
         let text = format!("Revoked {part}{name} after batch {last_batch}.\n{SPREAD_THE_FILES}");
         output.print(json!({ "name": name, "last_batch": last_batch }), text)

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
+use rootbook_cluster::Cluster;
+
 use super::ClusterFlag;
 use crate::output::Output;
 
@@ -12,7 +14,7 @@ use crate::output::Output;
 pub enum Certificates {
     /// First: make the next keys, and list them in the roster beside the old
     Add(Add),
-    /// Second, once every machine has the new roster.toml and ca.pem: put the next keys in force
+    /// Second, once every machine has any new ca.pem: put the next keys in force
     Use(Step),
     /// Third, once those members have their new key.pem and cert.pem: shut the old keys out
     Retire(Step),
@@ -40,19 +42,24 @@ impl Certificates {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let (rotated, done, next) = match self {
             Self::Add(Add { cluster, names, authority }) => (
-                cluster.open()?.add_certificates(&names, authority)?,
+                cluster.change(async |it| it.add_certificates(&names, authority)).await?,
                 "Listed a next key for",
-                "Copy roster.toml and ca.pem to every other machine, outside auditors' too, then run `certificates use`.",
+                match authority {
+                    true => {
+                        "Copy ca.pem to every other machine, outside auditors' too, then run `certificates use`."
+                    }
+                    false => "Now run `certificates use`.",
+                },
             ),
             Self::Use(Step { cluster }) => (
-                cluster.open()?.use_certificates().await?,
+                cluster.change(Cluster::use_certificates).await?,
                 "Wrote a new key for",
                 "Copy each one's *.pem files to its machine, then run `certificates retire`.",
             ),
             Self::Retire(Step { cluster }) => (
-                cluster.open()?.retire_certificates().await?,
+                cluster.change(Cluster::retire_certificates).await?,
                 "Shut out the old key of",
-                "Copy roster.toml and ca.pem to every other machine.",
+                "If the authority has changed, copy ca.pem to every other machine.",
             ),
         };
         let mut text = match rotated.members.is_empty() {

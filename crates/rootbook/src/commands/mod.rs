@@ -34,6 +34,7 @@ use rootbook_cluster::Cluster;
 
 pub use self::table::Command;
 use crate::input::name_of;
+use crate::output::note;
 
 #[derive(Args)]
 struct ClusterFlag {
@@ -45,6 +46,19 @@ struct ClusterFlag {
 impl ClusterFlag {
     fn open(&self) -> Result<Cluster> {
         Cluster::open(&self.path)
+    }
+
+    /// Makes a change of members, and says on standard error who has yet to hear of it.
+    async fn change<T>(&self, change: impl AsyncFnOnce(&Cluster) -> Result<T>) -> Result<T> {
+        let (changed, unreached) = self.open()?.change(change).await?;
+        if !unreached.is_empty() {
+            note(format_args!(
+                "The roster has not reached {}. A node fetches it once it runs, but one of 0.3.0 \
+                 needs a copy of roster.toml.",
+                unreached.join(", ")
+            ));
+        }
+        Ok(changed)
     }
 }
 

@@ -10,8 +10,6 @@ use serde_json::json;
 use super::ClusterFlag;
 use crate::output::Output;
 
-const SPREAD_THE_ROSTER: &str = "Copy the new roster.toml to nodes on other machines.";
-
 #[derive(Subcommand)]
 pub enum Prover {
     /// Write a new proof server's folder, and admit it
@@ -47,20 +45,19 @@ impl Prover {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Add(Add { cluster, at, slices, behind_proxy }) => {
-                let (name, folder) = cluster.open()?.add_prover(&at, slices, behind_proxy)?;
+                let (name, folder) =
+                    cluster.change(async |it| it.add_prover(&at, slices, behind_proxy)).await?;
                 let folder = folder.display().to_string();
-                let text = format!(
-                    "Added {name}. On its machine, run: rootbook node {folder}\n{SPREAD_THE_ROSTER}"
-                );
+                let text = format!("Added {name}. On its machine, run: rootbook node {folder}");
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, name }) => {
-                let has_answered = cluster.open()?.remove_prover(&name).await?;
+                let has_answered = cluster.change(async |it| it.remove_prover(&name).await).await?;
                 let next = match has_answered {
                     true => "Stop it, and delete its folder.",
                     false => "It did not answer, so keep its data/pins/: no other may have them.",
                 };
-                let text = format!("Removed {name}. {next}\n{SPREAD_THE_ROSTER}");
+                let text = format!("Removed {name}. {next}");
                 output.print(json!({ "name": name }), text)
             }
         }

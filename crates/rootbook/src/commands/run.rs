@@ -120,13 +120,13 @@ pub struct Move {
 }
 
 impl Move {
-    pub fn run(self, output: Output) -> Result<ExitCode> {
-        let (cluster, Self { name, to, .. }) = (self.cluster.open()?, &self);
-        cluster.move_node(name, to)?;
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let Self { cluster, name, to } = &self;
+        cluster.change(async |it| it.move_node(name, to)).await?;
         let text = format!(
             "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
-             and start it. Copy the new roster.toml to nodes on other machines.",
-            cluster.path().join(name).display()
+             and start it.",
+            cluster.path.join(name).display()
         );
         output.print(json!({ "name": name, "address": to }), text)
     }

@@ -16,10 +16,10 @@ pub struct SplitKeys {
 }
 
 impl SplitKeys {
-    pub fn run(self, output: Output) -> Result<ExitCode> {
-        self.cluster.open()?.split_keys()?;
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        self.cluster.change(async |it| it.split_keys()).await?;
         let text = "The monitor's key is in monitor/, the backup's in backup/, the web tier's in \
-            issuer/, and the signing keys in offline/.\nCopy roster.toml and trust.json to nodes on \
+            issuer/, and the signing keys in offline/.\nCopy trust.json to nodes on \
             other machines, and publish trust.json. Then hand out those folders, and change the \
             keys that were in other copies of exchange/.";
         output.print(json!({ "folders": ["monitor", "backup", "issuer", "offline"] }), text)

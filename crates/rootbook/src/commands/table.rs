@@ -216,11 +216,11 @@ impl Operate {
             Self::Check(check) => check.run(output),
             Self::Backup(backup) => on_every_core(backup.run(output)),
             Self::Restore(restore) => on_every_core(restore.run(output)),
-            Self::Move(moving) => moving.run(output),
+            Self::Move(moving) => on_this_thread(moving.run(output)),
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),
-            Self::SplitKeys(separate) => separate.run(output),
+            Self::SplitKeys(separate) => on_this_thread(separate.run(output)),
         }
     }
 }

@@ -351,13 +351,7 @@ fn a_relay_that_is_cut_off_does_not_decide_which_batch_was_the_last() {
     shell.wait_for_node("relay-1", "ready", Some(1));
     relay.stop(Signal::TERM);
     submit(&shell, 2..=2);
-    let mut roster: toml::Table = shell.read("c/relay-1/roster.toml").parse().unwrap();
-    for member in roster["members"].as_array_mut().unwrap() {
-        if member["name"].as_str() == Some("ledger-1") {
-            member["address"] = format!("127.0.0.1:{}", own_ports()).into();
-        }
-    }
-    shell.write("c/relay-1/roster.toml", roster.to_string());
+    shell.write("c/relay-1/addresses.toml", format!("ledger-1 = \"127.0.0.1:{}\"", own_ports()));
     let _relay = shell.start("node c/relay-1");
     shell.wait_for_node("relay-1", "stale", Some(1));
 

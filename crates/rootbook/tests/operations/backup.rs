@@ -155,9 +155,12 @@ fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
     site.wait_until_level();
     site.shell.wait_for_node("relay-1", "ready", Some(3));
     site.lose_ledger("old");
+    // It cannot check the new roster, as a relay of 0.3.0 cannot.
+    site.shell.write("far/ca.pem", "");
     restore(&site, "--timeout 3").fails_with("Copy the new roster.toml");
-    site.copy("c/exchange/roster.toml", "far/roster.toml");
+    site.copy("c/exchange/ca.pem", "far/ca.pem");
     resume(&site, "");
+    assert_eq!(site.shell.read("far/roster.toml"), site.shell.read("c/exchange/roster.toml"));
 }
 
 #[test]

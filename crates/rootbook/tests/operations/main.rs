@@ -14,6 +14,7 @@ mod released;
 mod replacing;
 mod rights;
 mod rollback;
+mod rosters;
 mod rotation;
 mod site;
 mod slow_reader;

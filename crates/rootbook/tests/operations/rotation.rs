@@ -62,14 +62,16 @@ fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
             .for_each(|file| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}")));
     };
     site.under_load(|| {
-        step(&site, "certificates add relay-1 ledger-1");
+        step(&site, "certificates add --authority");
         site.shell.run("certificates use -c c").fails_with("relay-1");
-        deliver(&["roster.toml", "ca.pem"]);
+        deliver(&["ca.pem"]);
         step(&site, "certificates use");
         site.shell.run("certificates retire -c c").fails_with("relay-1");
         deliver(&["key.pem", "cert.pem"]);
         step(&site, "certificates retire");
-        deliver(&["roster.toml", "ca.pem"]);
+        deliver(&["ca.pem"]);
+        let has_retired = || !site.shell.read("far/roster.toml").contains("second_keys");
+        eventually("the roster needs no copying", has_retired);
     });
     site.assert_sound();
 }

@@ -1,6 +1,6 @@
 //! Every connection between members goes through a proxy on loopback, which can hold it up.
 //!
-//! Each member's roster gives it addresses of its own for the others, so a proxy knows both ends.
+//! Each member's `addresses.toml` gives it addresses of its own for the others, so a proxy knows both ends.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rootbook_cluster::Cluster;
-use rootbook_wire::Roster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,7 +27,7 @@ pub struct Links {
 }
 
 impl Links {
-    /// Rewrites every roster in the cluster folder.
+    /// Writes every member's addresses.
     pub async fn interpose(cluster: &Cluster) -> Result<Self> {
         let roster = cluster.roster()?;
         let names = || roster.members().iter().map(|member| member.name.clone());
@@ -36,17 +35,17 @@ impl Links {
         let cuts: Cuts = Arc::new(links.map(|link| (link, watch::Sender::new(0))).collect());
         let mut proxies = JoinSet::new();
         for dialler in names() {
-            let mut members = roster.members().to_vec();
-            for member in members.iter_mut().filter(|member| member.name != dialler) {
-                let Some(address) = &mut member.address else { continue };
+            let mut addresses = BTreeMap::new();
+            for member in roster.members().iter().filter(|member| member.name != dialler) {
+                let Some(target) = member.address.clone() else { continue };
                 let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-                let target = std::mem::replace(address, listener.local_addr()?.to_string());
+                addresses.insert(&member.name, listener.local_addr()?.to_string());
                 let outward = cuts[&(dialler.clone(), member.name.clone())].subscribe();
                 let back = cuts[&(member.name.clone(), dialler.clone())].subscribe();
                 proxies.spawn(proxy(listener, target, outward, back));
             }
-            let text = toml::to_string(&Roster::new(members)?)?;
-            fs::write(cluster.path().join(dialler).join("roster.toml"), text)?;
+            let text = toml::to_string(&addresses)?;
+            fs::write(cluster.path().join(dialler).join("addresses.toml"), text)?;
         }
         Ok(Self { cuts, _proxies: proxies })
     }

@@ -1,0 +1,100 @@
+//! A roster as a file: numbered, and signed by the cluster's authority.
+//!
+//! Both are in a comment on the first line, so that programs of 0.3.0 read the file as ever.
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::{PublicKey, Signature, SigningKey};
+use rootbook_wire::{NodeKey, Roster};
+
+use crate::{chain, fields};
+
+const OPENING: &str = "# edition ";
+const MIDDLE: &str = ", signed ";
+/// The authority also signs certificates, which begin with the byte 0x30.
+const PURPOSE: &[u8] = b"rootbook roster\0";
+
+#[derive(Clone)]
+pub struct Edition {
+    /// Later editions have higher ones. A file without the first line has 0.
+    pub number: u64,
+    pub roster: Roster,
+    pub text: String,
+}
+
+impl Edition {
+    pub fn sign(roster: &Roster, number: u64, authority: &NodeKey) -> Result<Self> {
+        let body = toml::to_string(roster)?;
+        let signature = SigningKey::from_seed(authority.seed()).sign(&message(number, &body));
+        let text = format!("{OPENING}{number}{MIDDLE}{signature}\n{body}");
+        Ok(Self { number, roster: roster.clone(), text })
+    }
+
+    /// For a file in the member's own folder, which is believed as its keys are.
+    pub fn read(text: &str) -> Result<Self> {
+        let number = split(text).map_or(0, |(number, ..)| number);
+        Ok(Self { number, roster: fields::roster(text)?, text: text.to_owned() })
+    }
+
+    /// For one from another machine. `authorities` is the text of `ca.pem`.
+    pub fn verify(text: &[u8], authorities: &str) -> Result<Self> {
+        let text = str::from_utf8(text).context("the roster is not text")?;
+        let (number, signature, body) = split(text).context("the roster is not signed")?;
+        let message = message(number, body);
+        let has_signed = |key: Vec<u8>| {
+            key.try_into().is_ok_and(|key| PublicKey(key).verifies(&message, &signature))
+        };
+        ensure!(
+            chain::keys(authorities)?.into_iter().any(has_signed),
+            "the roster is not signed by an authority in ca.pem"
+        );
+        Self::read(text)
+    }
+
+    pub fn is_signed_by(&self, authorities: &str) -> bool {
+        Self::verify(self.text.as_bytes(), authorities).is_ok()
+    }
+}
+
+fn split(text: &str) -> Option<(u64, Signature, &str)> {
+    let (first_line, body) = text.split_once('\n')?;
+    let (number, signature) = first_line.strip_prefix(OPENING)?.split_once(MIDDLE)?;
+    Some((number.parse().ok()?, signature.trim_end().parse().ok()?, body))
+}
+
+fn message(number: u64, body: &str) -> Vec<u8> {
+    [PURPOSE, &number.to_be_bytes(), body.as_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_wire::{Authority, Role};
+
+    use super::*;
+    use crate::identity::dialling_member;
+
+    #[test]
+    fn only_a_roster_that_the_authority_signed_as_one_is_verified() {
+        let [own, other] = [1, 2].map(|seed| Authority::new(NodeKey::from_seed([seed; 32])));
+        let roster = Roster::new(vec![dialling_member("exchange", Role::Exchange, [7; 32])]);
+        let (roster, pem) = (roster.unwrap(), own.certificate_pem());
+        let verify = |text: &str| Edition::verify(text.as_bytes(), &pem).map(|it| it.number).ok();
+        let text = Edition::sign(&roster, 7, own.key()).unwrap().text;
+        assert_eq!(verify(&text), Some(7));
+        assert_eq!(fields::roster(&text).unwrap(), roster);
+
+        let body = text.split_once('\n').unwrap().1;
+        let for_no_purpose = SigningKey::from_seed(own.key().seed()).sign(body.as_bytes());
+        for false_one in [
+            body,
+            &text[..text.len() - 1],
+            &text.replace("edition 7", "edition 8"),
+            &text.replace("name = \"exchange", "name = \"exchanger"),
+            &format!("{OPENING}7{MIDDLE}{for_no_purpose}\n{body}"),
+            &Edition::sign(&roster, 7, other.key()).unwrap().text,
+        ] {
+            assert_eq!(verify(false_one), None, "{false_one}");
+        }
+        let both = other.certificate_pem() + &pem;
+        assert!(Edition::verify(text.as_bytes(), &both).is_ok());
+    }
+}

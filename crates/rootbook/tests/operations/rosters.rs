@@ -1,0 +1,80 @@
+//! A new roster reaches other machines by itself, and nothing else passes for one.
+
+use std::time::Duration;
+
+use rootbook_cluster::Cluster;
+use rootbook_wire::ROSTER_PATH;
+use rustix::process::Signal;
+
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{SMALL, Site};
+
+const NEWEST: &str = "c/exchange/roster.toml";
+
+/// Runs the node from a folder that no command writes to.
+pub fn send_far(site: &Site, name: &str) {
+    site.stop(name, Signal::TERM);
+    site.rename(&format!("c/{name}"), &format!("far-{name}"));
+    site.start(&format!("../far-{name}"));
+    site.shell.wait_for_node(name, "ready", None);
+}
+
+fn add_prover(shell: &Shell, cluster: &str) {
+    shell.run(&format!("prover add -c {cluster} --at 127.0.0.1:{}", own_ports())).succeeds();
+}
+
+#[test]
+fn a_roster_reaches_servers_auditors_clients_and_nodes_that_were_down() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    ["ledger-2", "relay-1", "prover-1", "auditor-1"].iter().for_each(|name| send_far(&site, name));
+    site.copy("c", "client");
+    site.stop("../far-prover-1", Signal::KILL);
+    add_prover(shell, "c");
+    let has_it = |folder: &str| shell.read(&format!("{folder}/roster.toml")) == shell.read(NEWEST);
+    assert!(has_it("far-ledger-2") && has_it("far-relay-1") && !has_it("far-prover-1"));
+
+    site.start("../far-prover-1");
+    let _watching = shell.start("status -c client --watch");
+    for folder in ["far-auditor-1", "far-prover-1", "client/exchange"] {
+        eventually(folder, || has_it(folder));
+    }
+    site.assert_sound();
+}
+
+#[test]
+fn a_change_from_an_old_copy_of_the_folder_undoes_none_since() {
+    let site = Site::running(SMALL);
+    site.copy("c", "copy");
+    add_prover(&site.shell, "c");
+    add_prover(&site.shell, "copy");
+    eventually("both are listed", || site.nodes().contains(&"prover-3".to_owned()));
+    assert!(site.nodes().contains(&"prover-2".to_owned()));
+}
+
+#[tokio::test]
+async fn no_older_altered_or_foreign_roster_is_taken() {
+    let site = Site::running(SMALL);
+    let (shell, older) = (&site.shell, site.shell.read(NEWEST));
+    add_prover(shell, "c");
+    let newest = shell.read(NEWEST);
+    let cluster = Cluster::open(&shell.path("c")).unwrap();
+    let relay = cluster.transport().unwrap().peer("relay-1");
+    let offer = async |text: &str| relay.post(ROSTER_PATH, text.to_owned()).send().await.map(drop);
+
+    offer(&older).await.unwrap();
+    let foreign = Shell::with_cluster(SMALL).read(NEWEST);
+    let renumbered = older.replace("# edition ", "# edition 9");
+    for text in [&foreign, &renumbered, older.split_once('\n').unwrap().1, "", &newest[..400]] {
+        let refusal = offer(text).await.unwrap_err().to_string();
+        assert!(refusal.contains("not signed"), "{refusal}");
+    }
+    let monitor = cluster.transport_of("monitor").unwrap().peer("relay-1");
+    assert!(monitor.post(ROSTER_PATH, newest.clone()).send().await.is_err());
+    assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
+
+    shell.write("c/relay-1/roster.toml", &older);
+    eventually("the file is put right", || shell.read("c/relay-1/roster.toml") == newest);
+    let shown = relay.get(ROSTER_PATH).timeout(Duration::from_secs(60)).bytes(1 << 20).await;
+    assert_eq!(shown.unwrap(), newest);
+}

@@ -1,0 +1,57 @@
+//! `/v1/roster`, by which signed rosters pass from member to member. Every port answers it.
+//!
+//! A roster is only text here. Whoever keeps the member's folder checks and saves it.
+
+use bytes::Bytes;
+use http::Method;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Refusal, Request, Response, query, read_body, reply};
+
+/// `GET ?after=EDITION` gives a later roster, or 204. `POST` offers one, and is answered once that
+/// or a later one is saved and in force.
+pub const ROSTER_PATH: &str = "/v1/roster";
+/// Room for some 4,000 members.
+pub const MAX_ROSTER_BYTES: usize = 1 << 20;
+
+/// A roster that was posted, and where to say why it is refused.
+pub type RosterOffer = (Bytes, oneshot::Sender<Result<(), String>>);
+
+#[derive(Default)]
+pub struct RosterDesk {
+    shown: Mutex<(u64, Option<Bytes>)>,
+    offers: Mutex<Option<mpsc::Sender<RosterOffer>>>,
+}
+
+impl RosterDesk {
+    /// Notes the edition in force, and gives `text` to whoever has an earlier one.
+    pub fn show(&self, edition: u64, text: Option<Bytes>) {
+        *self.shown.lock() = (edition, text);
+    }
+
+    pub fn edition(&self) -> u64 {
+        self.shown.lock().0
+    }
+
+    pub fn offers(&self) -> mpsc::Receiver<RosterOffer> {
+        let (sender, receiver) = mpsc::channel(1);
+        *self.offers.lock() = Some(sender);
+        receiver
+    }
+
+    pub(crate) async fn answer(&self, request: Request) -> Result<Response, Refusal> {
+        if request.method() == Method::GET {
+            let after = query(request.uri(), "after")?.unwrap_or(0);
+            let (edition, text) = self.shown.lock().clone();
+            return Ok(text.filter(|_| edition > after).map_or_else(reply::empty, reply::bytes));
+        }
+        let offers = self.offers.lock().clone().filter(|_| request.method() == Method::POST);
+        let (offers, (sender, verdict)) =
+            (offers.ok_or_else(Refusal::no_route)?, oneshot::channel());
+        let text = read_body(request, MAX_ROSTER_BYTES).await?;
+        offers.send((text, sender)).await.map_err(Refusal::unavailable)?;
+        verdict.await.map_err(Refusal::unavailable)?.map_err(Refusal::bad_request)?;
+        Ok(reply::empty())
+    }
+}
