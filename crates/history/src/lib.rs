@@ -15,5 +15,5 @@ mod vouching;
 pub use archived::Archived;
 pub use catalog::{Catalog, Front, Listed, Order, ScheduleTime};
 pub use past::{Past, PastError};
-pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, check};
+pub use pins::{Duty, Keeper, Pin, PinSettings, Pins, Standing, answer_for_workers, check};
 pub use rebuild::{Entry, Rebuild, Sink};

@@ -1,5 +1,5 @@
 //! The pins that a ledger node keeps when proof servers do not, so that any batch in its archive can
-//! be rebuilt.
+//! be rebuilt. On a split node, each worker keeps those of its own slices.
 //!
 //! Its segments move on within minutes, and proof servers may be late, away or new. Only ledger
 //! nodes are there for every batch.
@@ -7,54 +7,62 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use rootbook_feed::{Archive, Board, LiveTrust};
-use rootbook_history::{Duty, Keeper, PinSettings, Pins};
+use rootbook_feed::{Board, LiveTrust};
+use rootbook_history::{Duty, Keeper, PinSettings, Pins, answer_for_workers};
 use rootbook_host::{Host, Lane};
-use rootbook_replica::{Reader, keep_genesis};
+use rootbook_protocol::{SliceRange, Slicing};
+use rootbook_replica::Reader;
 use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
 
 use crate::Settings;
 
-type Answering = BoxFuture<'static, Result<Response, Refusal>>;
+pub type Answering = BoxFuture<'static, Result<Response, Refusal>>;
+
+/// Call it before folding starts.
+pub async fn keep_genesis(host: &Host, slicing: Slicing, range: SliceRange) {
+    let data = host.disk.clone();
+    let keep = move || rootbook_replica::keep_genesis(&*data, slicing, range);
+    if let Err(error) = host.workers.run(Lane::Disk, keep).await {
+        tracing::info!(%error, "any segments of batch 0 are held only while this process runs");
+    }
+}
 
 /// Nothing changes unless the keeper is run.
 pub async fn open(
     host: &Host,
     transport: &Transport,
     trust: &LiveTrust,
-    (reader, board): (Reader, Board),
-    archive: &Archive,
+    (reader, board): (Reader, Option<Board>),
     settings: &Settings,
 ) -> io::Result<(Pins, Keeper)> {
-    if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
-        let (data, slicing) = (host.disk.clone(), head.header().slicing);
-        if let Err(error) =
-            host.workers.run(Lane::Disk, move || keep_genesis(&*data, slicing)).await
-        {
-            tracing::info!(%error, "any segments of batch 0 are held only while this process runs");
-        }
-    }
     let pins = Pins::open(host, trust.clone()).await?;
     // A pin outlives its period by this, and is no base once the delta after it has gone.
     let of_use_ms = settings.feed.archive.keep_ms.saturating_sub(settings.pins.every_ms);
     let schedule = PinSettings { keep_ms: settings.pins.keep_ms.min(of_use_ms), ..settings.pins };
-    let (live, pinning) = ((reader, Duty::Bases), (schedule, settings.feed.client));
+    let live = (reader, Duty::Bases(settings.replica.slices));
+    let pinning = (schedule, settings.feed.client);
     let reserve = settings.feed.archive.leave_free_bytes.max(settings.consensus.reserve_bytes);
     let keeper = Keeper::new(host, transport.clone(), pins.clone(), live, board, pinning);
     Ok((pins, keeper.with_reserve(reserve)))
 }
 
-/// Adds the routes of pins. A node that has halted serves them too, since nobody believes a pin
-/// without checking it against a header.
+/// Adds the routes of `pins`, or on a head those of its workers' pins. A node that has halted serves
+/// them too, since nobody believes a pin without checking it against a header.
 pub fn serve(
-    pins: Pins,
+    pins: Option<Pins>,
+    transport: Transport,
     others: impl Fn(Caller, Request) -> Answering,
 ) -> impl Fn(Caller, Request) -> Answering {
     move |caller, request| {
         if !Pins::serves(request.uri().path()) {
             return others(caller, request);
         }
-        let pins = pins.clone();
-        Box::pin(async move { pins.handle(caller, request).await })
+        let (pins, transport) = (pins.clone(), transport.clone());
+        Box::pin(async move {
+            match pins {
+                Some(pins) => pins.handle(caller, request).await,
+                None => answer_for_workers(&transport, caller, request).await,
+            }
+        })
     }
 }

@@ -25,6 +25,7 @@ use crate::node::{Applied, Node};
 use crate::record::{Record, Seal};
 use crate::reports;
 use crate::result::CommandResult;
+use crate::split::gather_ahead;
 use crate::state::State;
 use crate::timings::Stage;
 use crate::tree::{Job, Tree, Worked};
@@ -61,7 +62,12 @@ struct Driver {
 
 /// Runs until the node must halt.
 pub async fn run(node: Arc<Node>, replica: Replica, mut events: Events) -> Result<(), Halt> {
-    let (hurry, mut next) = (replica.hurry(), events.next().await);
+    let mut next = tokio::select! {
+        biased;
+        first = events.next() => first,
+        never = gather_ahead(node.clone()) => match never {},
+    };
+    let hurry = replica.hurry();
     let mut replica = (!node.workers.is_split()).then(|| Box::new(replica));
     while let Some(consensus::Event::Restore(checkpoint)) = next {
         let mut driver =
@@ -339,6 +345,7 @@ impl Driver {
                 tracing::info!(batch = newest.header.batch, "its workers are level");
                 (self.is_gathering, self.borrowing, self.peers_stream) = (false, None, None);
                 self.unshown.clear();
+                self.node.workers.note_level();
                 self.resume(tree, *newest);
             }
         }

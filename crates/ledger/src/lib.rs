@@ -138,9 +138,15 @@ pub async fn run_on(
     let disk = host.disk.clone();
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
     reached!("ledger start: opens its log");
-    let live = (replica.reader(), board.clone());
-    let (pins, keeper) =
-        bases::open(&host, &transport, &trust, live, &history.archive, &settings).await?;
+    let (pins, keeper) = if settings.workers.is_empty() {
+        if let Some(slicing) = history.archive.head().map(|head| head.header().slicing) {
+            bases::keep_genesis(&host, slicing, slicing.all()).await;
+        }
+        let live = (replica.reader(), Some(board.clone()));
+        Some(bases::open(&host, &transport, &trust, live, &settings).await?).unzip()
+    } else {
+        (None, None)
+    };
     let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
     // Only now, so that nothing that it has yet to read can pass for something that it lacks.
     let port = transport.listen().await?;
@@ -166,8 +172,11 @@ pub async fn run_on(
     let _stop_when_dropped = stop.clone().drop_guard();
     let (fold_limit, fold_limits) = watch::channel(0);
     tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
-    tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
-    let handler = bases::serve(pins, routes::handler(node.clone(), feed.clone()));
+    if let Some(keeper) = keeper {
+        tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
+    }
+    let handler =
+        bases::serve(pins, node.transport.clone(), routes::handler(node.clone(), feed.clone()));
     tasks.spawn(port.serve(handler, stop.clone()));
     let as_hub = act_as_hub(node.clone(), feed, trust);
     tasks.spawn(stop.clone().run_until_cancelled_owned(as_hub).map(drop));

@@ -3,7 +3,7 @@
 use std::io;
 
 use rootbook_host::Disk;
-use rootbook_protocol::{OpenRecord, Slicing};
+use rootbook_protocol::{OpenRecord, SliceRange, Slicing};
 use rootbook_store::{Error, Piece, Store};
 
 use crate::SEGMENTS_FOLDER;
@@ -18,9 +18,9 @@ pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<u64, Error> {
 
 /// Keeps the segments that are still at batch 0 on disk, through folding and restarts, until
 /// [`release_genesis`]. It copies nothing. Call it before folding starts. Blocks.
-pub fn keep_genesis(data: &dyn Disk, slicing: Slicing) -> Result<(), Error> {
+pub fn keep_genesis(data: &dyn Disk, slicing: Slicing, range: SliceRange) -> Result<(), Error> {
     let store = store(data, slicing)?;
-    let kept = slicing.all().slices().map(|slice| store.keep_genesis::<OpenRecord>(slice));
+    let kept = range.slices().map(|slice| store.keep_genesis::<OpenRecord>(slice));
     // One damaged slice must not cost the others.
     kept.fold(Ok(()), Result::and)
 }

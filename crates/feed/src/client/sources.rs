@@ -19,7 +19,7 @@ pub enum Sources {
     Hubs,
     /// For proof servers: the relays, and the ledger nodes while those fail.
     RelaysThenLedgers,
-    /// For a ledger node that reads the past: its own port, and then as a proof server does.
+    /// For a ledger node that reads the past: its own port or its head's, and then as a proof server does.
     ItselfThenHubs,
 }
 
@@ -37,6 +37,7 @@ impl Sources {
         let alike = roster.members().iter().filter(|member| Some(member.role) == role);
         let place = alike.take_while(|member| member.name != follower).count();
 
+        let head = roster.named(follower).and_then(Member::head);
         let all = |role| Vec::from_iter(roster.with_role(role));
         let tiers = match self {
             Self::Ledgers => vec![all(Role::Ledger)],
@@ -49,11 +50,10 @@ impl Sources {
             Self::RelaysThenLedgers => vec![all(Role::Relay), all(Role::Ledger)],
             Self::ItselfThenHubs => {
                 let others = Self::RelaysThenLedgers.tiers(roster, follower, leader);
-                return [vec![vec![follower.to_owned()]], others].concat();
+                return [vec![vec![head.unwrap_or(follower).to_owned()]], others].concat();
             }
         };
         let leader = leader.filter(|_| self == Self::Upstream);
-        let head = roster.named(follower).and_then(Member::head);
         let in_order = |tier: Vec<&Member>| {
             let names = tier.into_iter().map(|it| it.name.clone()).filter(|name| name != follower);
             let (last, mut names): (Vec<_>, Vec<_>) = names.partition(|it| Some(&**it) == leader);

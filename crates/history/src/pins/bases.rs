@@ -95,7 +95,7 @@ impl Keeper {
             return BTreeMap::new();
         };
         let newest = *{ newest }.published().header();
-        let slices = newest.slicing.all();
+        let slices = self.range.unwrap_or(newest.slicing.all());
         let first_to_stay = scheduled.keys().find(|batch| scheduled[batch] > newest.time_ms);
         let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
         let archived = self.past.archived().await;
@@ -112,7 +112,7 @@ impl Keeper {
             let since = earlier.get(&batch).copied().unwrap_or_else(Instant::now);
             short_since.extend((copies < SAFE_COPIES).then_some((batch, since)));
             let here = match self.pins.get(batch) {
-                Some(pin) if pin.missing(None).is_empty() => Here::Whole,
+                Some(pin) if pin.missing(self.range).is_empty() => Here::Whole,
                 _ if troubles.contains_key(&batch) => Here::Stuck,
                 _ => Here::Unwritten,
             };

@@ -39,8 +39,8 @@ pub enum Duty {
     /// A proof server's: the scheduled pins and the ordered ones, for its key range.
     Proofs(Option<SliceRange>),
     /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers orders, for
-    /// new servers.
-    Bases,
+    /// new servers. A worker has a key range.
+    Bases(Option<SliceRange>),
 }
 
 /// Looks after a node's [`Pins`].
@@ -57,7 +57,8 @@ pub struct Keeper {
     pub(super) to_scrub: Notify,
     duty: Duty,
     pub(super) reader: Reader,
-    board: Board,
+    /// Without one, cosignatures are fetched from the hubs.
+    board: Option<Board>,
     clock: Arc<dyn Clock>,
     pub(super) schedule: tokio::sync::Mutex<Schedule>,
     /// Follows the headers, since scheduled pins are dated by them.
@@ -79,13 +80,13 @@ impl Keeper {
         transport: Transport,
         pins: Pins,
         (reader, duty): (Reader, Duty),
-        board: Board,
+        board: impl Into<Option<Board>>,
         (settings, feed): (PinSettings, ClientSettings),
     ) -> Self {
         let host = Host { workers: Arc::new(Unhurried(host.workers.clone())), ..host.clone() };
         let (range, sources) = match duty {
             Duty::Proofs(range) => (range, Sources::RelaysThenLedgers),
-            Duty::Bases => (None, Sources::ItselfThenHubs),
+            Duty::Bases(range) => (range, Sources::ItselfThenHubs),
         };
         let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
         let (needs_sweep, (wanted, needs)) = (AtomicBool::new(true), Default::default());
@@ -104,7 +105,7 @@ impl Keeper {
             to_scrub,
             duty,
             reader,
-            board,
+            board: board.into(),
             clock,
             schedule: Default::default(),
             schedule_clock,
@@ -168,7 +169,9 @@ impl Keeper {
                 }
             }
             for pin in self.pins.all() {
-                pin.add_cosignatures(self.board.cosignatures(pin.header()));
+                self.board
+                    .iter()
+                    .for_each(|it| pin.add_cosignatures(it.cosignatures(pin.header())));
                 self.save(&pin).await;
             }
             self.failing.set(self.pins.troubles().len() as f64);
@@ -176,9 +179,13 @@ impl Keeper {
         }
     }
 
+    fn keeps_bases(&self) -> bool {
+        matches!(self.duty, Duty::Bases(_))
+    }
+
     /// A proof server holds its segments only while it runs, so they are no copy.
     fn show_genesis(&self) {
-        if self.duty == Duty::Bases {
+        if self.keeps_bases() {
             let slices = self.genesis.segments().iter().map(|segment| segment.slice()).collect();
             self.pins.0.outlook.send_modify(|outlook| outlook.genesis = slices);
         }
@@ -189,7 +196,7 @@ impl Keeper {
             outlook.schedule = Some(ScheduleTime { now_ms, keep_ms: self.settings.keep_ms });
             let before = outlook.marks.replace(schedule.marks.clone());
             let is_new = before.is_none_or(|before| !before.keys().eq(schedule.marks.keys()));
-            if is_new && self.duty == Duty::Bases {
+            if is_new && self.keeps_bases() {
                 self.pins.0.to_sync.notify_one();
             }
         });
@@ -204,7 +211,7 @@ impl Keeper {
 
     async fn want(&self, schedule: &Schedule, now_ms: u64) {
         let mut wanted = schedule.marks.clone();
-        if self.duty == Duty::Bases {
+        if self.keeps_bases() {
             let needs = self.needs.lock();
             wanted.retain(|batch, _| needs.get(batch) == Some(&Need::Write));
         } else {
@@ -280,8 +287,8 @@ impl Keeper {
         let has_ended = move |batch| match duty {
             _ if wanted.contains_key(&batch) => false,
             Duty::Proofs(_) => pins.standing(batch) == Standing::Unpinned,
-            Duty::Bases if marks.contains_key(&batch) => needs.get(&batch) == Some(&Need::Spare),
-            Duty::Bases => pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms),
+            Duty::Bases(_) if marks.contains_key(&batch) => needs.get(&batch) == Some(&Need::Spare),
+            Duty::Bases(_) => pins.get(batch).is_none_or(|pin| pin.state().promised_ms <= now_ms),
         };
         for batch in self.pins.all().iter().map(|pin| pin.batch()).filter(|&it| has_ended(it)) {
             reached!("pins: a pin has ended");
@@ -309,7 +316,7 @@ impl Keeper {
                 joining = self.join_schedule(&catalogs, unfinished).await;
             }
             let round = Round::new(asked_ms, &catalogs);
-            let is_in_doubt = self.duty != Duty::Bases && !round.is_whole();
+            let is_in_doubt = !self.keeps_bases() && !round.is_whole();
             // Before its orders are saved, which may fail. They still keep a pin from ending, and
             // others must go on ending, since that is what makes room.
             self.pins.0.outlook.send_modify(|outlook| outlook.round = Some(round));
@@ -317,7 +324,7 @@ impl Keeper {
             if let Err(error) = self.pins.take_orders(orders.collect()).await {
                 tracing::warn!(%error, "cannot save the orders to pin");
             }
-            if self.duty == Duty::Bases {
+            if self.keeps_bases() {
                 let needs = self.bases_needed(&catalogs, &mut short_since).await;
                 *self.needs.lock() = needs;
             }

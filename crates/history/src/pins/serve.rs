@@ -14,9 +14,10 @@ use crate::Order;
 use crate::catalog::PATH;
 use crate::rebuild::{STRETCH_RECORDS, Stored};
 
-const ORDER_LIMIT_BYTES: usize = 1024;
+pub(super) const ORDER_LIMIT_BYTES: usize = 1024;
 /// A pin holds tags, assets and amounts.
-const READERS: &[Role] = &[Role::Ledger, Role::Prover, Role::OpenAuditor, Role::Exchange];
+pub(super) const READERS: &[Role] =
+    &[Role::Ledger, Role::Worker, Role::Prover, Role::OpenAuditor, Role::Exchange];
 
 impl Pins {
     /// Whether `path` is one of these routes.
@@ -35,7 +36,8 @@ impl Pins {
         match (method, &segments(&uri)[..]) {
             (Method::GET, ["v1", "pins"]) => Ok(reply::json(&self.catalog())),
             (Method::POST, ["v1", "pins"]) => {
-                caller.require(&[Role::Exchange])?;
+                // A head passes the exchange's orders on to its workers.
+                caller.require(&[Role::Exchange, Role::Ledger])?;
                 let order: Order = read_json(request, ORDER_LIMIT_BYTES).await?;
                 let unsaved = |error| Refusal::unavailable(format!("cannot save it: {error}"));
                 self.take_orders(vec![order]).await.map(|()| reply::empty()).map_err(unsaved)

@@ -2,6 +2,7 @@
 //!
 //! Each is sent after every batch by itself, so one that is away holds back no other.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,16 +62,27 @@ pub async fn gather(
                     goal = node.history.reach(level.signed.header.batch).await?;
                 }
                 idle.push(level);
+                if let Some(oldest) = node.workers.oldest_segment(goal.header.batch) {
+                    node.history.archive.set_floor(oldest);
+                }
             }
             _ = node.view_when(|view| view.newest.header.batch > batch) => {}
         }
     }
     reached!("head: its workers are level");
-    node.workers.note_level();
     let assets = AssetList::decode(&idle[0].assets).expect("it has the digest that was signed");
     idle.sort_by_key(|level| level.worker.range);
     let workers = idle.into_iter().map(|level| level.worker).collect();
     Ok((RemoteTree::new(node.clone(), workers, &goal.header, assets), goal))
+}
+
+/// For a head whose log has yet to start. On a full disk that needs old deltas to give way, and only
+/// the workers know which may.
+pub async fn gather_ahead(node: Arc<Node>) -> Infallible {
+    if let Some(head) = node.history.archive.head().filter(|_| node.workers.is_split()) {
+        drop(gather(node, head.signed).await);
+    }
+    std::future::pending().await
 }
 
 /// Waits until the roster deals every slice to just one of the node's workers.

@@ -14,7 +14,7 @@ mod remote_tree;
 mod states;
 mod worker;
 
-pub use gather::gather;
+pub use gather::{gather, gather_ahead};
 pub use pieces::{BLINDERS_PREFIX, WorkersPieces, serve_blinder};
 pub use remote_tree::RemoteTree;
 pub use states::WorkerStates;

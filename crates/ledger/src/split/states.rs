@@ -83,7 +83,7 @@ impl WorkerStates {
         }
     }
 
-    pub(super) fn note_level(&self) {
+    pub fn note_level(&self) {
         self.is_gathering.store(false, Relaxed);
     }
 

@@ -1,6 +1,6 @@
 //! A worker's process: a replica of one key range, which does as its head says.
 //!
-//! It keeps only segments, and has no key that signs. Whatever goes wrong, it ends the link, and the
+//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the link, and the
 //! next link begins with a restore.
 
 use std::future::{pending, ready};
@@ -24,7 +24,7 @@ use super::LINK_PATH;
 use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
-use crate::{Error, Settings};
+use crate::{Error, Settings, bases};
 
 /// Auditors get their pieces from hubs, which limit how many each may have open.
 const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::Exchange];
@@ -66,6 +66,8 @@ pub async fn run_worker_on(
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
     let ((head, range), (links, new_links)) = (place(&transport)?, unbounded_channel());
+    let (pins, keeper) =
+        bases::open(&host, &transport, &trust, (replica.reader(), None), &settings).await?;
     let feed =
         FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.feed.client);
     let worker = Arc::new(Worker {
@@ -84,10 +86,12 @@ pub async fn run_worker_on(
     let (watched, served) = (worker.clone(), worker.clone());
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
     let upkeep = replica.upkeep(None, shutdown.clone());
+    let others = move |caller, request| served.clone().answer(caller, request).boxed();
     tokio::join!(
         biased;
         shutdown.run_until_cancelled(worker.work(Box::new(replica), new_links)),
-        port.serve(move |caller, request| served.clone().answer(caller, request), shutdown.clone()),
+        port.serve(bases::serve(Some(pins), transport, others), shutdown.clone()),
+        shutdown.run_until_cancelled(keeper.run()),
         upkeep,
     );
     Ok(())
@@ -166,6 +170,9 @@ impl Worker {
         outbox: &Outbox<Reply>,
     ) -> Result<(), RestoreError> {
         reached!("worker: it begins a restore");
+        if self.reader.newest().is_none() && self.range.fits(goal.header.slicing) {
+            bases::keep_genesis(&self.host, goal.header.slicing, self.range).await;
+        }
         let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
         let newest = replica.restore_from(&self.feed, goal, &tell).await?;
         reached!("worker: it is level");

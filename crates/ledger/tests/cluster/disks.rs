@@ -30,7 +30,7 @@ async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window()
     let headers = cluster.headers(0).await;
     for node in cluster.nodes() {
         for signed in headers.iter().rev().take(PROVABLE_ROOTS as usize) {
-            let pinned = cluster.reader(node).pin(signed.header.batch).unwrap();
+            let pinned = cluster.holder(node, 0).pin(signed.header.batch).unwrap();
             assert_eq!(pinned.published().crown().root(), signed.header.post_root);
         }
     }
@@ -52,7 +52,7 @@ async fn the_log_keeps_what_no_archive_has_synced_and_then_takes_no_more() {
 }
 
 /// Saves batches until every other node has trimmed the deltas that `node` would need next.
-async fn leave_far_behind(cluster: &mut Cluster, node: usize) {
+pub async fn leave_far_behind(cluster: &mut Cluster, node: usize) {
     let next = cluster.batch + 1;
     for other in cluster.others(node) {
         let path = format!("/v1/batches/{next}");

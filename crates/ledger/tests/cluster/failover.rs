@@ -60,7 +60,7 @@ async fn a_cut_off_leader_signs_nothing_and_drops_what_it_computed() {
     cluster.wires.heal();
     cluster.cut_off(old);
     cluster.trade(2).await;
-    let newest = cluster.reader(old).newest().unwrap().published().batch();
+    let newest = cluster.holder(old, 0).newest().unwrap().published().batch();
     assert_eq!(newest, 2);
     cluster.wires.heal();
     cluster.expect_all_level().await;

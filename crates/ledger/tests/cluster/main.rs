@@ -14,6 +14,7 @@ mod inodes;
 mod open_batches;
 mod rules;
 mod slow_disks;
+mod split;
 mod submitter;
 mod uploads;
 mod wrong_nodes;

@@ -156,8 +156,23 @@ fn random_lines(random: &mut SmallRng, kind: Kind) -> Vec<Line> {
 
 #[tokio::test(start_paused = true)]
 async fn streamed_and_whole_batches_give_the_same_headers_and_refusals_however_they_are_cut() {
-    let (whole, streamed) = (Cluster::start(1).await, Cluster::start(3).await);
-    let (mut random, mut saved) = (SmallRng::seed_from_u64(1), 0);
+    compare_with_whole_batches(Cluster::start(3).await, 1).await;
+}
+
+/// A lone node has no peer to take a result from, so each is its workers' own.
+#[tokio::test(start_paused = true)]
+async fn split_nodes_give_the_same_headers_and_refusals_with_any_number_of_workers() {
+    for (workers, seed) in [&[1][..], &[2], &[3], &[4], &[0, 1, 2, 3, 4]].into_iter().zip(2..) {
+        let mut split = Cluster::found_split(workers);
+        split.start_all().await;
+        compare_with_whole_batches(split, seed).await;
+    }
+}
+
+async fn compare_with_whole_batches(streamed: Cluster, seed: u64) {
+    let mut whole = Cluster::found_split(&[0]);
+    whole.start_all().await;
+    let (mut random, mut saved) = (SmallRng::seed_from_u64(seed), 0);
     for id in 1..=150 {
         let kind = if random.random_bool(0.25) { Kind::Balances } else { Kind::Changes };
         let lines = random_lines(&mut random, kind);

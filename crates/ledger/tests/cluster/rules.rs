@@ -92,7 +92,8 @@ async fn new_balances_replace_delete_and_list_only_assets_that_somebody_holds() 
         outcome,
         cluster.book(1, &[(1, "BTC", -93), (2, "BTC", -100), (4, "ZEC", 9), (4, "ETH", 1)])
     );
-    let newest = cluster.reader(0).newest().unwrap();
+    sleep(Duration::from_millis(10)).await;
+    let newest = cluster.holder(0, 0).newest().unwrap();
     assert_eq!(newest.assets().names(), ["BTC", "ETH", "ZEC"].map(asset));
 }
 
@@ -307,7 +308,7 @@ async fn status_shows_every_stage_and_seal_the_newest_batch() {
 
 #[tokio::test(start_paused = true)]
 async fn a_root_does_not_wait_for_the_batches_behind_it() {
-    let mut cluster = Cluster::found(3);
+    let mut cluster = Cluster::found_split(&[0; 3]);
     cluster.hashing_time = Duration::from_millis(100);
     // That is the time of any job, so each batch must be one.
     cluster.machines.iter_mut().for_each(|machine| machine.settings.step_rows = MAX_ROWS);

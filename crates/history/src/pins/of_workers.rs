@@ -1,0 +1,102 @@
+//! A split ledger node's pins. Its workers keep them, and its head answers for them all, so nobody
+//! else need know that it is split.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rootbook_wire::{CallError, Caller, Method, Peer, Refusal, Request, Response, Role, Transport};
+use rootbook_wire::{parse, read_json, reply, segments};
+
+use super::serve::{ORDER_LIMIT_BYTES, READERS};
+use crate::catalog::PATH;
+use crate::{Catalog, Listed, Order};
+
+/// Less than the head's own callers wait.
+const TIMEOUT: Duration = Duration::from_secs(2);
+const SILENCE: Duration = Duration::from_secs(10);
+
+/// [`Pins::handle`](super::Pins::handle), for the head that has `transport`.
+pub async fn answer_for_workers(
+    transport: &Transport,
+    caller: Caller,
+    request: Request,
+) -> Result<Response, Refusal> {
+    let (method, uri, roster) =
+        (request.method().clone(), request.uri().clone(), transport.roster());
+    let workers = roster.workers_of(transport.name()).map(|worker| transport.peer(&worker.name));
+    let workers = Vec::from_iter(workers);
+    let holder = match (method, &segments(&uri)[..]) {
+        _ if workers.is_empty() => return Err(Refusal::unavailable("the roster lists no workers")),
+        (Method::GET, ["v1", "pins"]) => return Ok(reply::json(&join(catalogs(&workers).await?))),
+        (Method::POST, ["v1", "pins"]) => {
+            caller.require(&[Role::Exchange])?;
+            let order: Order = read_json(request, ORDER_LIMIT_BYTES).await?;
+            let give = async |worker| order.give(worker).await.map_err(failed(worker));
+            return try_join_all(workers.iter().map(give)).await.map(|_| reply::empty());
+        }
+        (Method::GET, ["v1", "pins", batch]) => {
+            caller.require(READERS)?;
+            let (batch, catalogs) = (parse(batch, "the batch")?, catalogs(&workers).await?);
+            let holders =
+                workers.iter().zip(&catalogs).filter_map(|(it, has)| Some((it, has.pin(batch)?)));
+            holders.max_by_key(|(_, pin)| cosigning(pin)).map(|(worker, _)| worker.clone())
+        }
+        (Method::GET, ["v1", "pins", _, slice]) => {
+            caller.require(READERS)?;
+            let worker = roster.worker_holding(transport.name(), parse(slice, "the slice")?);
+            worker.map(|worker| transport.peer(&worker.name))
+        }
+        _ => return Err(Refusal::no_route()),
+    };
+    let holder = holder.ok_or_else(|| Refusal::not_found("that is not pinned here"))?;
+    let answer = holder.get(uri.path()).timeout(TIMEOUT).send().await.map_err(failed(&holder))?;
+    Ok(reply::stream(answer.into_stream(SILENCE)))
+}
+
+/// A worker that is silent may have anything, so the head then says nothing.
+async fn catalogs(workers: &[Peer]) -> Result<Vec<Catalog>, Refusal> {
+    let ask = async |worker: &Peer| {
+        worker.get(PATH).timeout(TIMEOUT).json().await.map_err(failed(worker))
+    };
+    try_join_all(workers.iter().map(ask)).await
+}
+
+fn failed(worker: &Peer) -> impl FnOnce(CallError) -> Refusal {
+    move |error| Refusal::unavailable(format!("{}: {error}", worker.name()))
+}
+
+fn cosigning(pin: &Listed) -> (bool, usize) {
+    (pin.is_cosigned, pin.cosigners)
+}
+
+fn join(catalogs: Vec<Catalog>) -> Catalog {
+    let times = catalogs.iter().map(|catalog| catalog.schedule).collect::<Option<Vec<_>>>();
+    let schedule = times.and_then(|times| times.into_iter().min_by_key(|time| time.now_ms));
+    let (mut pins, mut orders) = (BTreeMap::<u64, Listed>::new(), BTreeMap::<u64, Order>::new());
+    let mut genesis = Vec::new();
+    for catalog in catalogs {
+        genesis.extend(catalog.genesis);
+        for order in catalog.orders {
+            orders.entry(order.batch).and_modify(|own| *own = own.merged(order)).or_insert(order);
+        }
+        for mut pin in catalog.pins {
+            if let Some(other) = pins.remove(&pin.batch) {
+                (pin.is_cosigned, pin.cosigners) = cosigning(&pin).max(cosigning(&other));
+                pin.until_ms = pin.until_ms.min(other.until_ms);
+                pin.promised_ms = pin.promised_ms.min(other.promised_ms);
+                pin.slices.extend(other.slices);
+                pin.slices.sort();
+                pin.bytes += other.bytes;
+                pin.trouble = pin.trouble.or(other.trouble);
+            }
+            pins.insert(pin.batch, pin);
+        }
+    }
+    Catalog {
+        pins: pins.into_values().collect(),
+        orders: orders.into_values().collect(),
+        genesis,
+        schedule,
+    }
+}
