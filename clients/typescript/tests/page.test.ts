@@ -92,7 +92,7 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     assert.deepEqual(await visit.page.context().storageState({ indexedDB: true }), { cookies: [], origins: [] });
     assert.ok(!(await visit.page.content()).includes(proofKey));
     await visit.page.reload();
-    assert.equal(await visit.heading(), "Is your balance in the books?");
+    assert.equal(await visit.heading(), "Open your link or receipt again");
   });
 
   test(`on ${screen}, hostile names stay text, and the largest amount fits`, async (t) => {
@@ -107,6 +107,10 @@ for (const [screen, options] of Object.entries(SCREENS)) {
     await visit.open(cluster.link(HOSTILE, "W".repeat(20)));
     assert.equal(await visit.choose("your own trust file", own), "Your balance is in the books");
     assert.deepEqual(await visit.balances(), [["W".repeat(20), LARGEST]]);
+    const tops = await visit.page
+      .locator(".amount")
+      .evaluate((amount) => Array.from(amount.getClientRects(), ({ top }) => top));
+    assert.equal(new Set(tops).size, 1, "the amount is on one line");
     assert.equal(await visit.text(".account"), `Account ${HOSTILE_AS_SHOWN}`);
     assert.ok((await visit.text("#auditors")).includes(`${HOSTILE_AS_SHOWN}5 ${HOSTILE_AS_SHOWN}`));
     assert.match(
@@ -227,7 +231,9 @@ test("offline, the saved page checks receipts that are chosen or dropped, and ex
 
   for (const [cause, text] of [
     ["false receipt", single.replace('"0.5"', '"5"')],
+    ...['"0"', '"-5"', '"5e3"', '"1,000"', "5"].map((to) => ["false receipt", single.replace('"0.5"', to)] as const),
     ["false receipt", single.replace('"kim"', '"lee"')],
+    ["bad file", '{"version": 1}'],
     ["bad file", single.slice(0, -9)],
     ["bad file", `"${'\\"'.repeat(1 << 20)}`],
     ["bad file", single + " ".repeat(16 << 20)],
@@ -308,7 +314,7 @@ test("a faulty link is explained, and nothing is asked", async (t) => {
   await visit.choose("your own trust file", cluster.trustPath);
   for (const faulty of [
     link.slice(0, 200),
-    link.replace("account=kim", "account=Kim"),
+    link.replace("account=kim&", ""),
     link.replace(proofKey, "0".repeat(64)),
     link.replace("key=", "k="),
     `${link}&batch=-1`,
@@ -319,6 +325,8 @@ test("a faulty link is explained, and nothing is asked", async (t) => {
     assert.equal(await visit.failure(), "bad link");
     assert.ok(!(await visit.page.content()).includes(proofKey));
   }
+  await visit.paste(link.replace("account=kim", "account=Kim"));
+  assert.equal(await visit.failure(), "other account");
   await visit.paste(link.replace(cluster.url, "http://proofs.test/"));
   assert.equal(await visit.failure(), "insecure server");
   assert.deepEqual(visit.sent, []);
@@ -459,9 +467,16 @@ test("a trust file can demand 2 regulators and 3 market makers", async (t) => {
   );
   assert.equal(verified(await visit.save("Save receipt", scratch("groups-receipt.json")), own).batch, batch);
 
-  await visit.paste(`${link}&batch=0`);
+  assert.match(await visit.paste(`${link}&batch=0`), /^Your balances were in the books as of \d+ \w+ 20\d\d/);
+  assert.equal(await visit.page.locator("#summary .verdict .good").count(), 0);
   assert.deepEqual(await visit.balances(), KIM);
   assert.match(await visit.text("#summary"), /The link asked for this batch/);
+  assert.equal(await visit.press("Check the newest batch"), "Your balances are in the books");
+
+  cluster.submit([["kim", "ETH", "4"]]);
+  await cluster.settle(5);
+  await visit.press("Check again");
+  assert.deepEqual((await visit.balances()).at(-1), ["ETH", "4"]);
 });
 
 test("with the ledger down the answer is stale, and with the server down there is none", async (t) => {

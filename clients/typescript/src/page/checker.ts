@@ -5,7 +5,7 @@ import { hasStrictEd25519, runInBrowser } from "../verifier/webcrypto.js";
 import { Failure } from "./failure.js";
 import { filesView } from "./files.js";
 import { parseAssets, parseLink, type Link } from "./link.js";
-import { failureView, progress, prompt, trustFilePrompt } from "./notices.js";
+import { failureView, progress, prompt, trustFilePrompt, type Retries } from "./notices.js";
 import { MOST_JSON_BYTES } from "./receipts.js";
 import { resultView, type Result } from "./result.js";
 import { fetchReceipt, fetchTrustFile } from "./server.js";
@@ -51,13 +51,17 @@ async function takeTrustFile(state: State, file: File): Promise<void> {
 async function checkReceipt({ text }: Offered, trustFile: TrustFile): Promise<Result> {
   if (text instanceof Failure) throw text;
   const receipt = asObject(parseJson(text), "the receipt");
-  const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));
+  const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt)).catch((error: unknown) => {
+    // Damage breaks the JSON. A whole receipt with a field that cannot be read has been edited.
+    const isEdited = error instanceof Refusal && error.kind === "malformed" && receipt.version === 1;
+    throw isEdited && "proof" in receipt ? new Refusal(error.message, "false") : error;
+  });
   return { proven, receipt, trustFile, subject: "file" };
 }
 
 async function checkReceipts(files: Offered[], trustFile: TrustFile): Promise<HTMLElement> {
   const [only, other] = files;
-  if (only && !other) return resultView(await checkReceipt(only, trustFile));
+  if (only && !other) return resultView(await checkReceipt(only, trustFile), null);
   const outcomes = await Promise.allSettled(files.map((file) => checkReceipt(file, trustFile)));
   return filesView(outcomes.map((outcome, index) => ({ name: files[index]?.name ?? "", outcome })));
 }
@@ -67,10 +71,22 @@ export class Checker {
   private readonly state: State = { subject: null, trustFile: null };
   private changes: Promise<unknown> = Promise.resolve();
   private latest = 0;
+  private readonly retries: Retries = {
+    again: () => {
+      this.update();
+    },
+    newest: () => {
+      this.amendLink(() => ({ batch: null }));
+    },
+  };
 
-  /** @param home The proof server that served the page, or null for a saved copy. */
+  /**
+   * @param home The proof server that served the page, or null for a saved copy.
+   * @param hasLostResult This tab showed a result before it was reloaded.
+   */
   constructor(
     private readonly home: URL | null,
+    private readonly hasLostResult: boolean,
     private readonly show: (view: HTMLElement, state: State) => void,
   ) {}
 
@@ -140,14 +156,8 @@ export class Checker {
   }
 
   private explain(error: unknown): HTMLElement {
-    const again = () => {
-      this.update();
-    };
-    const newest = () => {
-      this.amendLink(() => ({ batch: null }));
-    };
     const isOfFile = Array.isArray(this.state.subject) && error instanceof Refusal;
-    return failureView(error, isOfFile ? null : { again, newest });
+    return failureView(error, isOfFile ? null : this.retries);
   }
 
   private async check(): Promise<HTMLElement> {
@@ -157,6 +167,12 @@ export class Checker {
       this.state.trustFile ??= served;
     }
     const { subject, trustFile } = this.state;
+    if (subject === null && this.hasLostResult) {
+      return prompt(
+        "Open your link or receipt again",
+        "For your privacy this page stores nothing, so your result went when the page was left or reloaded. Next time, “Check again” refreshes it.",
+      );
+    }
     if (subject === null) {
       return prompt(
         "Is your balance in the books?",
@@ -173,6 +189,7 @@ export class Checker {
     }
     const receipt = await fetchReceipt(subject, trustFile.trust);
     const proven = await runInBrowser(verifyReceipt(trustFile.trust, receipt));
-    return resultView({ proven, receipt, trustFile, subject: subject.batch === null ? "newest" : "named" });
+    const checked = subject.batch === null ? "newest" : "named";
+    return resultView({ proven, receipt, trustFile, subject: checked }, this.retries);
   }
 }

@@ -26,6 +26,12 @@ export const EXPLANATIONS = {
       "Part of it is missing, changed or added, which often happens when a link is copied from a message. Nothing was sent.",
     next: "Copy the whole link, with no full stop or bracket after it, or get a new one from the exchange.",
   },
+  "other account": {
+    title: "This link's key is for another account",
+    meaning:
+      "The key is whole, but the exchange issued it for an account that the link does not name. Nothing was sent.",
+    next: "Get a new link from the exchange. If it sent you this one as it is, tell it: the key may be somebody else's.",
+  },
   "insecure server": {
     title: "This link is not private",
     meaning:
@@ -69,7 +75,7 @@ export const EXPLANATIONS = {
   "bad file": {
     title: "This is not a receipt",
     meaning: "The file is something else, or was cut short or damaged.",
-    next: "Choose the .json file just as it was saved, or open your link to get a new receipt.",
+    next: "Do not rely on it. Choose the .json file just as it was saved, or open your link to get a new receipt.",
   },
   "bad trust file": {
     title: "This trust file cannot be used",

@@ -10,7 +10,7 @@ export interface Checked {
 
 /** The card that the file would get alone, under its name. The page has one heading, and one of each id. */
 function fileCard({ name, outcome }: Checked): HTMLElement {
-  const card = outcome.status === "fulfilled" ? summaryCard(outcome.value) : failureView(outcome.reason, null);
+  const card = outcome.status === "fulfilled" ? summaryCard(outcome.value, null) : failureView(outcome.reason, null);
   card.removeAttribute("id");
   card.querySelectorAll("h1, h2").forEach((heading) => {
     heading.replaceWith(html(heading.tagName === "H1" ? "h2" : "h3", {}, heading.textContent));

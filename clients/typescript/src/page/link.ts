@@ -45,7 +45,8 @@ export function* parseLink(address: string): Steps<Link> {
     const credential = decode(fromHex(key), readCredential);
     const { account, proofKeyHash } = credential.certificate;
     demand(equal(proofKeyHash, yield* hash(credential.proofKey)), "its key does not match its certificate");
-    demand(fields.get("account") === account, "its key is for another account");
+    demand(fields.has("account"), "it has no account");
+    if (fields.get("account") !== account) throw new Failure("other account");
     demand(batch === null || (/^\d{1,20}$/.test(batch) && BigInt(batch) < 1n << 64n), "its batch is not a number");
     const [names, check] = [fields.get("assets") ?? "", fields.get("check")];
     const digest = toHex(yield* hash(new TextEncoder().encode(names)));

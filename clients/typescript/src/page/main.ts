@@ -2,16 +2,20 @@ import { Checker, linkOf, type State } from "./checker.js";
 import { byId, download, html } from "./dom.js";
 import { trustView } from "./trust-file.js";
 
+/** All that the tab's history is told, so that a reload can be explained. */
+const HAS_SUBJECT = "has subject";
+
 const home = location.protocol === "file:" ? null : new URL(".", location.href);
 const outcome = byId("outcome", HTMLElement);
 const assets = byId("assets", HTMLInputElement);
 const saveTrust = byId("save-trust", HTMLButtonElement);
-const checker = new Checker(home, show);
+const checker = new Checker(home, history.state === HAS_SUBJECT, show);
 
 function show(view: HTMLElement, state: State): void {
   const [{ subject, trustFile }, link] = [state, linkOf(state)];
   const file = trustFile === "faulty" ? null : trustFile;
   outcome.replaceChildren(view);
+  if (subject !== null) history.replaceState(HAS_SUBJECT, "");
   byId("trust-in-use", HTMLElement).replaceChildren(
     html("div", { class: "prose" }, ...trustView(trustFile, home !== null)),
   );

@@ -4,7 +4,7 @@ import { tallyList } from "./auditors.js";
 import { button, byId, html, quoted, verdict, type Child } from "./dom.js";
 import { causeOf, EXPLANATIONS, Failure, type Explanation } from "./failure.js";
 
-/** What can be done about a link that failed. */
+/** What can be done about a link that has been checked. */
 export interface Retries {
   again: () => void;
   newest: () => void;

@@ -3,6 +3,7 @@ import { formatJson } from "../verifier/json.js";
 import type { Proven, ProvenEntry } from "../verifier/receipt.js";
 import { auditorsCard } from "./auditors.js";
 import { button, card, download, html, note, quoted, verdict, type Child } from "./dom.js";
+import type { Retries } from "./notices.js";
 import { pathCard } from "./path.js";
 import { balancesOnly, type Receipt } from "./receipts.js";
 import { demandsNoAuditor, type TrustFile } from "./trust-file.js";
@@ -65,26 +66,31 @@ function freshness({ proven, subject }: Result): { text: string; isDoubtful: boo
   return calm(`Up to date, says the server. It was ${age} when checked.`);
 }
 
-export function summaryCard(result: Result): HTMLElement {
+function finding({ proven, subject }: Result, held: number): string {
+  if (subject === "file") return "This receipt is genuine";
+  const [now, then] =
+    held === 0
+      ? ["The books show no balance", "The books showed no balance"]
+      : held === 1
+        ? ["Your balance is in the books", "Your balance was in the books"]
+        : ["Your balances are in the books", "Your balances were in the books"];
+  return subject === "newest" ? now : `${then} as of ${moment(proven.header.timeMs)}`;
+}
+
+/** `retries` is null for a file. */
+export function summaryCard(result: Result, retries: Retries | null): HTMLElement {
   const { proven, trustFile, subject } = result;
   const { account, entries, header, cosigners } = proven;
   const held = entries.filter(({ balance }) => balance !== null).length;
   const { text, isDoubtful } = freshness(result);
   const isUnaudited = demandsNoAuditor(trustFile.trust);
-  const finding =
-    held === 0
-      ? "The books show no balance"
-      : held === 1
-        ? "Your balance is in the books"
-        : "Your balances are in the books";
-  const title =
-    (subject === "file" ? "This receipt is genuine" : finding) + (isDoubtful ? ", but may be out of date" : "");
+  const title = finding(result, held) + (isDoubtful ? ", but may be out of date" : "");
   const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
   return html(
     "section",
     { id: "summary", class: "card" },
     verdict(
-      isDoubtful || isUnaudited ? "caution" : held === 0 ? "quiet" : "good",
+      isDoubtful || isUnaudited ? "caution" : held === 0 || subject === "named" ? "quiet" : "good",
       title,
       `Signed by the exchange, cosigned by ${count(cosigners, "auditor")}, and checked on this device against ${trustFile.isOwn ? "your own" : "the exchange's"} trust file.`,
     ),
@@ -93,6 +99,7 @@ export function summaryCard(result: Result): HTMLElement {
       ? note("caution", "The trust file demands no auditor, so the exchange's word alone is enough to pass.")
       : null,
     html("p", { class: "account" }, "Account ", html("b", {}, quoted(account))),
+    subject === "file" ? html("p", {}, `As of ${moment(header.timeMs)}`) : null,
     ...balanceTable(proven),
     held === entries.length
       ? null
@@ -115,6 +122,14 @@ export function summaryCard(result: Result): HTMLElement {
       isDoubtful ? null : fact("Freshness", text),
       fact("Root", html("code", { class: "root" }, toHex(header.postRoot))),
     ),
+    retries &&
+      html(
+        "div",
+        { class: "actions" },
+        subject === "named"
+          ? button("Check the newest batch", "plain", retries.newest)
+          : button("Check again", "plain", retries.again),
+      ),
   );
 }
 
@@ -157,13 +172,13 @@ function receiptCard({ proven, receipt }: Result): HTMLElement {
   );
 }
 
-export function resultView(result: Result): HTMLElement {
+export function resultView(result: Result, retries: Retries | null): HTMLElement {
   const { proven, trustFile, subject } = result;
   const receipt = subject === "file" ? null : receiptCard(result);
   return html(
     "div",
     { class: "result" },
-    summaryCard(result),
+    summaryCard(result, retries),
     pathCard(proven),
     auditorsCard(proven, trustFile.trust),
     receipt,

@@ -17,7 +17,9 @@ export function shortHex(bytes: Uint8Array): string {
 export function amount(text: string): HTMLElement {
   const [whole = "", fraction] = text.split(".");
   const groups = whole.split(/(?=(?:\d{3})+$)/).map((digits) => html("span", { class: "digits" }, digits));
-  return html("span", { class: "amount" }, ...groups, fraction === undefined ? null : `.${fraction}`);
+  const element = html("span", { class: "amount" }, ...groups, fraction === undefined ? null : `.${fraction}`);
+  element.style.setProperty("--characters", String(text.length));
+  return element;
 }
 
 export function moment(timeMs: bigint): string {
