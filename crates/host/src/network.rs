@@ -31,6 +31,11 @@ pub trait Listener: Send + Sync {
         usize::MAX
     }
 
+    /// Where to run a task that this port's requests wait on. It may end with the listener.
+    fn side_runtime(&self) -> Handle {
+        Handle::current()
+    }
+
     /// Accepts a stream, and says which runtime should serve it.
     fn accept_placed(&self) -> BoxFuture<'_, io::Result<Placed>> {
         Box::pin(async move { Ok((self.accept().await?, Handle::current())) })

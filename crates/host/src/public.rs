@@ -29,8 +29,10 @@ impl Network for PublicTcp {
         Box::pin(async move {
             let listener = bind(address).await?;
             limit_unsent(&listener)?;
-            let loops = (0..self.loops).map(|_| Loop::start()).collect::<io::Result<_>>()?;
-            Ok(Box::new(Dealer { listener, loops }) as Box<dyn Listener>)
+            let loops =
+                (0..self.loops).map(|_| Loop::start("public")).collect::<io::Result<_>>()?;
+            let side = (self.loops > 0).then(|| Loop::start("public-side")).transpose()?;
+            Ok(Box::new(Dealer { listener, loops, side }) as Box<dyn Listener>)
         })
     }
 }
@@ -55,10 +57,10 @@ struct Loop {
 }
 
 impl Loop {
-    fn start() -> io::Result<Self> {
+    fn start(name: &str) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        thread::Builder::new().name("public".into()).spawn(move || {
+        thread::Builder::new().name(name.into()).spawn(move || {
             take_short_turns();
             let _dropped = runtime.block_on(stopped);
         })?;
@@ -69,6 +71,8 @@ impl Loop {
 struct Dealer {
     listener: TcpListener,
     loops: Vec<Loop>,
+    /// A shared runtime wakes several threads for each event, and a users' loop may be busy.
+    side: Option<Loop>,
 }
 
 impl Listener for Dealer {
@@ -85,6 +89,10 @@ impl Listener for Dealer {
             let _registering_there = runtime.enter();
             Ok((without_delay(TcpStream::from_std(socket)?)?, runtime.clone()))
         })
+    }
+
+    fn side_runtime(&self) -> Handle {
+        self.side.as_ref().map_or_else(Handle::current, |side| side.runtime.clone())
     }
 
     fn port(&self) -> io::Result<u16> {
@@ -115,7 +123,9 @@ mod tests {
             let served = async move { (stream.read_u8().await.unwrap(), thread::current().id()) };
             open.push((caller, runtime.spawn(served)));
         }
+        let side = listener.side_runtime().spawn(async { thread::current().id() }).await.unwrap();
         let mut threads = HashSet::from([thread::current().id()]);
+        assert!(threads.insert(side));
         for (mut caller, served) in open {
             caller.write_u8(7).await.unwrap();
             let (byte, thread) = served.await.unwrap();

@@ -1,6 +1,5 @@
 //! The users' port, as `docs/proof-api.md` describes it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,10 +8,10 @@ use rootbook_wire::header::{self, HeaderName, HeaderValue};
 use rootbook_wire::{Method, Refusal, Request, Response};
 use rootbook_wire::{declared_bytes, parse, query, read_body, reply};
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::freshness::{ALLOWED_LAG, Verdict};
+use crate::gate::OwnedPass;
 use crate::prover::{Prover, catching_up};
 use crate::routing::{self, Leeway};
 
@@ -21,11 +20,11 @@ const BODY_LIMIT_BYTES: usize = 128 * 1024;
 const SMALL_BODY_BYTES: u64 = 2048;
 const LONGEST_WAIT_MS: u64 = 10_000;
 
-pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, Refusal> {
+pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refusal> {
     let is_from_page = request.headers().contains_key(header::ORIGIN);
     let is_cacheable = request.method() == Method::GET;
     let answer = match (request.method(), request.uri().path()) {
-        (&Method::POST, "/v1/proofs") => proofs(&prover, request).await,
+        (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::GET, "/") => Ok(crate::page::response()),
         (&Method::GET, "/v1/trust") => Ok(reply::json(&**prover.trust.borrow())),
         (&Method::GET, "/v1/pins") => Ok(reply::json(&prover.pinned.pins.shown())),
@@ -35,7 +34,7 @@ pub async fn handle(prover: Arc<Prover>, request: Request) -> Result<Response, R
         }
         (&Method::OPTIONS, _) => Ok(reply::empty()),
         (&Method::GET, path) if let Some(batch) = path.strip_prefix("/v1/roots/") => {
-            Box::pin(root(&prover, batch, &request)).await
+            Box::pin(root(prover, batch, &request)).await
         }
         _ => Err(Refusal::no_route()),
     };
@@ -56,7 +55,7 @@ async fn proofs(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     prover.require_caught_up()?;
     let _under_way = prover.requests.enter()?;
     let is_small = declared_bytes(&request).is_some_and(|size| size <= SMALL_BODY_BYTES);
-    let large = if is_small { None } else { Some(prover.large_requests.enter()?) };
+    let large = if is_small { None } else { Some(prover.large_requests.enter_owned()?) };
     let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let request = format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
@@ -178,22 +177,16 @@ impl Format {
         Ok(request)
     }
 
-    /// `permit` is given back when the last byte has left, so unread answers count as under way.
-    fn reply(
-        self,
-        value: &(impl Encoded + Serialize),
-        permit: Option<OwnedSemaphorePermit>,
-    ) -> Response {
+    /// `pass` is given back when the last byte has left, so unread answers count as under way.
+    fn reply(self, value: &(impl Encoded + Serialize), pass: Option<OwnedPass>) -> Response {
         let (content_type, bytes) = match self {
             Self::Binary => (reply::BINARY, value.encode()),
             Self::Json => {
                 (reply::JSON, serde_json::to_vec(value).expect("answers have string keys"))
             }
         };
-        match permit {
-            Some(_permit) => {
-                reply::typed(content_type, Bytes::from_owner(Counted { bytes, _permit }))
-            }
+        match pass {
+            Some(_pass) => reply::typed(content_type, Bytes::from_owner(Counted { bytes, _pass })),
             None => reply::typed(content_type, bytes),
         }
     }
@@ -201,7 +194,7 @@ impl Format {
 
 struct Counted {
     bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
+    _pass: OwnedPass,
 }
 
 impl AsRef<[u8]> for Counted {

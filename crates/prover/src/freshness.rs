@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use rootbook_wire::{Role, Transport};
 use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use self::rounds::Rounds;
 use crate::RoundSettings;
@@ -54,46 +54,72 @@ impl Verdict {
     }
 }
 
-type SharedVerdict = Shared<BoxFuture<'static, Verdict>>;
-
 /// Where requests wait for the next round.
 #[derive(Default)]
 pub struct Freshness {
     /// How many rounds have begun. It changes only under the lock of `waiting`.
     begun: AtomicU64,
-    /// One for each thread that has requests for the next round.
-    waiting: Mutex<Vec<oneshot::Sender<Verdict>>>,
-    /// A thread's requests share one wait, so that a round wakes each thread once. Beside it is
-    /// what `begun` was when it was made.
-    waits: ThreadLocal<Mutex<Option<(u64, SharedVerdict)>>>,
-    /// For the next round. Only the pace depends on it.
-    requests: AtomicU32,
+    waiting: Mutex<Waiting>,
+    threads: ThreadLocal<Thread>,
     wanted: Notify,
     is_out_of_touch: AtomicBool,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// One for each thread that has requests for the next round.
+    threads: Vec<oneshot::Sender<Verdict>>,
+    /// When that round may begin.
+    due: Option<Instant>,
+}
+
+/// A thread's requests share one wait, so that a round wakes each thread once. Each is on cache lines
+/// of its own.
+#[derive(Default)]
+#[repr(align(128))]
+struct Thread {
+    wait: Mutex<Option<Wait>>,
+    /// For the next round. Only the pace depends on it.
+    requests: AtomicU32,
+}
+
+struct Wait {
+    /// What `begun` was when it was made.
+    begun: u64,
+    /// When its round may begin, until a request has seen that time come.
+    due: Option<Instant>,
+    verdict: Shared<BoxFuture<'static, Verdict>>,
 }
 
 impl Freshness {
     /// The verdict of a round that begins after this call.
     pub async fn next_round(&self) -> Verdict {
-        self.requests.fetch_add(1, Relaxed);
-        let verdict = match &mut *self.waits.get_or_default().lock() {
-            Some((begun, verdict)) if *begun == self.begun.load(SeqCst) => verdict.clone(),
-            wait => wait.insert(self.new_wait()).1.clone(),
+        let thread = self.threads.get_or_default();
+        thread.requests.fetch_add(1, Relaxed);
+        let verdict = {
+            let mut wait = thread.wait.lock();
+            wait.take_if(|wait| wait.begun != self.begun.load(SeqCst));
+            let wait = wait.get_or_insert_with(|| self.new_wait());
+            // A timer is up to 2 ms late, and on a busy server the next request is not.
+            if wait.due.take_if(|due| *due <= Instant::now()).is_some() {
+                self.wanted.notify_one();
+            }
+            wait.verdict.clone()
         };
         verdict.await
     }
 
-    fn new_wait(&self) -> (u64, SharedVerdict) {
+    fn new_wait(&self) -> Wait {
         let (sender, verdict) = oneshot::channel();
         let mut waiting = self.waiting.lock();
-        if waiting.is_empty() {
+        if waiting.threads.is_empty() {
             self.wanted.notify_one();
         }
-        waiting.push(sender);
+        waiting.threads.push(sender);
         // The round wakes this task, which wakes the requests from their own thread.
         let relayed = tokio::spawn(verdict);
         let verdict = async { relayed.await.ok().and_then(Result::ok).unwrap_or(Verdict::Stale) };
-        (self.begun.load(SeqCst), verdict.boxed().shared())
+        Wait { begun: self.begun.load(SeqCst), due: waiting.due, verdict: verdict.boxed().shared() }
     }
 
     /// Like [`Self::next_round`], but a server that is out of touch says so at once. Otherwise each
@@ -122,12 +148,14 @@ impl Freshness {
             // A server that is failing keeps asking unprompted, to learn at once when it is back.
             let (is_probing, has_room) = (failures > 0 && rounds.is_idle(), rounds.has_room());
             let turn = async {
-                while !is_probing && self.waiting.lock().is_empty() {
+                while !is_probing && self.waiting.lock().threads.is_empty() {
                     self.wanted.notified().await;
                 }
                 // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
                 if period >= TIMER_TICK || Instant::now() + TIMER_TICK < due {
-                    sleep_until(due).await;
+                    while Instant::now() < due {
+                        let _either = timeout_at(due, self.wanted.notified()).await;
+                    }
                 }
             };
             tokio::select! {
@@ -143,9 +171,10 @@ impl Freshness {
                 }
                 () = turn, if has_room => {
                     let servers = transport.roster().with_role(Role::Prover).count();
-                    period = settings.period(servers, self.requests.swap(0, Relaxed));
+                    let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));
+                    period = settings.period(servers, requests.fold(0, u32::saturating_add));
                     due = (due + period).max(Instant::now());
-                    rounds.begin(self.close_door());
+                    rounds.begin(self.close_door(due));
                 }
             }
         }
@@ -153,10 +182,11 @@ impl Freshness {
 
     /// Whoever arrives after this waits for the next round: answers to this one may be older than
     /// their request.
-    fn close_door(&self) -> Vec<oneshot::Sender<Verdict>> {
+    fn close_door(&self, next_due: Instant) -> Vec<oneshot::Sender<Verdict>> {
         let mut waiting = self.waiting.lock();
         self.begun.fetch_add(1, SeqCst);
-        take(&mut *waiting)
+        waiting.due = Some(next_due);
+        take(&mut waiting.threads)
     }
 
     fn set_out_of_touch(&self, is_out_of_touch: bool) {

@@ -1,23 +1,51 @@
 //! Limits on work under way.
 
+use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_wire::Refusal;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Lets a fixed number in at once, and refuses the rest. There is no queue to grow.
+///
+/// Every core writes to it, so it shares its cache line with nothing that they only read.
+#[repr(align(128))]
 pub struct Gate {
-    places: Arc<Semaphore>,
-    refusal: String,
+    inside: AtomicUsize,
+    limit: usize,
+    what: &'static str,
 }
 
+/// A place inside, until it is dropped.
+pub struct Pass<G: Deref<Target = Gate>>(G);
+
+pub type OwnedPass = Pass<Arc<Gate>>;
+
 impl Gate {
-    pub fn new(limit: usize, what: &str) -> Self {
-        let refusal = format!("the server is at its limit of {limit} {what}");
-        Self { places: Arc::new(Semaphore::new(limit.min(Semaphore::MAX_PERMITS))), refusal }
+    pub fn new(limit: usize, what: &'static str) -> Self {
+        Self { inside: AtomicUsize::new(0), limit, what }
     }
 
-    pub fn enter(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.places.clone().try_acquire_owned().map_err(|_| Refusal::unavailable(&self.refusal))
+    pub fn enter(&self) -> Result<Pass<&Self>, Refusal> {
+        self.count_in().map(|()| Pass(self))
+    }
+
+    pub fn enter_owned(self: &Arc<Self>) -> Result<OwnedPass, Refusal> {
+        self.count_in().map(|()| Pass(self.clone()))
+    }
+
+    fn count_in(&self) -> Result<(), Refusal> {
+        let Self { inside, limit, what } = self;
+        let entered = inside.try_update(Relaxed, Relaxed, |now| (now < *limit).then_some(now + 1));
+        let full =
+            |_| Refusal::unavailable(format!("the server is at its limit of {limit} {what}"));
+        entered.map(drop).map_err(full)
+    }
+}
+
+impl<G: Deref<Target = Gate>> Drop for Pass<G> {
+    fn drop(&mut self) {
+        self.0.inside.fetch_sub(1, Relaxed);
     }
 }

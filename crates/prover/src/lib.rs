@@ -28,6 +28,7 @@ use rootbook_host::{Host, reached};
 use rootbook_protocol::PROVABLE_ROOTS;
 use rootbook_replica::Follower;
 use rootbook_wire::{Exposure, PublicServer, Transport};
+use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -66,8 +67,8 @@ pub async fn run(
         async move { prover.status(&name).await }
     });
 
-    // Every request waits on the rounds, so they have a task to themselves.
-    let _rounds = AbortOnDropHandle::new(tokio::spawn({
+    // Every request waits on the rounds, so they have a task to themselves, and if possible a thread.
+    let _rounds = AbortOnDropHandle::new(users.side_runtime().spawn({
         let (prover, transport) = (prover.clone(), transport.clone());
         let rounds = settings.rounds;
         async move {
@@ -92,8 +93,12 @@ pub async fn run(
         tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
     };
     let answer_user = {
-        let prover = prover.clone();
-        move |request| api::handle(prover.clone(), request)
+        // Each thread counts its own references, or every request would write to one cache line.
+        let (prover, own) = (prover.clone(), ThreadLocal::new());
+        move |request| {
+            let own = own.get_or(|| Arc::new(prover.clone())).clone();
+            async move { api::handle(&own, request).await }
+        }
     };
     let answer_member = {
         let (prover, transport) = (prover.clone(), transport.clone());

@@ -1,5 +1,6 @@
 //! What a running proof server holds, and whether it is fit to answer.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -37,7 +38,7 @@ pub struct Prover {
     pub pinned: PinnedProofs,
     pub trust: LiveTrust,
     pub requests: Gate,
-    pub large_requests: Gate,
+    pub large_requests: Arc<Gate>,
     pub root_waits: Gate,
     pub batch_wait: Duration,
     pub meters: Meters,
@@ -68,7 +69,7 @@ impl Prover {
             slices: settings.replica.slices,
             long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
             requests: Gate::new(settings.requests_at_once, "requests"),
-            large_requests: Gate::new(settings.large_requests_at_once, "large requests"),
+            large_requests: Gate::new(settings.large_requests_at_once, "large requests").into(),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
             batch_wait: Duration::from_millis(settings.batch_wait_ms),
             meters: Meters::new(&host.metrics),

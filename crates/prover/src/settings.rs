@@ -62,7 +62,7 @@ pub struct RoundSettings {
     /// The most of all the roster's proof servers together, shared equally. It keeps any number of
     /// them, however flooded, from taking the processors that roots need.
     pub cluster_per_s: NonZero<u32>,
-    /// The most of this server once it answers 5,000 requests a second. Fewer rounds leave it
+    /// The most of this server once it answers 2,000 requests a second. Fewer rounds leave it
     /// more time for proofs.
     pub busy_per_s: NonZero<u32>,
     /// How long a round waits for a majority, and for this server to come within 2 batches of it.
@@ -82,7 +82,7 @@ impl RoundSettings {
     /// From a round that answers `requests` to the next, on one of `servers`.
     pub(crate) fn period(&self, servers: usize, requests: u32) -> Duration {
         /// Requests that come faster than this make each period longer than the last.
-        const A_REQUEST: Duration = Duration::from_micros(200);
+        const A_REQUEST: Duration = Duration::from_micros(500);
         let busy = A_REQUEST * requests.saturating_sub(1);
         let busy = busy.min(Duration::from_secs(1) / self.busy_per_s.get());
         let own = busy.max(Duration::from_secs(1) / self.per_s.get());

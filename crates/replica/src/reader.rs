@@ -220,7 +220,9 @@ impl<R: Kept> Pinned<R> {
         for paths in paths.chunks(TOGETHER) {
             let begun = paths.iter().map(|path| self.begin_if_quick(path));
             let begun = begun.collect::<Result<Vec<_>, _>>()?;
-            rootbook_store::Pinned::scout(begun.iter().map(|it| (&it.tree, &it.walked)));
+            if begun.len() > 1 {
+                rootbook_store::Pinned::scout(begun.iter().map(|it| (&it.tree, &it.walked)));
+            }
             for (path, begun) in paths.iter().zip(&begun) {
                 walks.push(self.finish(path, begun)?);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{Abortable, BoxFuture};
 use http::header::{CONNECTION, UPGRADE};
 use http::{HeaderValue, Method, StatusCode};
 use hyper::body::Body as _;
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::guarded::Guarded;
-use crate::seats::{Newcomer, Seats};
+use crate::seats::{Newcomer, Place, Seats};
 use crate::{Refusal, Request, Response, reply};
 
 pub(crate) const UPGRADE_PROTOCOL: HeaderValue = HeaderValue::from_static("rootbook");
@@ -89,10 +89,9 @@ pub(crate) async fn accept_all<F: Future<Output = ()> + Send + 'static>(
             }
         };
         while connections.try_join_next().is_some() {}
-        let Some((place, room)) = seats.take().await else { continue };
-        let attended = connection(limits.guard(stream), room);
-        let attended = place.evicted.clone().run_until_cancelled_owned(attended);
-        connections.spawn_on(attended.map(|_| drop(place)), &runtime);
+        let Some((Place { evicted, permit }, room)) = seats.take().await else { continue };
+        let attended = Abortable::new(connection(limits.guard(stream), room), evicted);
+        connections.spawn_on(attended.map(|_| drop(permit)), &runtime);
     }
     connections.shutdown().await;
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_host::{Listener, Network, Stream};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -82,6 +83,11 @@ impl PublicServer {
 
     pub fn port(&self) -> io::Result<u16> {
         self.listener.port()
+    }
+
+    /// Where to run a task that every request waits on, for as long as this serves.
+    pub fn side_runtime(&self) -> Handle {
+        self.listener.side_runtime()
     }
 
     /// Serves until `shutdown`.

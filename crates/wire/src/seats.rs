@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{AbortHandle, AbortRegistration};
 use parking_lot::Mutex;
 use rootbook_host::reached;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use crate::Refusal;
 
@@ -18,7 +18,7 @@ const TURNED_AWAY_AT_ONCE: usize = 256;
 const GRACE: Duration = Duration::from_millis(500);
 
 /// Those that have a seat and have not yet shown a use for it, in order of arrival.
-type Newcomers = Arc<Mutex<BTreeMap<u64, (Instant, CancellationToken)>>>;
+type Newcomers = Arc<Mutex<BTreeMap<u64, (Instant, AbortHandle)>>>;
 
 pub(crate) struct Seats {
     count: usize,
@@ -30,9 +30,9 @@ pub(crate) struct Seats {
 
 /// A connection's share of the port, which it must hold for as long as its stream is open.
 pub(crate) struct Place {
-    /// The connection must end at once when this is cancelled.
-    pub(crate) evicted: CancellationToken,
-    _permit: OwnedSemaphorePermit,
+    /// The connection must end at once when this is aborted.
+    pub(crate) evicted: AbortRegistration,
+    pub(crate) permit: OwnedSemaphorePermit,
 }
 
 /// Until this is dropped, a full port may give its connection's seat to another.
@@ -62,29 +62,29 @@ impl Seats {
 
     /// A seat, or a place in which to be refused, or neither.
     pub(crate) async fn take(&mut self) -> Option<(Place, Result<Newcomer, Refusal>)> {
-        let evicted = CancellationToken::new();
+        let (eviction, evicted) = AbortHandle::new_pair();
         let seat = match self.seats.clone().try_acquire_owned() {
             Ok(seat) => seat,
             Err(_) if self.evict() => self.seats.clone().acquire_owned().await.ok()?,
             Err(_) => {
-                let _permit = self.doorway.clone().try_acquire_owned().ok()?;
+                let permit = self.doorway.clone().try_acquire_owned().ok()?;
                 let full = format!("the server is at its limit of {} connections", self.count);
-                return Some((Place { evicted, _permit }, Err(Refusal::unavailable(full))));
+                return Some((Place { evicted, permit }, Err(Refusal::unavailable(full))));
             }
         };
         self.arrivals += 1;
-        self.newcomers.lock().insert(self.arrivals, (Instant::now(), evicted.clone()));
+        self.newcomers.lock().insert(self.arrivals, (Instant::now(), eviction));
         let newcomer = Newcomer { newcomers: self.newcomers.clone(), arrival: self.arrivals };
-        Some((Place { evicted, _permit: seat }, Ok(newcomer)))
+        Some((Place { evicted, permit: seat }, Ok(newcomer)))
     }
 
     /// Ends the connection that has been silent for longest, if any has had its time.
     fn evict(&self) -> bool {
         let mut newcomers = self.newcomers.lock();
         let oldest = newcomers.first_entry().filter(|oldest| oldest.get().0.elapsed() >= GRACE);
-        let Some((_, evicted)) = oldest.map(|oldest| oldest.remove()) else { return false };
+        let Some((_, eviction)) = oldest.map(|oldest| oldest.remove()) else { return false };
         reached!("port: a silent connection makes way");
-        evicted.cancel();
+        eviction.abort();
         true
     }
 }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
-use rootbook_wire::{Role, Transport};
+use rootbook_wire::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -28,7 +28,8 @@ pub struct Rounds {
     /// Oldest first.
     under_way: VecDeque<Round>,
     /// For each node, the newest round that had begun when each unanswered question was asked.
-    asked: BTreeMap<String, Vec<u64>>,
+    /// Its connections are ours alone, so that they live on this task's thread.
+    asked: BTreeMap<String, (Peer, Vec<u64>)>,
     answers: FuturesUnordered<BoxFuture<'static, Answer>>,
 }
 
@@ -88,7 +89,7 @@ impl Rounds {
                 biased;
                 Some(answer) = self.answers.next() => self.hear(answer),
                 Ok(()) = self.held.changed(), if deadline.is_some() => {}
-                Some(()) = async { sleep_until(deadline?).await.into() } => {
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
                     return (self.under_way.pop_front().expect("it had a deadline"), Verdict::Stale);
                 }
                 else => std::future::pending().await,
@@ -98,7 +99,7 @@ impl Rounds {
 
     /// An answer counts for each round that had begun when it was asked for.
     fn hear(&mut self, Answer { node, round, seal }: Answer) {
-        let asked = self.asked.get_mut(&node).expect("it was asked");
+        let (_, asked) = self.asked.get_mut(&node).expect("it was asked");
         asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
         let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
         for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
@@ -109,13 +110,14 @@ impl Rounds {
     fn ask_the_unheard(&mut self) {
         let Some(newest) = self.under_way.back() else { return };
         for (node, _) in newest.seals.iter().filter(|(_, seal)| seal.is_none()) {
-            let asked = self.asked.entry(node.clone()).or_default();
+            let unasked = || (self.transport.peer(node).dedicated(), Vec::new());
+            let (peer, asked) = self.asked.entry(node.clone()).or_insert_with(unasked);
             if asked.len() == AT_ONCE || asked.iter().any(|round| *round >= newest.number) {
                 continue;
             }
             let (node, round) = (node.clone(), self.last_number);
             asked.push(round);
-            let question = self.transport.peer(&node).get("/v1/seal").timeout(QUESTION_TIMEOUT);
+            let question = peer.get("/v1/seal").timeout(QUESTION_TIMEOUT);
             self.answers.push(Box::pin(async move {
                 let bytes = question.bytes(size_of::<u64>()).await.ok();
                 let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);

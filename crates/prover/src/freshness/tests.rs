@@ -193,7 +193,7 @@ async fn answers_that_missed_their_round_count_for_no_other() {
     fixture.set_all(30, Delayed);
     let mut second = std::pin::pin!(fixture.freshness.next_round());
     assert_eq!(second.as_mut().now_or_never(), None);
-    while !fixture.freshness.waiting.lock().is_empty() {
+    while !fixture.freshness.waiting.lock().threads.is_empty() {
         sleep(Duration::from_millis(1)).await;
     }
     // The second request's round is under way when the first one's answers arrive.

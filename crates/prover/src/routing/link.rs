@@ -20,6 +20,10 @@ use super::share::{PATH, Question, frames, split_id};
 /// How many fit in the time that a holder may be silent.
 const HEARTBEATS: u32 = 4;
 
+/// Twice the requests that a server admits. Only a holder that talks and does not answer or read
+/// comes near it.
+const MOST_KEPT: usize = 16_384;
+
 /// It connects when it is first needed, and again after a failure.
 pub struct Link {
     shared: Arc<Shared>,
@@ -55,20 +59,27 @@ impl Link {
         Self { shared, _task }
     }
 
-    /// Queues the question now. Gives the answer after its id.
-    pub fn ask(
+    /// Gives the answer after its id.
+    pub async fn ask(&self, question: &Question, may_wait: bool) -> Result<Bytes, Refusal> {
+        self.queue(question, may_wait)?.await.map_err(Refusal::unavailable)?
+    }
+
+    fn queue(
         &self,
         question: &Question,
         may_wait: bool,
-    ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
+    ) -> Result<oneshot::Receiver<Result<Bytes, Refusal>>, Refusal> {
         let (sender, answer) = oneshot::channel();
         let mut state = self.shared.state.lock();
+        if state.unanswered.len().max(state.unsent.len()) >= MOST_KEPT {
+            return Err(Refusal::unavailable("it leaves too many questions unanswered"));
+        }
         state.last_id += 1;
         let id = state.last_id;
         state.unanswered.insert(id, sender);
         state.silent_since.get_or_insert_with(Instant::now);
         self.shared.send(&mut state, question.encode(id, may_wait));
-        async { answer.await.map_err(Refusal::unavailable)? }
+        Ok(answer)
     }
 }
 

@@ -33,7 +33,10 @@ async fn a_flipped_bit_spoils_a_list_only_if_it_spoils_one_of_its_tags_alone() {
 
     reader.flip_bit(&tag(7).path(), 1, 77);
     let tags = request(None, 0..ACCOUNTS).tags;
-    let holds = |tags: &[Tag]| proving::prove(&pinned, tags).is_ok();
+    let holds = |list: &[Tag]| {
+        let numbers = list.iter().map(|it| tags.iter().position(|tag| tag == it).unwrap() as u64);
+        proving::prove(&pinned, list).map(|proved| check(&ledger, &proved.answer, numbers)).is_ok()
+    };
     assert!(tags.chunks(1).any(holds) && !tags.chunks(1).all(holds));
     for list in tags.chunks(3).chain(tags.chunks(50)) {
         assert!(holds(list) || !list.chunks(1).all(holds));
@@ -43,5 +46,5 @@ async fn a_flipped_bit_spoils_a_list_only_if_it_spoils_one_of_its_tags_alone() {
 #[test]
 fn rounds_slow_down_only_for_a_busy_server() {
     let period_us = |requests| RoundSettings::default().period(1, requests).as_micros();
-    assert_eq!([1, 2, 4, 6, u32::MAX].map(period_us), [100, 200, 600, 1_000, 1_000]);
+    assert_eq!([1, 2, 3, u32::MAX].map(period_us), [100, 500, 1_000, 1_000]);
 }
