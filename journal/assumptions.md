@@ -106,7 +106,6 @@ These held, by reading unless it says otherwise.
   `TCP_NOTSENT_LOWAT`, which wakes it sooner. The members' ports do not.
 - A cut `node.toml` loses its last settings without a word, and a roster cut below the node's own entry shuts out
   the later members until it is whole. A CSV file cut inside its last amount is a valid file.
-- The client speaks only TLS 1.3, so it cannot reach a proxy that offers only 1.2.
 - A follower that was rolled back with the ledger's disks shows them their own header. An emptied one
   [no longer can](old-disks.md#a-majority-of-old-disks), and [the guarantees](../docs/guarantees.md#when-most-disks-are-old) list what remains.
 - In a file with tabs or bars whose every amount reads both ways, such as `1.250`, the mark is taken to be the point. That

@@ -107,12 +107,20 @@ pub(crate) async fn turn_away(mut stream: impl Stream, refusal: Refusal) {
     .await;
 }
 
-/// Answers requests until the connection ends. `buffer_bytes` bounds a request's headers, and how
-/// far a response is produced ahead of its reader.
+/// How HTTP differs between the ports.
+pub(crate) struct Http {
+    /// Bounds a request's headers, and how far a response is produced ahead of its reader.
+    pub(crate) buffer_bytes: usize,
+    /// Whether a caller who stops sending is still answered. It looks just like one who has left, so
+    /// every handler must then end by itself.
+    pub(crate) half_close: bool,
+}
+
+/// Answers requests until the connection ends.
 pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
     stream: impl Stream + 'static,
     limits: Limits,
-    buffer_bytes: usize,
+    Http { buffer_bytes, half_close }: Http,
     handler: impl Fn(Request) -> F,
 ) {
     let sequel = Sequel::default();
@@ -131,6 +139,7 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
         .timer(TokioTimer::new())
         .header_read_timeout(Duration::from_millis(limits.idle_timeout_ms))
         .max_buf_size(buffer_bytes)
+        .half_close(half_close)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.with_upgrades().await {

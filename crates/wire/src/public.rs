@@ -12,11 +12,12 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::{accept_all, speak_http, turn_away};
+use crate::connection::{Http, accept_all, speak_http, turn_away};
 use crate::seats::{Newcomer, Seats};
 use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, tls};
 
-const BUFFER_BYTES: usize = 32 * 1024;
+/// Health checks and some proxies half-close as soon as they have sent a request.
+const HTTP: Http = Http { buffer_bytes: 32 * 1024, half_close: true };
 
 /// What keeps users' tags and balances from others on the network.
 #[derive(Clone, Default)]
@@ -124,7 +125,7 @@ impl PublicServer {
                             newcomer.lock().take();
                             handler(request)
                         };
-                        speak_http(stream, limits, BUFFER_BYTES, handler).await
+                        speak_http(stream, limits, HTTP, handler).await
                     }
                     Err(refusal) => {
                         count(refusal.status);

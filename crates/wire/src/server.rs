@@ -10,7 +10,7 @@ use rootbook_host::Listener;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::{accept_all, speak_http, turn_away};
+use crate::connection::{Http, accept_all, speak_http, turn_away};
 use crate::guarded::Guarded;
 use crate::seats::{Newcomer, Seats};
 use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
@@ -18,7 +18,8 @@ use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
 
-const BUFFER_BYTES: usize = 512 * 1024;
+/// A member that leaves takes its request's work with it, and some requests have no other end.
+const HTTP: Http = Http { buffer_bytes: 512 * 1024, half_close: false };
 /// The last quarter of a port is for members that hold fewer connections than this.
 const FEW_CONNECTIONS: usize = 8;
 
@@ -91,7 +92,7 @@ where
             () = self.transport.revoked(&caller) => {
                 tracing::info!(member = caller.name, "closed a revoked member's connection");
             }
-            () = speak_http(stream, self.limits, BUFFER_BYTES, handler) => {}
+            () = speak_http(stream, self.limits, HTTP, handler) => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! The rustls configurations. Only TLS 1.3 is compiled in.
+//! The rustls configurations.
 
 use std::sync::Arc;
 
@@ -9,12 +9,13 @@ use rustls::crypto::{
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate};
+use rustls::version::{TLS12, TLS13};
 use rustls::{
     CertificateError, ClientConfig, CommonState, ConfigBuilder, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
-    WantsVerifier,
+    SupportedProtocolVersion, WantsVerifier,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -23,17 +24,23 @@ use crate::{CredentialError, Credentials};
 /// All of an RFC 8410 public key but the key.
 const SPKI_PREFIX: &[u8; 12] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+type Versions = &'static [&'static SupportedProtocolVersion];
+
+static MEMBER_VERSIONS: Versions = &[&TLS13];
+/// Many proxies still speak only 1.2, on either side.
+static PUBLIC_VERSIONS: Versions = &[&TLS13, &TLS12];
+
 pub(crate) fn mutual(
     credentials: &Credentials,
 ) -> Result<(TlsAcceptor, TlsConnector), CredentialError> {
     let chain = certificates_in(&credentials.certificate_pem)?;
     let key = private_key(&credentials.key_pem)?;
     let holder = KeyHolder(provider().signature_verification_algorithms);
-    let mut server = server_builder()
+    let mut server = server_builder(MEMBER_VERSIONS)
         .with_client_cert_verifier(Arc::new(holder))
         .with_single_cert(chain.clone(), key.clone_key())
         .map_err(CredentialError::of("the certificate"))?;
-    let mut client = client_builder()
+    let mut client = client_builder(MEMBER_VERSIONS)
         .with_root_certificates(roots(&credentials.authority_pem)?)
         .with_client_auth_cert(chain, key)
         .map_err(CredentialError::of("the certificate"))?;
@@ -44,12 +51,13 @@ pub(crate) fn mutual(
 }
 
 pub(crate) fn public_server(chain: &str, key: &str) -> Result<TlsAcceptor, CredentialError> {
-    let mut server = server_builder()
+    let mut server = server_builder(PUBLIC_VERSIONS)
         .with_no_client_auth()
         .with_single_cert(certificates_in(chain)?, private_key(key)?)
         .map_err(CredentialError::of("the certificate"))?;
     // Tickets cost every handshake, and in a crowd their sessions are forgotten in milliseconds.
     server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(NoServerSessionStorage {});
     Ok(Arc::new(server).into())
 }
 
@@ -62,7 +70,8 @@ pub(crate) fn public_client(authority_pem: Option<&str>) -> Result<TlsConnector,
             _ = trusted.add_parsable_certificates(rustls_native_certs::load_native_certs().certs)
         }
     }
-    let mut client = client_builder().with_root_certificates(trusted).with_no_client_auth();
+    let mut client =
+        client_builder(PUBLIC_VERSIONS).with_root_certificates(trusted).with_no_client_auth();
     // Proof servers give no tickets, and a session that a proxy resumed would link a user's visits.
     client.resumption = Resumption::disabled();
     Ok(Arc::new(client).into())
@@ -86,14 +95,14 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
+fn server_builder(versions: Versions) -> ConfigBuilder<ServerConfig, WantsVerifier> {
     let builder = ServerConfig::builder_with_provider(provider());
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
+    builder.with_protocol_versions(versions).expect("the provider has every version")
 }
 
-fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+fn client_builder(versions: Versions) -> ConfigBuilder<ClientConfig, WantsVerifier> {
     let builder = ClientConfig::builder_with_provider(provider());
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
+    builder.with_protocol_versions(versions).expect("the provider has every version")
 }
 
 /// At least one, in the file's order. Keys and other text in it are passed over.
