@@ -66,6 +66,8 @@ impl Fork<'_> {
                 let could_warn = halted_at.is_some_and(|&at| calm_since.max(at) + WARNING <= now());
                 stores(&|path| could_warn || !path.starts_with("contradiction"))
             }
+            // It keeps no headers, and nobody asks it.
+            Role::Worker => false,
             Role::Relay => was_in_reach && stores(&|_| true),
             Role::Prover => was_in_reach && shown,
             _ => was_in_reach && shown && self.was_followed(),

@@ -69,6 +69,9 @@ struct Mode {
     /// Split the proof servers and auditors by key range
     #[arg(long)]
     ranges: bool,
+    /// Split the ledger nodes over workers, from the start or by the operator
+    #[arg(long)]
+    workers: bool,
 }
 
 /// One seed in this many is run twice, to see that it replays.
@@ -87,7 +90,7 @@ fn main() -> Result<ExitCode> {
                 fs::create_dir_all(folder)?;
                 env::set_current_dir(folder)?;
             }
-            run::run(seed, mode.ranges)?.print();
+            run::run(seed, mode)?.print();
             Ok(ExitCode::SUCCESS)
         }
     }
@@ -159,7 +162,7 @@ fn run_apart(seed: u64, mode: Mode) -> Result<Tally> {
     // It is this process's to remove, since a panic would leave it behind.
     let folder = scratch()?;
     command.arg("--keep").arg(folder.path()).env("RAYON_NUM_THREADS", "1");
-    command.args(mode.ranges.then_some("--ranges"));
+    command.args(mode.ranges.then_some("--ranges")).args(mode.workers.then_some("--workers"));
     let output = command.output()?;
     if !output.status.success() {
         let complaint = String::from_utf8_lossy(&output.stderr);

@@ -36,6 +36,8 @@ pub struct Record {
     /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
     /// made up for it. Every promise holds while these are a minority.
     pub forgetful: BTreeMap<String, Duration>,
+    /// Likewise, workers that may lack their slices. They have promised nothing.
+    lacking_slices: BTreeMap<String, Duration>,
     /// Nodes whose disk was ever emptied.
     pub wiped: BTreeSet<String>,
     /// Those, and nodes whose disk was ever rolled back.
@@ -161,14 +163,13 @@ impl Record {
     /// Counts a ledger node as forgetful until it is ready after `until`, unless that would make
     /// more than `most` of them.
     pub fn may_forget(&mut self, name: &str, until: Duration, most: usize) -> bool {
-        let has_recovered = |name: &str, since| matches!(self.states.get(name), Some(&(State::Ready, at)) if at > since);
-        self.forgetful.retain(|name, since| !has_recovered(name, *since));
-        let is_allowed = self.forgetful.keys().filter(|other| *other != name).count() < most;
-        if is_allowed {
-            let since = self.forgetful.entry(name.to_owned()).or_default();
-            *since = until.max(*since);
-        }
-        is_allowed
+        spoil(&mut self.forgetful, &self.states, name, until, most)
+    }
+
+    /// The same for a worker. All of one ledger node's count as one. Only the ledger's recovery
+    /// rests on the limit, so there is none once that is void.
+    pub fn may_lose_slices(&mut self, name: &str, until: Duration, most: usize) -> bool {
+        self.has_lost_most() || spoil(&mut self.lacking_slices, &self.states, name, until, most)
     }
 
     /// Whether there is no need to run on.
@@ -234,6 +235,29 @@ impl Record {
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
+}
+
+/// The ledger node that a worker belongs to. Any other name stands for itself.
+pub fn head_of(name: &str) -> &str {
+    name.split_once("-worker-").map_or(name, |(head, _)| head)
+}
+
+fn spoil(
+    spoiled: &mut BTreeMap<String, Duration>,
+    states: &BTreeMap<String, (State, Duration)>,
+    name: &str,
+    until: Duration,
+    most: usize,
+) -> bool {
+    spoiled
+        .retain(|name, since| !matches!(states.get(name), Some((State::Ready, at)) if at > since));
+    let others = spoiled.keys().map(|other| head_of(other)).filter(|other| *other != head_of(name));
+    let is_allowed = BTreeSet::from_iter(others).len() < most;
+    if is_allowed {
+        let since = spoiled.entry(name.to_owned()).or_default();
+        *since = until.max(*since);
+    }
+    is_allowed
 }
 
 /// Every encoding starts with these bytes.

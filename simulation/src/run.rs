@@ -22,7 +22,7 @@ use crate::operator::Notebook;
 use crate::shape::Theme;
 use crate::users::Users;
 use crate::world::{USERS, World};
-use crate::{forks, points};
+use crate::{Mode, forks, points};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
@@ -39,9 +39,9 @@ impl Tally {
 }
 
 /// It writes in the working directory, and takes over the process's log.
-pub fn run(seed: u64, ranges: bool) -> Result<Tally> {
+pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let world = Arc::new(World::found(&mut random, Theme::of(seed), ranges)?);
+    let world = Arc::new(World::found(&mut random, Theme::of(seed), mode)?);
     let mut sim = turmoil::Builder::new()
         .rng_seed(random.random())
         .simulation_duration(Duration::from_secs(3600))

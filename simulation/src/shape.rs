@@ -47,6 +47,10 @@ pub struct Shape {
     /// Faults start, and batches are sent, for this long.
     pub storm: Duration,
     pub ledgers: usize,
+    /// Whether ledger nodes have workers, or may be given them.
+    pub has_workers: bool,
+    /// For each ledger node at the start. 1 is unsplit.
+    ledger_ranges: usize,
     pub relays: usize,
     provers: usize,
     auditors: usize,
@@ -74,6 +78,8 @@ impl Shape {
             relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,
             provers: pick(&[1, 1, 2]) as usize,
             auditors: pick(&[2, 2, 3]) as usize,
+            has_workers: false,
+            ledger_ranges: 1,
             prover_ranges: 1,
             auditor_ranges: 1,
             slice_bits: pick(&[0, 1, 2]) as u8,
@@ -102,6 +108,12 @@ impl Shape {
         }
     }
 
+    /// An operator may find the ledger unsplit, and split it.
+    pub fn split_ledger(self, random: &mut SmallRng) -> Self {
+        let ledger_ranges = random.random_range(if self.is_operated { 1 } else { 2 }..=3);
+        Self { has_workers: true, ledger_ranges, slice_bits: self.slice_bits.max(2), ..self }
+    }
+
     /// Each node gets a host of its own name.
     pub fn plan(&self) -> Plan {
         let mut hosts = Vec::new();
@@ -117,7 +129,12 @@ impl Shape {
                 hosts.extend((1..=parts).map(of_part));
             }
         }
+        for head in (1..=self.ledgers).filter(|_| self.ledger_ranges > 1) {
+            let host = |worker| format!("worker=ledger-{head}-worker-{worker}");
+            hosts.extend((1..=self.ledger_ranges).map(host));
+        }
         Plan {
+            ledger_ranges: self.ledger_ranges as u16,
             ledgers: self.ledgers as u16,
             provers: self.provers as u16,
             relays: self.relays as u16,
@@ -138,7 +155,7 @@ impl Shape {
     pub fn settings(&self, role: Role) -> Result<Value> {
         let (replica, feed) = (self.replica(), self.feed());
         Ok(match role {
-            Role::Ledger => Value::try_from(self.ledger())?,
+            Role::Ledger | Role::Worker => Value::try_from(self.ledger())?,
             Role::Relay => Value::try_from(feed)?,
             Role::Prover => {
                 let feed = feed.client;

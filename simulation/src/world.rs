@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use rootbook_books::{Dump, Loading};
 use rootbook_wire::Role;
 
+use crate::Mode;
 use crate::books::{Books, GENESIS_ENTRIES};
 use crate::folders::Tampered;
 use crate::machine::Machine;
@@ -43,9 +44,10 @@ pub struct World {
 }
 
 impl World {
-    pub fn found(random: &mut SmallRng, theme: Theme, ranges: bool) -> Result<Self> {
+    pub fn found(random: &mut SmallRng, theme: Theme, mode: Mode) -> Result<Self> {
         let shape = Shape::random(random, theme);
-        let shape = if ranges { shape.split_by_range(random) } else { shape };
+        let shape = if mode.ranges { shape.split_by_range(random) } else { shape };
+        let shape = if mode.workers { shape.split_ledger(random) } else { shape };
         let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
         let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());
         let (record, tampered, notebook, spooled, processes, volumes) = Default::default();

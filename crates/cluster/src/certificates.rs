@@ -57,7 +57,7 @@ impl Cluster {
         for (name, folder) in names.iter().map(|name| (name, self.folder(name))) {
             ensure!(
                 eligible.contains(name),
-                "{name} is not a ledger node, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
+                "{name} is not a ledger node, worker, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
             );
             ensure!(
                 files::is_there(&folder.0)?,

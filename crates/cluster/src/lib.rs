@@ -44,6 +44,7 @@ mod provers;
 mod rosters;
 mod signing;
 mod split_keys;
+mod workers;
 
 // Running one node.
 mod membership;
@@ -86,3 +87,4 @@ pub use process::{raise_file_limit, stop_signal};
 pub use seen::SeenKeeper;
 pub use supervisor::Supervisor;
 pub use vitals::plain_port;
+pub use workers::{NewWorker, Split};

@@ -172,7 +172,7 @@ impl Cluster {
         Ok((roster, trust))
     }
 
-    /// Gives a ledger node or relay a new address and a new key. The old machine is then shut out,
+    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then shut out,
     /// so that one voter can never be in two places.
     pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
         let _alone = self.lock_if_up_to_date()?;
@@ -183,8 +183,10 @@ impl Cluster {
             bail!("{to} is the address of {}", other.name);
         }
         let member = members.iter_mut().find(|member| member.name == name);
-        let member = member.filter(|member| matches!(member.role, Role::Ledger | Role::Relay));
-        let member = member.with_context(|| format!("{name} is not a ledger node or a relay"))?;
+        let member = member
+            .filter(|member| matches!(member.role, Role::Ledger | Role::Worker | Role::Relay));
+        let member =
+            member.with_context(|| format!("{name} is not a ledger node, a worker or a relay"))?;
         let key = self.platform().new_key();
         (member.key, member.address) = (key.public(), address);
 

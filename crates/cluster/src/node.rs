@@ -84,7 +84,8 @@ impl Node {
             let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
         }
         // The other ledger nodes elect as soon as their connections to a dead leader close.
-        if *role == Role::Ledger {
+        // A head gives up on a dead worker just as soon.
+        if matches!(role, Role::Ledger | Role::Worker) {
             rootbook_host::close_sockets_first_at_death();
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -179,7 +179,12 @@ impl Faults {
     pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
         let most =
             if self.world.shape.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
-        node.role != Role::Ledger || self.world.record.lock().may_forget(&node.name, until, most)
+        let record = &mut self.world.record.lock();
+        match node.role {
+            Role::Ledger => record.may_forget(&node.name, until, most),
+            Role::Worker => record.may_lose_slices(&node.name, until, self.world.shape.ledgers / 2),
+            _ => true,
+        }
     }
 
     /// Tells the record if most ledger nodes are now forgetful.

@@ -21,6 +21,7 @@ use self::aim::Aim;
 use self::losses::Snapshot;
 use crate::machine::{USUAL_SLOWNESS_MS, now};
 use crate::process::Process;
+use crate::record::head_of;
 use crate::world::{USERS, World};
 
 /// No fault outlasts the storm by more.
@@ -177,14 +178,15 @@ impl Faults {
         self.planned.insert((at, self.actions), Box::new(action));
     }
 
-    /// The leader a third of the time, any ledger node another third, and otherwise any node.
+    /// The leader a third of the time, any ledger node another third, and otherwise any node. A
+    /// worker counts as its ledger node.
     fn victim(&mut self) -> Arc<Process> {
         let leader = self.world.record.lock().leader.clone();
         let way = self.random.random_range(0..3);
         let mut nodes = self.world.nodes();
         nodes.retain(|node| match (way, &leader) {
-            (0, Some(leader)) => node.name == *leader,
-            (0 | 1, _) => node.role == Role::Ledger,
+            (0, Some(leader)) => head_of(&node.name) == leader,
+            (0 | 1, _) => matches!(node.role, Role::Ledger | Role::Worker),
             _ => true,
         });
         nodes.choose(&mut self.random).expect("there is a ledger node").clone()

@@ -43,6 +43,12 @@ impl Operator<'_> {
             self.pause(0..longest_ms).await;
             self.fail(node).await;
         }
+        for worker in self.nodes(Role::Worker) {
+            self.fail(&worker).await;
+            if self.random.random_bool(0.5) && matches!(worker.data().try_exists(), Ok(true)) {
+                fs::remove_dir_all(worker.data()).expect("the scratch folder is in order");
+            }
+        }
         exchange.life.lock().is_held = true;
         exchange.kill(now());
 

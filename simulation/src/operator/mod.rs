@@ -10,6 +10,7 @@ mod keys;
 mod members;
 mod pins;
 mod restore;
+mod workers;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -51,6 +52,7 @@ enum Chore {
     RemoveProver,
     EnrolAuditor,
     RevokeAuditor,
+    Split,
 }
 
 use Chore::*;
@@ -92,6 +94,8 @@ pub struct Notebook {
     cosigned: BTreeSet<u64>,
     /// A revocation that was begun must be finished.
     revoking: Option<String>,
+    /// A ledger node that has yet to be restarted onto its new workers.
+    splitting: Option<String>,
     /// Nodes that the operator has started with no data.
     pub newcomers: BTreeSet<String>,
     pub restores: u64,
@@ -124,6 +128,7 @@ impl Operator<'_> {
         loop {
             self.restore_if_lost().await?;
             self.run_what_the_roster_lists().await?;
+            self.finish_splitting().await;
             self.finish_revoking().await?;
             self.pause(0..600).await;
             if now() >= self.world.shape.storm {
@@ -142,6 +147,7 @@ impl Operator<'_> {
         if chores.is_empty() {
             let count = self.random.random_range(2..=CHORES.len());
             chores.extend(CHORES.choose_multiple(&mut self.random, count));
+            chores.extend(if self.world.shape.has_workers { &[Split; 3][..] } else { &[] });
         }
         *chores.choose(&mut self.random).expect("there is a chore")
     }
@@ -164,6 +170,7 @@ impl Operator<'_> {
             AddProver => self.add_prover(),
             RemoveProver => self.remove_prover().await,
             EnrolAuditor => self.enrol_auditor(),
+            Split => self.split().await,
             RevokeAuditor => self.choose_auditor_to_revoke(),
         }
     }

@@ -99,7 +99,7 @@ impl Node {
             let settings = node.settings()?;
             return output.print(&settings, &settings);
         }
-        if matches!(node.role(), Role::Ledger | Role::Prover) {
+        if matches!(node.role(), Role::Ledger | Role::Worker | Role::Prover) {
             allocator::keep_freed_memory();
         }
         self.log.start(output)?;
@@ -112,7 +112,7 @@ impl Node {
 pub struct Move {
     #[command(flatten)]
     cluster: ClusterFlag,
-    /// A ledger node or relay, such as ledger-2
+    /// A ledger node, worker or relay, such as ledger-2
     name: String,
     /// Its new address
     #[arg(long, value_name = "HOST:PORT")]

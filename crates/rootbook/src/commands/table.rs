@@ -9,7 +9,8 @@ use clap::Subcommand;
 use tokio::runtime::Builder;
 
 use super::{
-    auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, monitor, past,
+    auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, ledger,
+    monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, verify,
@@ -190,8 +191,11 @@ pub enum Operate {
     Backup(backup::Backup),
     /// Make new ledger nodes from a backup. They end level with all that was published
     Restore(backup::Restore),
-    /// Give a ledger node or relay a new address
+    /// Give a ledger node, worker or relay a new address
     Move(run::Move),
+    /// Split a ledger node over workers
+    #[command(subcommand)]
+    Ledger(ledger::Ledger),
     /// Add or remove a proof server, for all keys or a range of them
     #[command(subcommand)]
     Prover(prover::Prover),
@@ -217,6 +221,7 @@ impl Operate {
             Self::Backup(backup) => on_every_core(backup.run(output)),
             Self::Restore(restore) => on_every_core(restore.run(output)),
             Self::Move(moving) => on_this_thread(moving.run(output)),
+            Self::Ledger(ledger) => on_this_thread(ledger.run(output)),
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),

@@ -27,3 +27,4 @@ mod signing_key;
 mod spool;
 mod stream;
 mod unread_output;
+mod workers;

@@ -1,0 +1,152 @@
+//! Ledger nodes that are split over workers, as they are typed.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{ROOT, Running, Shell, own_ports};
+
+const SMALL: &str = "--provers 1 --relays 0 --auditors 1";
+
+fn nodes(shell: &Shell) -> Vec<Value> {
+    shell.run("status -c c --json").json(0)["nodes"].as_array().unwrap().clone()
+}
+
+fn balance(shell: &Shell, account: &str) -> Value {
+    shell.run(&format!("prove -c c {account} BTC")).json(0)["balance"].clone()
+}
+
+fn start(shell: &Shell, name: &str) -> Running {
+    shell.start(&format!("node c/{name}"))
+}
+
+#[test]
+fn a_split_ledger_gives_the_roots_of_a_whole_one_and_its_workers_hold_no_keys() {
+    let roots = [1, 3].map(|ranges| {
+        let shell = Shell::with_cluster(&format!("{SMALL} --ledger-ranges {ranges}"));
+        let up = shell.up();
+        let rows: String =
+            (0..200).map(|account| format!("{account},A{},1\n", account % 7)).collect();
+        let saved = shell.submit(1, &format!("{rows}1002,BTC,-2")).json(0);
+        let refused = shell.submit(2, "kim,BTC,1\n7,A0,-2\n1001,BTC,-1").json(1);
+        assert_eq!(balance(&shell, "1001"), "0.5");
+        let workers = nodes(&shell).into_iter().filter(|node| node["role"] == "worker");
+        assert_eq!(workers.count(), if ranges == 1 { 0 } else { 9 });
+        if ranges > 1 {
+            let status = shell.run("status -c c").succeeds();
+            assert!(status.contains("slices 21-41 for ledger-2"), "{status}");
+            let own = ["ca.pem", "cert.pem", "data", "key.pem", "node.log", "node.toml"];
+            let files = shell.list("c/ledger-2-worker-2");
+            let is_allowed = |file: &String| {
+                own.contains(&&**file)
+                    || ["roster.toml", "trust.json", "retention"]
+                        .iter()
+                        .any(|it| file.starts_with(it))
+            };
+            assert!(files.iter().all(is_allowed), "{files:?}");
+            assert_eq!(
+                shell
+                    .list("c/ledger-2-worker-2/data/segments")
+                    .iter()
+                    .filter(|it| it.ends_with(".segment"))
+                    .count(),
+                21
+            );
+        }
+        up.stop(Signal::TERM);
+        assert_eq!(shell.run("check c --json").json(0)["damage"], json!([]));
+        (saved["root"].clone(), refused["reason"].clone())
+    });
+    assert_eq!(roots[0], roots[1]);
+}
+
+#[test]
+fn workers_make_their_own_genesis_from_the_right_books_and_secret() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledgers 1 --ledger-ranges 2 --no-data"));
+    shell.write("other.csv", "account,asset,balance\n1001,BTC,0.6\n1001,USDT,1250\n1002,BTC,3\n");
+    shell.write("other", "11".repeat(32));
+    let (mut entries, mut refusals) = (0, 0);
+    for worker in ["c/ledger-1-worker-1", "c/ledger-1-worker-2"] {
+        shell.run(&format!("genesis {worker} books.csv")).fails_with("--secret-file");
+        for wrong in ["other.csv --secret-file secret", "books.csv --secret-file other"] {
+            shell.run(&format!("genesis {worker} {wrong}")).fails_with("not the books");
+            refusals += 1;
+        }
+        let made = shell.run(&format!("genesis {worker} books.csv --secret-file secret --json"));
+        entries += made.json(0)["entries"].as_u64().unwrap();
+    }
+    assert_eq!((entries, refusals), (3, 4));
+    shell.run("genesis c/ledger-1 books.csv").fails_with("waiting for genesis");
+    let _up = shell.up();
+    assert_eq!(shell.run("status -c c --json").json(0)["root"], ROOT);
+    shell.submit(1, "kim,BTC,1").json(0);
+    assert_eq!(balance(&shell, "kim"), "1");
+}
+
+#[test]
+fn a_worker_is_spared_only_when_its_ledger_node_is_and_comes_back_empty_or_moved() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --ledger-ranges 2"));
+    let names = nodes(&shell).into_iter().map(|node| node["name"].as_str().unwrap().to_owned());
+    let (lost, rest): (Vec<_>, Vec<_>) = names.partition(|name| name == "ledger-2-worker-1");
+    let (_rest, worker) = (Vec::from_iter(rest.iter().map(|it| start(&shell, it))), &lost[0]);
+    let running = start(&shell, worker);
+    shell.submit(1, "kim,BTC,1").json(0);
+    crate::shell::eventually("a worker can stop", || {
+        shell.run(&format!("can-stop -c c {worker}")).code == Some(0)
+    });
+
+    running.stop(Signal::KILL);
+    shell.submit(2, "kim,BTC,1").json(0);
+    shell.wait_for_node("ledger-2", "joining", Some(2));
+    let refusal = shell.run("can-stop -c c ledger-1-worker-2");
+    assert!(
+        refusal.code == Some(1) && format!("{refusal:?}").contains("not ready: ledger-2"),
+        "{refusal:?}"
+    );
+
+    fs::remove_dir_all(shell.path(&format!("c/{worker}/data"))).unwrap();
+    shell.run(&format!("move -c c {worker} --to 127.0.0.1:{}", own_ports())).succeeds();
+    let _again = start(&shell, worker);
+    shell.wait_for_node("ledger-2", "ready", Some(2));
+
+    for step in ["add --authority", "use", "retire"] {
+        shell.run(&format!("certificates {step} -c c")).succeeds();
+    }
+    shell.submit(3, "kim,BTC,1").json(0);
+    for name in rest.iter().chain(&lost) {
+        shell.wait_for_node(name, "ready", Some(3));
+    }
+    assert_eq!(balance(&shell, "kim"), "3");
+}
+
+#[test]
+fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
+    let shell = Shell::with_cluster(&format!("{SMALL} --slice-bits 1"));
+    let port = own_ports();
+    let at = |count: u16| {
+        Vec::from_iter((0..count).map(|n| format!("127.0.0.1:{}", port + n))).join(",")
+    };
+    shell.run("init d --genesis books.csv --ledger-ranges 65").fails_with("1 to 64");
+    shell
+        .run(&format!("ledger split -c c ledger-1 --at {}", at(2)))
+        .fails_with("cannot do without");
+    let _up = shell.up();
+    crate::shell::eventually("a node can stop", || {
+        shell.run("can-stop -c c ledger-1").code == Some(0)
+    });
+    let taken =
+        shell.read("c/ledger-2/node.toml").parse::<toml::Table>().unwrap()["listen"].clone();
+    for (arguments, refusal) in [
+        (format!("split -c c prover-1 --at {}", at(2)), "not a ledger node"),
+        (format!("split -c c ledger-1 --at {}", at(3)), "only 2 slices"),
+        (format!("split -c c ledger-1 --at {0},{0}", at(1)), "given twice"),
+        (format!("split -c c ledger-1 --at {}", taken.as_str().unwrap()), "address of ledger-2"),
+        ("unsplit -c c ledger-1".into(), "not split"),
+    ] {
+        shell.run(&format!("ledger {arguments}")).fails_with(refusal);
+    }
+    shell.run(&format!("ledger split -c c ledger-1 --at {}", at(2))).succeeds();
+    let next = format!("ledger split -c c ledger-2 --at 127.0.0.1:{}", port + 2);
+    shell.run(&next).fails_with("finish with ledger-1 first");
+}

@@ -1,0 +1,71 @@
+//! A running ledger is split, split further and joined again, one node at a time.
+//!
+//! The load generator checks every answer against its model, and ends by recomputing the root.
+//! Nothing here is timed.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::Duration;
+
+use rootbook_books::Loading;
+use rootbook_client::status::status;
+use rootbook_cluster::{Cluster, Plan, Supervisor};
+use rootbook_load::{Exchange, Load, Run, Traffic, found};
+use rootbook_wire::State;
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Below the ports that outgoing connections get.
+fn free_addresses(count: usize) -> Vec<String> {
+    let addresses = (32_300..32_500).map(|port| format!("127.0.0.1:{port}"));
+    addresses.filter(|address| TcpListener::bind(address).is_ok()).take(count).collect()
+}
+
+/// The steps that `ledger split` prints.
+async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: usize) {
+    while cluster.can_stop(head).await.unwrap().is_err() {
+        sleep(POLL).await;
+    }
+    let split = cluster.split(head, &free_addresses(workers)).await.unwrap();
+    split.replaced.iter().for_each(|old| nodes.kill(old).unwrap());
+    split.workers.iter().for_each(|new| nodes.restart(&new.name).unwrap());
+    nodes.restart(head).unwrap();
+    let transport = cluster.transport().unwrap();
+    while status(&transport).await.nodes.iter().any(|node| node.state != State::Ready) {
+        sleep(POLL).await;
+    }
+    let unused = match split.replaced.is_empty() {
+        true => vec![format!("{head}/data/segments")],
+        false => split.replaced,
+    };
+    unused.iter().for_each(|it| std::fs::remove_dir_all(cluster.path().join(it)).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_node_is_split_and_split_anew_under_load() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster");
+    let plan = Plan { provers: 1, relays: 1, auditors: 2, ..Plan::default() };
+    found(&path, &Exchange::new(20_000, 1), &plan, Loading::default()).unwrap();
+    let cluster = Cluster::open(&path).unwrap();
+    let mut nodes = Supervisor::start(Path::new(env!("CARGO_BIN_EXE_rootbook")), &cluster).unwrap();
+    nodes.ready(PATIENCE).await.unwrap();
+
+    let traffic = Traffic { changes: 200, ..Traffic::KESTREL };
+    let load = Load { seconds: 10, interval_ms: 50, traffic, proof_rate: 500, ..Load::KESTREL };
+    for counts in [[2, 2, 2], [4, 3, 0]] {
+        let run = Run::start(&cluster, load.clone()).await.unwrap();
+        for (head, workers) in ["ledger-1", "ledger-2", "ledger-3"].into_iter().zip(counts) {
+            let splitting = split(&cluster, &mut nodes, head, workers);
+            timeout(PATIENCE, splitting).await.expect("the node comes back");
+        }
+        let report = run.finish().await;
+        assert!(report.passed(), "{report}");
+    }
+    let roster = cluster.roster().unwrap();
+    let counts = ["ledger-1", "ledger-2", "ledger-3"].map(|head| roster.workers_of(head).count());
+    assert_eq!(counts, [4, 3, 0]);
+    assert_eq!(nodes.ended(), []);
+}
