@@ -1,5 +1,6 @@
 //! Reading and durably writing the small files of a cluster folder.
 
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -79,11 +80,18 @@ pub fn make_private_folder(path: &Path) -> Result<()> {
 
 /// Copies a folder's contents, sharing nothing with the original that a fault could reach.
 pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    copy_some(from, to, |_| true)
+}
+
+/// [`copy_folder`], of only those names in `from` that are wanted.
+pub fn copy_some(from: &Path, to: &Path, is_wanted: impl Fn(&OsStr) -> bool) -> Result<()> {
     make_private_folder(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let target = to.join(entry.file_name());
-        if entry.file_type()?.is_dir() {
+        if !is_wanted(&entry.file_name()) {
+            continue;
+        } else if entry.file_type()?.is_dir() {
             copy_folder(&entry.path(), &target)?;
         } else {
             let copied = fs::copy(entry.path(), &target).and_then(|_| {

@@ -33,7 +33,7 @@ pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
-pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis};
+pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{Dealer, Dealt, Hurry, Part, RowsDigest, StageError, Staged, Tagger};
 

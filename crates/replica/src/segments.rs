@@ -8,6 +8,11 @@ use rootbook_store::{Error, Piece, Store};
 
 use crate::SEGMENTS_FOLDER;
 
+/// The name of a slice's file in [`SEGMENTS_FOLDER`].
+pub fn segment_name(slice: usize) -> String {
+    Store::file_name(slice)
+}
+
 /// The batch of a ledger node's oldest segment, from which a restore replays. Fails unless every
 /// slice has a segment that can be read. Blocks.
 pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<u64, Error> {

@@ -45,6 +45,11 @@ impl Store {
         }
     }
 
+    /// The name of a slice's segment in the store's folder.
+    pub fn file_name(slice: usize) -> String {
+        file_name(slice)
+    }
+
     /// The same store on another hashing back end.
     pub fn with_lanes(self, lanes: Lanes) -> Self {
         Self { lanes, ..self }

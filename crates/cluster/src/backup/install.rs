@@ -1,5 +1,7 @@
-//! The steps of a restore that change the cluster folder: new keys, and new ledger nodes.
+//! The steps of a restore that change the cluster folder: new keys, and new ledger nodes and
+//! workers.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -8,6 +10,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_host::reached;
 use rootbook_protocol::Header;
+use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_wire::{Member, NodeKey, Role};
 
 use crate::Cluster;
@@ -21,7 +24,7 @@ use crate::rosters::push;
 const NEW_KEYS: &str = "keys";
 /// Beside them, the exchange's old key. No member has this name.
 const FORMER_EXCHANGE: &str = "exchange.old";
-const COPIED: [&str; 2] = [rootbook_replica::SEGMENTS_FOLDER, "archive"];
+const ARCHIVE: &str = "archive";
 /// With a number, names a folder that holds what a restore replaced.
 const OLD_DATA: &str = "data.old-";
 
@@ -29,6 +32,7 @@ pub struct NewLedger<'a> {
     pub cluster: &'a Cluster,
     /// Holds the batches that the nodes start with, and their keys until they are installed.
     pub bench: &'a Folder,
+    /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
 }
 
@@ -38,7 +42,7 @@ impl NewLedger<'_> {
         files::is_there(&self.bench.file(NEW_KEYS))
     }
 
-    /// Replaces the keys of the ledger nodes and the exchange, with no overlap. An old node can then
+    /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
     /// reach no follower, and this exchange can ask it to sign nothing.
     pub fn shut_out_old_ledger(&self) -> Result<()> {
         let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
@@ -53,7 +57,7 @@ impl NewLedger<'_> {
         }
         let mut members = old.members().to_vec();
         for member in &mut members {
-            if member.role == Role::Ledger || member.name == EXCHANGE {
+            if matches!(member.role, Role::Ledger | Role::Worker) || member.name == EXCHANGE {
                 let key = cluster.next_key(&keys, &member.name)?;
                 member.key = key.public();
                 if member.name == EXCHANGE {
@@ -87,19 +91,21 @@ impl NewLedger<'_> {
         let folders = self.members.iter().map(|member| self.furnish(member));
         let folders = folders.collect::<Result<Vec<_>>>()?;
         let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
-        let drafts = places.par_iter().map(|data| {
+        let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
             let draft = Draft::joining(data)?;
-            copy_batches(&self.bench.file(folder::DATA), draft.path()).map(|()| draft)
+            self.copy_share(member, draft.path()).map(|()| draft)
         });
         let drafts = drafts.collect::<Result<Vec<_>>>()?;
 
-        let voters: Vec<_> = self.members.iter().map(|member| member.name.clone()).collect();
+        let voters = self.members.iter().filter(|member| member.role == Role::Ledger);
+        let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
         for (((member, key), folder), draft) in
             self.members.iter().zip(&node_keys).zip(&folders).zip(drafts)
         {
-            let disk = cluster.platform().lock(draft.path())?;
-            rootbook_ledger::start_log(&disk, newest, cluster.max_rows()?, &voters)?;
-            drop(disk);
+            if member.role == Role::Ledger {
+                let disk = cluster.platform().lock(draft.path())?;
+                rootbook_ledger::start_log(&disk, newest, cluster.max_rows()?, &voters)?;
+            }
             set_aside(folder, draft.path())
                 .with_context(|| format!("cannot set {}'s old data aside", member.name))?;
             draft.finish()?;
@@ -108,6 +114,20 @@ impl NewLedger<'_> {
             self.admit(member, key, folder)?;
         }
         Ok(fs::remove_dir_all(&self.bench.0)?)
+    }
+
+    /// A worker gets the segments of its slices, a head the archive, and any other node both.
+    fn copy_share(&self, member: &Member, to: &Path) -> Result<()> {
+        let from = self.bench.file(folder::DATA);
+        if let Some(range) = member.slices() {
+            let names = Vec::from_iter(range.slices().map(segment_name));
+            let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
+            files::copy_some(&from.join(SEGMENTS_FOLDER), &to.join(SEGMENTS_FOLDER), is_own)
+        } else if self.members.iter().any(|other| other.head() == Some(&member.name)) {
+            files::copy_folder(&from.join(ARCHIVE), &to.join(ARCHIVE))
+        } else {
+            copy_batches(&from, to)
+        }
     }
 
     /// The node's folder, which is made afresh if that was lost too.
@@ -119,7 +139,10 @@ impl NewLedger<'_> {
         if !files::is_there(&folder.file(folder::CONFIG))? {
             let (host, port) = parse_address(member.address.as_deref().unwrap_or_default())?;
             let listen = Some(listen_address(host, port));
-            Config { listen, ..Config::new(&member.name, Role::Ledger, host) }.write(&folder)?;
+            Config { listen, ..Config::new(&member.name, member.role, host) }.write(&folder)?;
+        }
+        if member.role == Role::Worker {
+            return Ok(folder);
         }
         folder.write_secret(&exchange.secret()?)?;
         for (number, key) in self.cluster.signing_keys()? {
@@ -181,5 +204,7 @@ fn make_old_folder(place: &Path) -> Result<PathBuf> {
 
 /// Copies the segments and the archive of one data folder into another.
 pub fn copy_batches(from: &Path, to: &Path) -> Result<()> {
-    COPIED.iter().try_for_each(|part| files::copy_folder(&from.join(part), &to.join(part)))
+    [SEGMENTS_FOLDER, ARCHIVE]
+        .iter()
+        .try_for_each(|part| files::copy_folder(&from.join(part), &to.join(part)))
 }

@@ -59,6 +59,7 @@ pub struct Restored {
     pub backup_batch: u64,
     /// Of the batches that only a log held, and that were applied on the operator's word.
     pub ids_only_in_log: Vec<u64>,
+    /// With their workers.
     pub ledgers: Vec<String>,
 }
 
@@ -70,12 +71,14 @@ impl Cluster {
         let roster = self.roster()?;
         let trust = self.trust()?;
         for name in &restoring.absent {
-            let is_follower = |one: &Member| !matches!(one.role, Role::Ledger | Role::Exchange);
+            let is_follower =
+                |one: &Member| !matches!(one.role, Role::Ledger | Role::Worker | Role::Exchange);
             let is_follower = roster.named(name).is_some_and(is_follower)
                 || trust.auditors.iter().any(|auditor| auditor.name == *name);
             ensure!(is_follower, "--absent: {name} is not a relay, proof server or auditor");
         }
-        let ledgers: Vec<_> = roster.with_role(Role::Ledger).cloned().collect();
+        let ledgers = roster.with_role(Role::Worker).chain(roster.with_role(Role::Ledger));
+        let ledgers = ledgers.cloned().collect();
         let restore = Restore { cluster: self, bench: self.folder(WORKBENCH), ledgers, restoring };
         restore.run().await
     }
@@ -84,6 +87,7 @@ impl Cluster {
 struct Restore<'a> {
     cluster: &'a Cluster,
     bench: Folder,
+    /// With their workers.
     ledgers: Vec<Member>,
     restoring: Restoring,
 }
@@ -249,10 +253,12 @@ impl Restore<'_> {
         let listening =
             join_all(self.ledgers.iter().map(|one| self.cluster.is_listening(one))).await;
         if let Some((alive, _)) = self.ledgers.iter().zip(listening).find(|(_, is_up)| *is_up) {
-            bail!(
-                "{} is still running, and could go on signing: stop it, and run this again",
-                alive.name
-            );
+            let harm = if alive.role == Role::Worker {
+                "holds the old tree"
+            } else {
+                "could go on signing"
+            };
+            bail!("{} is still running, and {harm}: stop it, and run this again", alive.name);
         }
         let deadline = Instant::now() + self.restoring.patience;
         let is_fed = |node: &&NodeStatus| (node.role, node.state) == (Role::Relay, State::Ready);
@@ -306,7 +312,7 @@ impl Restore<'_> {
     async fn salvage(&self, mirror: &Mirror, testimony: &mut Testimony) -> Result<OldLogs> {
         let backup = &self.restoring.backup;
         let mut disks = vec![(backup.display().to_string(), Folder(backup.clone()))];
-        for member in &self.ledgers {
+        for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
             let folder = self.cluster.folder(&member.name);
             // One that is running has been asked instead.
             if files::is_there(&folder.file(folder::DATA))?

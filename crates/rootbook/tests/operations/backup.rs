@@ -87,6 +87,35 @@ fn a_stale_backup_catches_up_from_the_relay_each_time_it_is_restored() {
 }
 
 #[test]
+fn a_split_ledger_is_backed_up_and_restored_with_each_part_where_it_belongs() {
+    let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
+    site.pay(1);
+    assert_eq!(back_up(&site), 1);
+    site.pay(2);
+    site.wait_until_level();
+    let workers = LEDGERS.map(|head| [1, 2].map(|number| format!("{head}-worker-{number}")));
+    let (outliving, lost) = workers.as_flattened().split_first().unwrap();
+    site.lose_ledger("old");
+    for name in lost {
+        site.stop(name, Signal::KILL);
+        site.rename(&format!("c/{name}"), &format!("old/{name}"));
+    }
+    restore(&site, "").fails_with("ledger-1-worker-1 is still running");
+    site.stop(outliving, Signal::KILL);
+
+    assert_eq!(restore(&site, "").json(0)["batch"], 3);
+    let list = |folder: &str| site.shell.list(&format!("c/{folder}"));
+    assert_eq!(list("ledger-2-worker-2/data/segments"), ["slice-002.segment", "slice-003.segment"]);
+    assert!(!list("ledger-2/data").contains(&"segments".into()));
+    assert!(
+        list("ledger-2-worker-2").iter().all(|name| name != "secret" && !name.contains("signing"))
+    );
+    LEDGERS.iter().for_each(|name| site.start(name));
+    workers.as_flattened().iter().for_each(|name| site.start(name));
+    site.assert_sound();
+}
+
+#[test]
 fn nothing_is_restored_beside_a_ledger_node_that_runs() {
     let site = with_stale_backup();
     let roster = site.shell.read("c/exchange/roster.toml");

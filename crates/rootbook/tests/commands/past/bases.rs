@@ -38,6 +38,41 @@ fn a_ledger_node_keeps_two_bases_until_two_proof_servers_have_them_and_then_none
     assert_eq!(shell.run("pins -c c --json").json(0)["archived_from"], 0);
 }
 
+#[test]
+fn workers_keep_the_bases_of_their_own_slices_and_their_head_hands_them_out() {
+    let shell = cluster(2, "--auditors 0 --ledger-ranges 2 --closed-at 2020-03-01T12:00:00Z");
+    let workers = ["ledger-1-worker-1", "ledger-1-worker-2"];
+    let slices = |worker: &str| {
+        let mut names = shell.list(&format!("c/{worker}/data/pins"));
+        names.retain(|name| name.starts_with("0.") && name.ends_with(".slice"));
+        names
+    };
+    let _workers = workers.map(|worker| {
+        configure(&shell, worker, FOLDS_AT_ONCE);
+        configure(&shell, worker, "settings.pins.sync_ms = 200");
+        shell.start(&format!("node c/{worker}"))
+    });
+    let _head = start(&shell, "ledger-1");
+    let mut id = 0;
+    eventually("every piece has moved on", || {
+        id += 1;
+        close_on(&shell, id, "03-02");
+        (0..4).all(|slice| {
+            let segment =
+                format!("c/{}/data/segments/slice-{slice:03}.segment", workers[slice / 2]);
+            fs::read(shell.path(&segment)).is_ok_and(|bytes| bytes[8..16] != [0; 8])
+        })
+    });
+    let expected = [["0.000.slice", "0.001.slice"], ["0.002.slice", "0.003.slice"]];
+    eventually("each has its share of genesis", || workers.map(slices) == expected);
+    assert_eq!(shell.run("rebuild -c c --batch 0 --json").json(0)["root"], ROOT);
+
+    let _provers = ["prover-1", "prover-2"].map(|name| start(&shell, name));
+    wait_for_pin(&shell, 0, 2);
+    assert_proves(&shell, 0, "prover-1");
+    eventually("they keep none", || workers.iter().all(|worker| slices(worker).is_empty()));
+}
+
 /// Its segments were once held only by the process.
 #[test]
 fn genesis_outlives_a_crash_between_its_folding_and_its_pin() {
