@@ -656,6 +656,7 @@ components:
         term: {$ref: "#/components/schemas/Count"}
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+        rejected: {type: string, description: "For people: the first id after the last saved one that was rejected, and why. Auditors are not told."}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
         awaited:
           type: object

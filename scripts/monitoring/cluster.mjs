@@ -43,6 +43,7 @@ export async function until(what, holds) {
 export function init() {
   writeFileSync("books.csv", "account,asset,balance\n1001,BTC,0.5\n");
   writeFileSync("batch.csv", "account,asset,change\n1001,BTC,0.25\n");
+  writeFileSync("overdraft.csv", "account,asset,change\n1002,BTC,-1\n");
   const ports = `--base-port ${BASE_PORT} --monitor-port ${BASE_PORT + 10}`;
   rootbook(`init c --genesis books.csv --relays 1 --auditors 6 ${ports}`);
 }
@@ -57,10 +58,13 @@ export async function run() {
   closeBatches();
 }
 
+/** The file that each batch has, or null while the exchange is idle. */
+export const exchange = { file: "batch.csv" };
+
 async function closeBatches() {
   for (let id = 1; ; id += 1) {
-    const line = `submit -c c batch.csv --id ${id}`.split(" ");
-    const submitted = new Promise((done) => running.set("submit", execFile(ROOTBOOK, line, done)));
+    const line = `submit -c c ${exchange.file} --id ${id}`.split(" ");
+    const submitted = exchange.file && new Promise((done) => running.set("submit", execFile(ROOTBOOK, line, done)));
     await Promise.all([submitted, sleep(500)]);
   }
 }

@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { request } from "node:https";
 import { createRequire } from "node:module";
 
-import { BASE_PORT, MONITOR, halt, init, kill, run, survey, until } from "./cluster.mjs";
+import { BASE_PORT, MONITOR, exchange, halt, init, kill, run, survey, until } from "./cluster.mjs";
 
 const { chromium } = createRequire(new URL("../../clients/typescript/", import.meta.url))("playwright-core");
 const MARKUP = `<img src=x onerror="document.title='run'"><b>${"unbroken".repeat(12)}</b>`;
@@ -47,16 +47,30 @@ await until("each auditor has a latency", async () => {
 });
 await look("well");
 
+exchange.file = null;
+await shows("#verdict", "Ready, and waiting for a batch");
+assert.equal(await page.getAttribute("#verdict", "class"), "good");
+await look("idle");
+exchange.file = "overdraft.csv";
+await shows("#verdict", "was rejected: ");
+exchange.file = "batch.csv";
+await shows("#verdict", "All is well");
+
 halt("auditor-2");
 kill("auditor-3");
 kill("prover-2");
-await shows("#troubles", "auditor-3 is down");
+await shows("#troubles", "auditor-3 is not heard from");
 reportAs("auditor-3", MARKUP);
 await shows("#auditors", MARKUP);
 await shows("#verdict", "auditor-2 is halted");
 await shows("#troubles", "prover-2 is down");
 assert.equal(await page.locator("img, b").count(), 0);
 await look("faults");
+
+kill("prover-1");
+await shows("#troubles", "Users cannot get proofs");
+kill("relay-1");
+await shows("#troubles", "No relay answers");
 
 kill("monitor");
 await shows("#verdict", "The monitor does not answer");

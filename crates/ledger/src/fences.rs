@@ -91,6 +91,12 @@ impl Fences {
         self.by_id.get(&id)?.rejection
     }
 
+    /// The lowest id above `saved_id` that was rejected, which is the one that stopped a pipeline.
+    pub fn first_rejected_after(&self, saved_id: u64) -> Option<(u64, Reason)> {
+        let later = self.by_id.iter().filter(|(id, _)| **id > saved_id);
+        later.filter_map(|(id, fence)| Some((*id, fence.rejection?.reason))).next()
+    }
+
     /// The index of a fence that is no older than any that `outcome` has raised on `id`.
     pub fn asked_by(&self, id: u64) -> Option<u64> {
         let own = self.by_id.get(&id).filter(|fence| !fence.is_unasked).map(|fence| fence.index);

@@ -40,9 +40,13 @@ pub struct Status {
 }
 
 impl Status {
-    /// Bytes and times would tell an auditor when in its interval a batch's rows came.
-    pub(crate) fn shown_to(self, role: Role) -> Self {
-        if role.is_auditor() { Self { sent_bytes: 0, timings: Vec::new(), ..self } } else { self }
+    /// Auditors learn nothing of a batch until it is published. Bytes and times would tell them when
+    /// in its interval its rows came.
+    pub(crate) fn shown_to(mut self, role: Role) -> Self {
+        if role.is_auditor() {
+            (self.sent_bytes, self.timings, self.node.rejected) = (0, Vec::new(), None);
+        }
+        self
     }
 }
 
@@ -76,6 +80,8 @@ pub fn status(node: &Node) -> Status {
         _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);
+    let rejected =
+        view.as_ref().and_then(|it| it.state.fences.first_rejected_after(it.state.last_id));
     let applied = view.map(|view| view.newest.header);
     let newest = match state {
         // It may have halted while it replayed the log, and will get no further.
@@ -90,6 +96,7 @@ pub fn status(node: &Node) -> Status {
             time_ms: newest.map(|header| header.time_ms),
             leader,
             detail,
+            rejected: rejected.map(|(id, reason)| format!("id {id} was rejected: {reason}")),
             ..NodeStatus::new(node.transport.name(), Role::Ledger, state)
         },
         term: log.term,

@@ -33,7 +33,9 @@ function duration(ms) {
   return ms < 7_200_000 ? `${Math.floor(ms / 60_000)} min` : `${Math.floor(ms / 3_600_000)} h`;
 }
 
-const state = (node) => element("span", `state ${TONES[node.state]}`, node.state);
+/** Auditors only dial out, so one that runs looks the same as a dead one when no relay hears it. */
+const stateName = (node) => (node.role === "auditor" && node.state === "down" ? "not heard from" : node.state);
+const state = (node) => element("span", `state ${TONES[node.state]}`, stateName(node));
 const remark = (...parts) => element("div", "remark", parts.filter(Boolean).join(" · "));
 const slices = (node) => node.part && `slices ${node.part.slices}`;
 
@@ -85,12 +87,25 @@ function auditorItem(node, survey) {
   );
 }
 
+const isServing = (node) => node.state === "ready" || node.state === "stale";
+
+/** Whether the proof servers that answer hold every slice between them. */
+function canProve(provers) {
+  const range = (node) => node.part?.slices.split("-").map(Number) ?? [0, Infinity];
+  const ranges = provers.map(range);
+  const served = provers.filter(isServing).map(range);
+  const starts = [0, ...ranges.map(([, last]) => last + 1)];
+  const end = Math.max(...ranges.map(([, last]) => last).filter(Number.isFinite), 0);
+  return starts.every((slice) => slice > end || served.some(([first, last]) => first <= slice && slice <= last));
+}
+
 /** What is wrong, worst first, each with its tone. */
-function troubles(survey, age) {
+function troubles(survey) {
+  const [provers, relays] = ["prover", "relay"].map((role) => survey.nodes.filter((node) => node.role === role));
   const among = (tone, ...states) =>
     survey.nodes
       .filter((node) => states.includes(node.state))
-      .map((node) => [tone, `${node.name} is ${node.state}`]);
+      .map((node) => [tone, `${node.name} is ${stateName(node)}`]);
   const cosigned = survey.roots.findIndex((root) => root.is_cosigned);
   const waiting = survey.roots.slice(0, cosigned < 0 ? undefined : cosigned).at(-1);
   const isOverdue = waiting && waiting.age_ms > UNCOSIGNED_MS;
@@ -99,9 +114,11 @@ function troubles(survey, age) {
     ...among("bad", "halted"),
     !leader && ["bad", "No ledger node leads"],
     leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
+    leader?.rejected && ["bad", `Nothing is saved since ${leader.rejected}`],
+    provers.length > 0 && !canProve(provers) && ["bad", "Users cannot get proofs"],
+    relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
     isOverdue && ["bad", "The newest roots lack cosignatures"],
     ...among("slow", "down"),
-    age > OLD_ROOT_MS && ["slow", `No new batch for ${duration(age)}`],
     ...among("slow", "stale", "joining"),
   ].filter(Boolean);
 }
@@ -116,9 +133,11 @@ function announce([tone, headline], others) {
 function draw(survey) {
   const auditors = survey.nodes.filter((node) => node.role === "auditor");
   const servers = survey.nodes.filter((node) => node.role !== "auditor");
-  const [worst = ["good", "All is well"], ...others] = troubles(survey, survey.root_age_ms);
+  const isIdle = survey.root_age_ms > OLD_ROOT_MS;
+  const [worst = ["good", isIdle ? "Ready, and waiting for a batch" : "All is well"], ...others] = troubles(survey);
   const listed = others.slice(0, TROUBLES_SHOWN).map(([, text]) => text);
   if (others.length > listed.length) listed.push(`and ${others.length - listed.length} more`);
+  if (isIdle) listed.push(`No new batch for ${duration(survey.root_age_ms)}`);
   announce(worst, listed);
 
   const times = survey.roots.flatMap((root) => root.cosigned_ms ?? []).sort((a, b) => a - b);

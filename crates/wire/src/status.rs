@@ -49,6 +49,9 @@ pub struct NodeStatus {
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
+    /// From a ledger node, for people: the first id after the last saved one that it has rejected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejected: Option<String>,
     /// From the roster of whoever asks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Part>,
@@ -85,6 +88,7 @@ impl NodeStatus {
             time_ms: None,
             leader: false,
             detail: None,
+            rejected: None,
             part: None,
         }
     }

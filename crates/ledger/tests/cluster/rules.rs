@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PATH};
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
-use rootbook_ledger::Stage;
+use rootbook_ledger::{Stage, Status};
 use rootbook_protocol::{AssetList, Digest, sha256};
 use rootbook_wire::{Body, StatusCode};
 use tokio::time::sleep;
@@ -321,4 +321,18 @@ async fn a_root_does_not_wait_for_the_batches_behind_it() {
     assert!(began.elapsed() < 2 * cluster.hashing_time, "it took {:?}", began.elapsed());
     rest.await;
     cluster.expect_all_level().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_shows_a_rejection_until_the_next_batch_but_not_to_auditors() {
+    let mut cluster = Cluster::start(1).await;
+    let _ = cluster.submit(1, changes(&[(6, "NONE", -1)])).await;
+    let own = cluster.status(0).await.unwrap();
+    assert!(own.node.rejected.unwrap().starts_with("id 1 was rejected: overdraft"));
+    let ledger = cluster.transport("auditor").peer("ledger-0");
+    let shown: Status = ledger.get("/v1/status").json().await.unwrap();
+    assert_eq!((shown.node.rejected, shown.sent_bytes), (None, 0));
+
+    let _ = cluster.save(2, &[(6, "BTC", 1)]).await;
+    assert_eq!(cluster.status(0).await.unwrap().node.rejected, None);
 }
