@@ -3,8 +3,8 @@
 use rootbook_lanes::{Digest, Lanes};
 use rootbook_protocol::{Path, Subtree};
 
-use crate::plan::Plan;
 use crate::prefix::Prefix;
+use crate::subtrees::hash_all;
 
 /// The most leaves that are hashed as one subtree.
 const MAX_RUN: usize = 4096;
@@ -50,7 +50,7 @@ impl Builder {
         }
         let run = self.paths.partition_point(|path| self.next.contains(path));
         let (paths, leaves) = (&self.paths[..run], &self.leaves[..run]);
-        let mut done = Plan::hash_all(self.lanes, paths, leaves, self.next.depth);
+        let mut done = hash_all(self.lanes, paths, leaves, self.next.depth);
         self.paths.drain(..run);
         self.leaves.drain(..run);
         while let Some((parent, left)) = self.ancestors.pop() {

@@ -9,6 +9,7 @@ use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
 use crate::Damage;
+use crate::ahead::Ahead;
 use crate::crowd::Crowds;
 use crate::prefix::compare;
 use crate::segment::Span;
@@ -92,7 +93,7 @@ struct Chain {
 }
 
 /// Reads the buckets of `cells` in the version that has these `changes` and `crowds`. The `state`
-/// must have been loaded after the `heads`.
+/// must have been loaded after the `heads`, and [`State::want_buckets`] should have been asked.
 pub fn fetch<R: Hashable>(
     lanes: Lanes,
     state: &State<R>,
@@ -107,7 +108,6 @@ pub fn fetch<R: Hashable>(
     for (&cell, head) in cells.iter().zip(heads) {
         let is_crowded = crowds.in_cell(grid, cell).is_some();
         let span = if is_crowded { Span::default() } else { segment.index.span(cell) };
-        segment.prefetch(&span);
         spans.push(span);
         chains
             .push(Chain { next: if is_crowded { 0 } else { head.newest_change() }, oldest: NONE });
@@ -117,9 +117,10 @@ pub fn fetch<R: Hashable>(
     // All the chains are followed together, one link of each a round.
     let goes_on = |number: u64| number > segment.changes;
     let mut unfinished = Vec::from_iter((0..cells.len()).filter(|&at| goes_on(chains[at].next)));
-    let (mut records, mut newer) = (Vec::new(), Vec::new());
+    let from_segment: usize = spans.iter().map(|span| span.records.len().min(1024)).sum();
+    let mut records = Vec::with_capacity(from_segment + 2 * unfinished.len());
+    let (mut newer, mut ahead) = (Vec::with_capacity(2 * unfinished.len()), Ahead::default());
     while !unfinished.is_empty() {
-        unfinished.iter().for_each(|&at| state.overlay.prefetch(chains[at].next));
         for &at in &unfinished {
             let chain = &mut chains[at];
             let damage = || Damage::in_memory(grid.cell_prefix(cells[at]), "a change is damaged");
@@ -134,10 +135,11 @@ pub fn fetch<R: Hashable>(
             }
         }
         unfinished.retain(|&at| goes_on(chains[at].next));
+        unfinished.iter().for_each(|&at| state.overlay.want(chains[at].next, &mut ahead));
+        ahead.flush();
     }
 
     let mut from_segment = records.len() as u32;
-    records.reserve(spans.iter().map(|span| span.records.len().min(1024)).sum());
     segment.read(&spans, &mut records)?;
     let read = Entries { paths: R::paths(lanes, &records), records };
 

@@ -15,6 +15,7 @@
 //! Every call blocks and uses the calling thread alone, but for [`Folder::catch_up`]. Callers run
 //! slices in parallel.
 
+mod ahead;
 mod budget;
 mod build;
 mod crowd;
@@ -26,7 +27,6 @@ mod merge;
 #[cfg(test)]
 mod model;
 mod overlay;
-mod plan;
 mod prefix;
 mod prove;
 mod reader;
@@ -40,6 +40,7 @@ mod spill;
 mod state;
 mod step;
 mod store;
+mod subtrees;
 mod sync;
 mod tree;
 mod undo;

@@ -6,16 +6,17 @@ use std::sync::Arc;
 use rootbook_lanes::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
 
+use crate::ahead::Ahead;
 use crate::budget::Budget;
 use crate::build::Builder;
 use crate::crowd::{Crowds, has_twins};
 use crate::fetch::Entries;
 use crate::overlay::Overlay;
-use crate::plan::Plan;
 use crate::prefix::{Grid, Prefix, Rising};
 use crate::segment::{BLOCK_RECORDS, Draft, Finished, Index, Piece, Segment};
 use crate::shelf::Shelf;
 use crate::state::{Retained, Shared, State, Version};
+use crate::subtrees::hash_each;
 use crate::tree::{EMPTY, Head, Tree};
 use crate::{Error, Flaw, Slice, Store};
 
@@ -204,8 +205,6 @@ impl<R: Hashable> Filling<R> {
             return;
         }
         let (grid, Entries { paths, records }) = (self.tree.grid, &mut self.waiting);
-        let mut plan = Plan::with_capacity(3 * count);
-        let leaves = plan.leaves(&paths[..count], &self.leaves[..count]);
         let (mut cells, mut parts, mut first) = (Vec::new(), Vec::new(), 0);
         for bucket in paths[..count].chunk_by(|a, b| grid.cell_of(a) == grid.cell_of(b)) {
             let (cell, entries) = (grid.cell_of(&bucket[0]), first..first + bucket.len());
@@ -216,11 +215,10 @@ impl<R: Hashable> Filling<R> {
             }
             self.tree.set_head(cell, Head::new(0, bucket.len() == 1));
             cells.push(cell);
-            parts.push(plan.subtree(leaves.part(entries), grid.cell_depth()));
+            parts.push((entries, grid.cell_depth()));
         }
-        plan.run(lanes);
-        let hashes = Vec::from_iter(parts.into_iter().map(|part| plan.hash(part)));
-        self.hash = self.tree.rehash(lanes, &cells, &hashes);
+        let hashes = hash_each(lanes, paths, &self.leaves, parts, &mut Ahead::default());
+        self.hash = self.tree.rehash(lanes, &cells, &hashes, &mut Ahead::default());
         paths.drain(..count);
         records.drain(..count);
         self.leaves.drain(..count);

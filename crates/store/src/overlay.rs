@@ -14,7 +14,7 @@ use rootbook_host::File;
 use rootbook_protocol::{Form, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::words::prefetch;
+use crate::ahead::Ahead;
 
 const CHUNK_CHANGES: u64 = 2048;
 const MOST_CHANGE_BYTES: usize = Form::Blind.record_bytes() + 8;
@@ -89,13 +89,11 @@ impl<R: Record> Overlay<R> {
         Some((chunk, (place % CHUNK_CHANGES) as usize * Self::WORDS))
     }
 
+    /// A spilled change is asked of the disk at once.
     #[inline]
-    pub fn prefetch(&self, number: u64) {
+    pub fn want(&self, number: u64, ahead: &mut Ahead) {
         match self.locate(number) {
-            Some((Chunk::Memory(words), at)) => {
-                prefetch(&words[at]);
-                prefetch(&words[at + Self::WORDS - 1]);
-            }
+            Some((Chunk::Memory(words), at)) => ahead.add_all(&words[at..][..Self::WORDS]),
             Some((Chunk::Spilled(file, offset), at)) => {
                 file.start_reading(offset + 8 * at as u64, Self::CHANGE_BYTES as u64);
             }

@@ -4,9 +4,10 @@ use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
 use crate::Error;
+use crate::ahead::Ahead;
 use crate::fetch::Entries;
-use crate::plan::Plan;
 use crate::prefix::digit;
+use crate::subtrees::{hash_all, hash_each};
 use crate::view::View;
 
 /// A walk that goes on below the place where the proof may end, at least to a node that was read whole.
@@ -89,19 +90,18 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
     let mut left = 0..paths.len();
     if paths.len() > 1 {
         // The siblings do not depend on one another, so all share the lanes.
-        let mut plan = Plan::with_capacity(3 * paths.len());
-        let leaves = plan.leaves(&paths, &lanes.leaves(&paths, &value_hashes));
+        let leaves = lanes.leaves(&paths, &value_hashes);
         let (mut parts, mut depth) = (Vec::new(), grid.slice.depth + level);
         while left.len() > 1 {
             let zeros = paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
             let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
             let taken = digit(path, depth, 1);
             depth += 1;
-            parts.push(plan.subtree(leaves.part(halves[1 - taken].clone()), depth));
+            parts.push((halves[1 - taken].clone(), depth));
             left = halves[taken].clone();
         }
-        plan.run(lanes);
-        siblings.extend(parts.into_iter().map(|part| Hash(plan.hash(part))));
+        let hashes = hash_each(lanes, &paths, &leaves, parts, &mut Ahead::default());
+        siblings.extend(hashes.into_iter().map(Hash));
     }
     let end =
         left.next().map(|at| (Leaf { path: paths[at], value_hash: value_hashes[at] }, records[at]));
@@ -132,5 +132,5 @@ fn subtree<R: Hashable>(
     }
     let Entries { paths, records } = view.entries(view.grid.cells(level, node))?.0;
     let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?);
-    Ok(Plan::hash_all(lanes, &paths, &leaves, prefix.depth))
+    Ok(hash_all(lanes, &paths, &leaves, prefix.depth))
 }

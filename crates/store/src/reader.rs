@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{AssetList, Path, PathProof, Subtree};
 
+use crate::ahead::Ahead;
 use crate::state::{Shared, State, Version};
 use crate::view::View;
 use crate::{Error, Piece, prove};
@@ -115,16 +116,18 @@ impl<R: Hashable> Pinned<R> {
     /// Makes [`Self::prove`] quicker for each of `walks`, and has no other effect. One proof waits
     /// for its cell and then for its records. Several can wait together.
     pub fn scout<'a>(walks: impl IntoIterator<Item = (&'a Self, &'a Path)>) {
-        let walks = Vec::from_iter(walks);
+        let (walks, mut ahead) = (Vec::from_iter(walks), Ahead::with_capacity(64));
         for (pinned, path) in &walks {
             let state = pinned.shared.state();
-            state.prefetch(state.tree.grid.cell_of(path));
+            let cells = [state.tree.grid.cell_of(path)];
+            state.want_cells(&cells, &mut ahead);
+            state.tree.want_paths(&cells, &mut ahead);
+            ahead.flush();
         }
         for (pinned, path) in &walks {
             let state = pinned.shared.state();
-            let cell = state.tree.grid.cell_of(path);
-            state.segment.prefetch(&state.segment.index.span(cell));
-            state.overlay.prefetch(state.tree.head(cell).newest_change());
+            state.want_buckets(&[state.tree.grid.cell_of(path)], &mut ahead);
+            ahead.flush();
         }
     }
 

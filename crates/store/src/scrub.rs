@@ -3,8 +3,9 @@
 use rootbook_lanes::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Path};
 
-use crate::plan::Plan;
+use crate::ahead::Ahead;
 use crate::segment::BLOCK_RECORDS;
+use crate::subtrees::hash_each;
 use crate::tree::EMPTY;
 use crate::view::View;
 use crate::{Damage, Error, Reader};
@@ -107,16 +108,13 @@ fn check_nodes<R: Hashable>(
         ends.push(start + inside.count());
     }
     let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
-    let mut plan = Plan::with_capacity(3 * leaves.len());
-    let leaves = plan.leaves(&entries.paths, &leaves);
-    let bucket = |ends: &[usize]| plan.subtree(leaves.part(ends[0]..ends[1]), grid.cell_depth());
-    let parts = Vec::from_iter(ends.windows(2).map(bucket));
-    plan.run(lanes);
+    let buckets = ends.windows(2).map(|ends| (ends[0]..ends[1], grid.cell_depth()));
+    let buckets = hash_each(lanes, &entries.paths, &leaves, buckets, &mut Ahead::default());
     for (at, cell) in cells.enumerate() {
         let is_of_later_batch = heads[at].newest_change() > view.changes;
         let is_head_right =
             is_of_later_batch || heads[at].is_lone() == (ends[at + 1] - ends[at] == 1);
-        let hash = plan.hash(parts[at]);
+        let hash = buckets[at];
         let is_crowd_right = (view.crowds.in_cell(grid, cell))
             .is_none_or(|it| it.is_sound() && it.subtree(grid.cell_depth()).hash.0 == hash);
         if hash != rows[grid.levels as usize - 1][at] || !is_head_right || !is_crowd_right {
@@ -140,5 +138,5 @@ fn check_nodes<R: Hashable>(
             }
         }
     }
-    Ok(entries.len().max(parts.len()))
+    Ok(entries.len().max(buckets.len()))
 }

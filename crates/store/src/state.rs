@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rootbook_lanes::Hashable;
 use rootbook_protocol::{Path, Subtree};
 
+use crate::ahead::Ahead;
 use crate::crowd::Crowds;
 use crate::overlay::Overlay;
 use crate::prefix::Prefix;
@@ -90,12 +91,18 @@ impl<R: Hashable> State<R> {
         self.unfolded.iter_from(0).rfind(|version| version.batch <= latest).copied()
     }
 
-    /// Asks ahead for all that a proof in `cell` needs and that has a fixed address.
-    #[inline]
-    pub fn prefetch(&self, cell: u32) {
-        self.segment.index.prefetch(cell);
-        self.tree.prefetch_head(cell);
-        self.tree.prefetch_path(cell, 1);
+    /// What says where the buckets of `cells` are.
+    pub fn want_cells(&self, cells: &[u32], ahead: &mut Ahead) {
+        cells.iter().for_each(|&cell| self.segment.index.want(cell, ahead));
+        cells.iter().for_each(|&cell| self.tree.want_head(cell, ahead));
+    }
+
+    /// Their records in the segment, and their newest changes. It reads what `want_cells` names.
+    pub fn want_buckets(&self, cells: &[u32], ahead: &mut Ahead) {
+        cells.iter().for_each(|&cell| self.segment.want(cell, ahead));
+        for &cell in cells {
+            self.overlay.want(self.tree.head(cell).newest_change(), ahead);
+        }
     }
 
     /// The records of the changes after `numbers.start`, up to and including `numbers.end`.

@@ -10,19 +10,22 @@ use std::sync::Arc;
 use rootbook_lanes::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
+use crate::ahead::{Ahead, CALL};
 use crate::crowd::{Crowds, has_twins};
 use crate::fetch::{Entries, Fetched, Found, fetch};
 use crate::overlay::Link;
-use crate::plan::Plan;
 use crate::prefix::{compare, leading_word};
 use crate::state::{Retained, Shared, State};
-use crate::tree::{Head, Tree};
+use crate::subtrees::hash_each;
+use crate::tree::{EMPTY, Head, Tree};
 use crate::undo::Undo;
 use crate::{ApplyError, Damage, Error};
 
 /// Buckets that are taken from fetch to hash together: enough to overlap the misses and fill the
 /// lanes, few enough to stay in the cache.
 const GROUP: usize = 128;
+/// About the most that are asked ahead for at a time.
+const LINES_A_CELL: usize = 24;
 
 /// What a step did to a slice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,7 +100,8 @@ pub fn step<R: Hashable, E>(
     let (paths, state) = (updates.paths, shared.state());
     let state: &State<R> = &state;
     let (lanes, tree) = (shared.store.lanes, &*state.tree);
-    let (mut cells, mut starts) = (Vec::with_capacity(paths.len()), Vec::new());
+    let (mut cells, mut starts) =
+        (Vec::with_capacity(paths.len()), Vec::with_capacity(paths.len() + 1));
     for (at, cell) in paths.iter().map(|path| tree.grid.cell_of(path)).enumerate() {
         if cells.last() != Some(&cell) {
             cells.push(cell);
@@ -108,23 +112,28 @@ pub fn step<R: Hashable, E>(
     state.segment.start_reading(cells.iter().copied());
 
     let mut step = Step::new(shared, tip, crowd, paths.len());
-    let ask_ahead = |first: usize| {
-        for &cell in cells.iter().skip(first).take(GROUP) {
-            tree.prefetch_head(cell);
-            state.segment.index.prefetch(cell);
-        }
-    };
-    ask_ahead(0);
-    for (first, cells) in (0..).step_by(GROUP).zip(cells.chunks(GROUP)) {
+    // While a group is hashed, the next one's buckets are fetched, and where those after that lie.
+    let size = cells.len().div_ceil(cells.len().div_ceil(GROUP).max(1)).max(1);
+    let group = |number: usize| cells.chunks(size).nth(number).unwrap_or_default();
+    state.want_cells(group(0), &mut step.ahead);
+    step.ahead.flush();
+    state.want_buckets(group(0), &mut step.ahead);
+    state.want_cells(group(1), &mut step.ahead);
+    for (number, cells) in cells.chunks(size).enumerate() {
+        step.ahead.flush();
         let heads = Vec::from_iter(cells.iter().map(|&cell| tree.head(cell)));
         if heads.iter().any(|head| head.newest_change() > tip.version.changes) {
             return Err(Damage::in_memory(shared.prefix, "a chain starts in the future").into());
         }
         let fetched = fetch(lanes, state, (tip.version.changes, &tip.crowds), cells, &heads)?;
-        ask_ahead(first + GROUP);
+        state.want_buckets(group(number + 1), &mut step.ahead);
+        state.want_cells(group(number + 2), &mut step.ahead);
+        if group(number + 1).is_empty() {
+            tree.want_paths(group(0), &mut step.ahead);
+        }
         step.entries.reserve(fetched.len() + cells.len());
         for (at, found) in fetched.buckets.iter().enumerate() {
-            let places = starts[first + at]..starts[first + at + 1];
+            let places = starts[number * size + at]..starts[number * size + at + 1];
             step.resolve((cells[at], heads[at]), updates, places, &fetched, found, &mut resolver)?;
         }
         step.finish_group(state, assets)?;
@@ -137,7 +146,7 @@ struct NewBucket {
     /// Its entries, or only the changed ones if it was crowded.
     entries: Range<usize>,
     changes: Range<usize>,
-    was_crowded: bool,
+    is_crowded: bool,
     chain_length: usize,
 }
 
@@ -148,6 +157,7 @@ struct Step<'a, R> {
     /// The number of the last change in the overlay.
     written: u64,
     changes: Vec<Change<R>>,
+    ahead: Ahead,
 
     /// The changed cells, and for each what it had and what it gets.
     cells: Vec<u32>,
@@ -170,6 +180,7 @@ impl<'a, R: Hashable> Step<'a, R> {
             crowds: tip.crowds.clone(),
             written: tip.version.changes,
             changes: Vec::with_capacity(updates),
+            ahead: Ahead::with_capacity(LINES_A_CELL * updates.min(GROUP)),
             cells: Vec::with_capacity(updates),
             old_heads: Vec::with_capacity(updates),
             heads: Vec::with_capacity(updates),
@@ -224,11 +235,11 @@ impl<'a, R: Hashable> Step<'a, R> {
             return Ok(());
         }
         fetched.copy_to(unmerged, &mut self.entries);
-        let (entries, was_crowded) = (first_entry..self.entries.len(), found.is_crowded);
+        let (entries, is_crowded) = (first_entry..self.entries.len(), found.is_crowded);
         self.buckets.push(NewBucket {
             entries,
             changes,
-            was_crowded,
+            is_crowded,
             chain_length: found.chain_length,
         });
         self.cells.push(cell);
@@ -239,28 +250,40 @@ impl<'a, R: Hashable> Step<'a, R> {
     /// Hashes the group's new buckets, and writes their changes past the end of the overlay.
     fn finish_group(&mut self, state: &State<R>, assets: &AssetList) -> Result<(), Error> {
         let (lanes, grid, entries) = (self.shared.store.lanes, state.tree.grid, &self.entries);
-        let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
+        let [mut value_hashes, mut leaf_hashes] = [(); 2].map(|()| vec![EMPTY; entries.len()]);
+        let mut pairs = [[EMPTY; 2]; CALL];
+        for call in self.ahead.calls(entries.len()) {
+            let (paths, values) = (&entries.paths[call.clone()], &mut value_hashes[call.clone()]);
+            R::value_hashes_into(lanes, &entries.records[call.clone()], assets, values)?;
+            for ((pair, path), value) in pairs.iter_mut().zip(paths).zip(values) {
+                *pair = [path.0, *value];
+            }
+            lanes.leaves_into(&pairs[..call.len()], &mut leaf_hashes[call]);
+        }
         for (change, entry) in
             self.changes.iter_mut().rev().zip(self.entry_of_change.drain(..).rev())
         {
             if !change.new.is_delete() {
-                change.value_hash = value_hashes[entry as usize];
+                change.value_hash = ValueHash(value_hashes[entry as usize]);
             }
         }
-        let leaf_hashes = lanes.leaves(&entries.paths, &value_hashes);
-        let mut plan = Plan::with_capacity(3 * entries.len());
-        let leaves = plan.leaves(&entries.paths, &leaf_hashes);
-
         let any_twins = has_twins(&entries.paths);
-        let mut parts = Vec::with_capacity(self.buckets.len());
+        for bucket in &mut self.buckets {
+            bucket.is_crowded |= bucket.entries.len() > self.crowd
+                || any_twins && has_twins(&entries.paths[bucket.entries.clone()]);
+        }
+        // A crowd's cell takes no hashing here, and gets its hash afterwards.
+        let parts = self.buckets.iter().map(|bucket| {
+            (if bucket.is_crowded { 0..0 } else { bucket.entries.clone() }, grid.cell_depth())
+        });
+        self.hashes.extend(hash_each(lanes, &entries.paths, &leaf_hashes, parts, &mut self.ahead));
+
         let mut chained = Vec::with_capacity(2 * self.buckets.len());
         for bucket in self.buckets.drain(..) {
             let (at, changes) = (self.heads.len(), &self.changes[bucket.changes]);
             let deletes = changes.iter().filter(|change| change.new.is_delete());
             let mut count = bucket.entries.len();
-            let is_crowded = bucket.was_crowded
-                || count > self.crowd
-                || any_twins && has_twins(&entries.paths[bucket.entries.clone()]);
+            let is_crowded = bucket.is_crowded;
             if is_crowded {
                 let edit =
                     |at| (entries.paths[at], Some((entries.records[at], Hash(leaf_hashes[at]))));
@@ -270,9 +293,7 @@ impl<'a, R: Hashable> Step<'a, R> {
                 let crowd = self.crowds.in_cell(grid, self.cells[at]);
                 let subtree = crowd.map_or(Subtree::EMPTY, |it| it.subtree(grid.cell_depth()));
                 count = subtree.count as usize;
-                parts.push(plan.known(subtree.hash.0));
-            } else {
-                parts.push(plan.subtree(leaves.part(bucket.entries.clone()), grid.cell_depth()));
+                self.hashes[at] = subtree.hash.0;
             }
 
             // A busy entry would lengthen its chain with every batch until the next fold, so a long
@@ -293,8 +314,6 @@ impl<'a, R: Hashable> Step<'a, R> {
             }
             self.heads.push(Head::new(link.previous, count == 1));
         }
-        plan.run(lanes);
-        self.hashes.extend(parts.into_iter().map(|part| plan.hash(part)));
 
         let last = self.written + chained.len() as u64;
         if self.shared.state().overlay.capacity() < last {
@@ -307,7 +326,7 @@ impl<'a, R: Hashable> Step<'a, R> {
     }
 
     /// Puts the new cells in the tree, in the order that [`state`](crate::state) demands.
-    fn overwrite(self, tree: &Tree, tip: &mut Retained<R>) -> Stepped<R> {
+    fn overwrite(mut self, tree: &Tree, tip: &mut Retained<R>) -> Stepped<R> {
         if self.cells.is_empty() {
             return (self.changes, None);
         }
@@ -316,10 +335,13 @@ impl<'a, R: Hashable> Step<'a, R> {
         let subtree = &mut tip.version.subtree;
         for group in undo.groups() {
             let cells = &undo.nodes()[group.clone()];
-            group.clone().for_each(|at| tree.prefetch_path(undo.nodes()[at], undo.top(at)));
+            self.ahead.flush();
+            let later = undo.nodes()[group.end..].chunks(group.len()).next();
+            later.into_iter().for_each(|cells| tree.want_paths(cells, &mut self.ahead));
             undo.save(tree, group.clone());
             group.clone().for_each(|at| tree.set_head(undo.nodes()[at], self.heads[at]));
-            subtree.hash = Hash(tree.rehash(self.shared.store.lanes, cells, &self.hashes[group]));
+            let lanes = self.shared.store.lanes;
+            subtree.hash = Hash(tree.rehash(lanes, cells, &self.hashes[group], &mut self.ahead));
         }
         subtree.count += self.changes.iter().filter(|change| change.old.is_none()).count() as u64;
         subtree.count -= self.changes.iter().filter(|change| change.new.is_delete()).count() as u64;

@@ -8,9 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_lanes::{Digest, Lanes};
 
+use crate::ahead::Ahead;
 use crate::prefix::Grid;
 use crate::sync::Word;
-use crate::words::{Line, Lines, prefetch};
+use crate::words::{Line, Lines};
 
 pub const FEWEST_LEVELS: u32 = 2;
 pub const MOST_LEVELS: u32 = 31;
@@ -128,20 +129,30 @@ impl Tree {
     }
 
     #[inline]
-    pub fn prefetch_head(&self, cell: u32) {
-        prefetch(self.head_word(cell));
+    pub fn want_head(&self, cell: u32, ahead: &mut Ahead) {
+        ahead.add(self.head_word(cell));
     }
 
-    /// Asks ahead for the nodes on the way to `cell`, and their siblings, from level `top` down.
-    #[inline]
-    pub fn prefetch_path(&self, cell: u32, top: u32) {
-        let levels = self.grid.levels;
-        (top..=levels).for_each(|level| prefetch(self.line(level, cell >> (levels - level + 1))));
+    /// The nodes on the way to rising `cells`, and their siblings. They go level by level, so that the
+    /// processor looks up many pages at once.
+    pub fn want_paths(&self, cells: &[u32], ahead: &mut Ahead) {
+        let (mut nodes, lines) = (cells.to_vec(), self.lines.all());
+        for row in self.rows[1..=self.grid.levels as usize].iter().rev() {
+            nodes.iter_mut().for_each(|node| *node >>= 1);
+            nodes.dedup();
+            nodes.iter().for_each(|&parent| ahead.add(&lines[row.line(parent)]));
+        }
     }
 
     /// Gives rising `cells` new hashes, and rehashes all above them. Their heads must have been set.
     /// Returns the slice's hash.
-    pub fn rehash(&self, lanes: Lanes, cells: &[u32], hashes: &[Digest]) -> Digest {
+    pub fn rehash(
+        &self,
+        lanes: Lanes,
+        cells: &[u32],
+        hashes: &[Digest],
+        ahead: &mut Ahead,
+    ) -> Digest {
         let (mut nodes, mut hashes) = (cells.to_vec(), hashes.to_vec());
         let (mut pairs, mut sparse) = (vec![[EMPTY; 2]; cells.len()], Vec::new());
         let lines = self.lines.all();
@@ -162,7 +173,9 @@ impl Tree {
                 }
             }
             nodes.truncate(parents);
-            lanes.inner_nodes(&pairs[..parents], &mut hashes[..parents]);
+            for call in ahead.calls(parents) {
+                lanes.inner_nodes(&pairs[call.clone()], &mut hashes[call]);
+            }
             for at in sparse.drain(..) {
                 if let Some(lifted) = self.lifted(level, nodes[at], &pairs[at]) {
                     hashes[at] = lifted;

@@ -8,6 +8,7 @@ use rootbook_lanes::{Digest, Hashable, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
 use crate::Error;
+use crate::ahead::Ahead;
 use crate::crowd::Crowds;
 use crate::fetch::{Entries, Fetched, fetch};
 use crate::prefix::Grid;
@@ -96,10 +97,14 @@ impl<R: Hashable> View<'_, R> {
     pub fn siblings(&self, cell: u32) -> Result<Vec<Hash>, Error> {
         let (tree, bottom) = (&self.start.tree, self.grid.levels);
         let above = |level: u32| cell >> (bottom - level);
-        self.start.prefetch(cell);
+        let mut ahead = Ahead::with_capacity(64);
+        self.start.want_cells(&[cell], &mut ahead);
+        tree.want_paths(&[cell], &mut ahead);
+        ahead.flush();
         let mut siblings = Vec::with_capacity(bottom as usize + 16);
         siblings.extend((1..=bottom).map(|level| Hash(tree.hash(level, above(level) ^ 1))));
-        self.start.segment.prefetch(&self.start.segment.index.span(cell));
+        self.start.want_buckets(&[cell], &mut ahead);
+        ahead.flush();
 
         let (state, place) = self.now()?;
         let (undos, levels) = self.undos(&state, place);
@@ -158,6 +163,11 @@ impl<R: Hashable> View<'_, R> {
         let cells = Vec::from_iter(cells);
         let heads = Vec::from_iter(cells.iter().map(|&cell| self.start.tree.head(cell)));
         let (state, _) = self.now()?;
+        if cells.len() > 1 {
+            let mut ahead = Ahead::default();
+            heads.iter().for_each(|head| state.overlay.want(head.newest_change(), &mut ahead));
+            ahead.flush();
+        }
         Ok((fetch(self.lanes, &state, (self.changes, self.crowds), &cells, &heads)?, heads))
     }
 

@@ -41,13 +41,18 @@ impl Lines {
 
 /// Starts to bring a cache line in, without waiting for it.
 #[inline]
-#[allow(unsafe_code)]
 pub fn prefetch<T>(place: &T) {
+    prefetch_address(std::ptr::from_ref(place).cast());
+}
+
+#[inline]
+#[allow(unsafe_code)]
+pub fn prefetch_address(place: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 has SSE, and a prefetch has no effect that a program can see.
+    // SAFETY: every x86-64 has SSE, and a prefetch of any address has no effect that a program sees.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch(std::ptr::from_ref(place).cast(), _MM_HINT_T1);
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch(place.cast(), _MM_HINT_T0);
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = place;

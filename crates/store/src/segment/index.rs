@@ -9,8 +9,8 @@ use std::ops::Range;
 use rootbook_protocol::{Path, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::ahead::Ahead;
 use crate::prefix::Grid;
-use crate::words::prefetch;
 
 #[derive(Clone, Copy, Default)]
 struct Cell {
@@ -103,8 +103,8 @@ impl Index {
     }
 
     #[inline]
-    pub fn prefetch(&self, cell: u32) {
-        self.cells[cell as usize..][..2].iter().for_each(prefetch);
+    pub fn want(&self, cell: u32, ahead: &mut Ahead) {
+        ahead.add_all(&self.cells[cell as usize..][..2]);
     }
 
     #[inline]

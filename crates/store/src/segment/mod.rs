@@ -17,7 +17,7 @@ pub use index::{Index, Span, checksum_of};
 pub use piece::{Piece, check};
 
 use crate::Damage;
-use crate::words::prefetch;
+use crate::ahead::Ahead;
 
 /// Further on, the processor sees the pattern by itself.
 const MAX_PREFETCH_BYTES: usize = 2048;
@@ -41,17 +41,12 @@ impl<R: Record> Segment<R> {
         Self { piece, index: index.finish(), changes, is_cold }
     }
 
-    /// Starts to bring a span in from memory.
+    /// A cell's records, if they are in memory. It reads the index.
     #[inline]
-    pub fn prefetch(&self, span: &Span) {
-        const LINE_BYTES: usize = 64;
-        let bytes = self.piece.unchecked(span.records.clone()).filter(|_| !self.is_cold);
+    pub fn want(&self, cell: u32, ahead: &mut Ahead) {
+        let bytes = self.piece.unchecked(self.index.span(cell).records).filter(|_| !self.is_cold);
         let bytes = bytes.unwrap_or_default();
-        let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
-        for line in bytes.chunks(LINE_BYTES) {
-            prefetch(&line[0]);
-        }
-        bytes.last().into_iter().for_each(prefetch);
+        ahead.add_all(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
     }
 
     /// If the file is cold, asks the disk for all these buckets, without waiting for any.
