@@ -35,7 +35,7 @@ pub use replica::Replica;
 pub use restore::{PieceReader, RestoreError, Stuck};
 pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis, segment_name};
 pub use settings::{Hashing, Settings};
-pub use stage::{Dealer, Dealt, Hurry, Part, RowsDigest, StageError, Staged, Tagger};
+pub use stage::{Dealer, Dealt, Hurry, Part, RowKeys, RowsDigest, StageError, Staged, Tagger};
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";

@@ -15,7 +15,8 @@ use tokio::time::timeout;
 
 use super::messages::Message;
 
-const KEEP_ALIVE: Duration = Duration::from_millis(500);
+/// Linux shrinks the window of a connection that is idle for 200 ms, and the deltas need it.
+const KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// This only ends a link that is dead. No root waits for it while a majority has its workers.
 const SILENCE: Duration = Duration::from_secs(3);
 const LENGTH_BYTES: usize = 4;

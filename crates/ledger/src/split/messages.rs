@@ -7,7 +7,6 @@ use rootbook_protocol::{
     AssetList, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
 };
 use rootbook_protocol::{SignedHeader, SliceSummary, Subtree};
-use rootbook_replica::Part;
 
 pub trait Message: Sized + Send + 'static {
     fn write(&self, out: &mut Vec<u8>);
@@ -41,8 +40,8 @@ pub enum Reply {
     /// Answers [`Order::Level`]. The assets are encoded.
     Level { signed: Box<SignedHeader>, assets: Bytes },
     /// Answers [`Order::Close`], without the deltas. A result needs only their digests.
-    Closed(Part),
-    /// Follows [`Self::Closed`], and travels while the nodes agree.
+    Closed { table: Vec<SliceSummary>, rows_digests: Vec<Digest> },
+    /// Follows [`Self::Closed`], and travels while the nodes agree. They are abridged.
     Deltas(Vec<Bytes>, Vec<Inserts>),
     /// Answers [`Order::Close`] with the range's first bad row. Nothing is staged.
     Refused(Reason),
@@ -110,7 +109,7 @@ impl Message for Reply {
                 signed.write(out);
                 write_sized(assets, out);
             }
-            Self::Closed(Part { table, rows_digests, .. }) => {
+            Self::Closed { table, rows_digests } => {
                 out.push(1);
                 for (SliceSummary { open, blind, subtree, totals }, rows) in
                     table.iter().zip(rows_digests)
@@ -144,7 +143,7 @@ impl Message for Reply {
             },
             1 => {
                 let (table, rows_digests) = read_rest(reader, read_slice)?.into_iter().unzip();
-                Self::Closed(Part { table, rows_digests, ..Part::default() })
+                Self::Closed { table, rows_digests }
             }
             2 => {
                 let inserts = read_sized(reader, frame)?;

@@ -12,7 +12,7 @@ use rootbook_consensus::LogId;
 use rootbook_feed::Inserts;
 use rootbook_host::{Lane, reached};
 use rootbook_protocol::{AssetList, Header, LedgerId, Published, SliceRange, Slicing};
-use rootbook_replica::{Dealer, Dealt, Part, StageError, Staged};
+use rootbook_replica::{Dealer, Dealt, Part, RowKeys, StageError, Staged};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -40,6 +40,7 @@ pub struct RemoteTree {
     batches: BTreeMap<u64, Arc<AssetList>>,
     /// Of the open batch.
     dealer: Option<Dealer>,
+    keys: RowKeys,
     published: UnboundedSender<Arc<Published>>,
     _publishing: AbortOnDropHandle<()>,
 }
@@ -76,6 +77,7 @@ impl RemoteTree {
             slicing: at.slicing,
             batches: [(at.batch, Arc::new(assets))].into(),
             dealer: None,
+            keys: RowKeys::default(),
             published,
             _publishing: AbortOnDropHandle::new(tokio::spawn(publishing)),
         }
@@ -123,11 +125,17 @@ impl RemoteTree {
         reached!("head: it has a result, and no deltas yet");
 
         let deltas = try_join_all(tree.workers.iter_mut().map(Worker::deltas)).await?;
-        let staged = &mut executed.candidate.as_mut().expect("the batch was staged").staged;
-        for (open, inserts) in deltas {
-            staged.open.extend(open);
-            staged.inserts.extend(inserts);
-        }
+        let (abridged, inserts): (Vec<_>, Vec<_>) = deltas.into_iter().unzip();
+        let (keys, threads) = (std::mem::take(&mut tree.keys), node.host.workers.clone());
+        let expand = move || {
+            let staged = &mut executed.candidate.as_mut().expect("the batch was staged").staged;
+            let slices = abridged.iter().flatten().zip(&staged.table);
+            let open = threads.map(slices, |(abridged, summary)| keys.expand(abridged, summary));
+            staged.open = open.into_iter().collect::<Result<_, _>>().map_err(io::Error::other)?;
+            staged.inserts = inserts.concat();
+            io::Result::Ok(executed)
+        };
+        let executed = node.host.workers.run(Lane::Compute, expand).await?;
         tree.batches.insert(batch, assets);
         Ok((tree, executed))
     }
@@ -170,12 +178,13 @@ impl RemoteTree {
         self.dealer.insert(dealer)
     }
 
-    fn send_rows(&self, dealt: &[Dealt], order: impl Fn(Bytes) -> Order) {
+    fn send_rows(&mut self, dealt: &[Dealt], order: impl Fn(Bytes) -> Order) {
         for Worker { range, link, .. } in &self.workers {
             let mut rows = Vec::new();
             dealt.iter().for_each(|dealt| dealt.encode(*range, &mut rows));
             link.outbox.send(&order(rows.into()));
         }
+        dealt.iter().for_each(|dealt| self.keys.note(dealt));
     }
 
     fn newest_staged(&self) -> (u64, &Arc<AssetList>) {
@@ -185,7 +194,7 @@ impl RemoteTree {
 
     /// Drops the staged batches after `batch`, and the open one.
     pub fn discard_after(&mut self, batch: u64) {
-        self.dealer = None;
+        (self.dealer, self.keys) = (None, RowKeys::default());
         self.batches.split_off(&(batch + 1));
         self.workers.iter().for_each(|it| it.link.outbox.send(&Order::Discard { after: batch }));
     }
@@ -208,7 +217,9 @@ impl Worker {
     async fn closed(&mut self) -> io::Result<Result<Part, Reason>> {
         let slices = self.range.slices().count();
         self.next(|reply| match reply {
-            Reply::Closed(part) if part.table.len() == slices => Some(Ok(part)),
+            Reply::Closed { table, rows_digests } if table.len() == slices => {
+                Some(Ok(Part { table, rows_digests, ..Part::default() }))
+            }
             Reply::Refused(reason) => Some(Err(reason)),
             _ => None,
         })

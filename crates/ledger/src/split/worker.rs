@@ -261,10 +261,11 @@ fn obey(
                 let assets = assets.map(|list| Arc::new(list.sharing(replica.staged_assets())));
                 match replica.close_part(assets) {
                     Ok(mut part) => {
-                        let deltas = Reply::Deltas(take(&mut part.open), take(&mut part.inserts));
-                        outbox.send(&Reply::Closed(part));
+                        let (table, rows_digests) =
+                            (take(&mut part.table), take(&mut part.rows_digests));
+                        outbox.send(&Reply::Closed { table, rows_digests });
                         reached!("worker: it has sent its summaries");
-                        outbox.send(&deltas);
+                        outbox.send(&Reply::Deltas(part.abridged(), part.inserts));
                     }
                     Err(StageError::Refused(reason)) => outbox.send(&Reply::Refused(reason)),
                     Err(damage) => return Err(io::Error::other(damage)),

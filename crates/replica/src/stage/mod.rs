@@ -7,6 +7,7 @@
 //! A split node does the same in halves. Its head has the [`Dealer`], each worker's replica closes a
 //! [`Part`], and the head [joins](Staged::join) those.
 
+mod abridged;
 mod dealer;
 mod net;
 mod open_batch;
@@ -25,6 +26,7 @@ use rootbook_feed::Inserts;
 use rootbook_protocol::{AssetList, Blinder, Crown, DecodeError, Digest, Header, OpenRecord, Root};
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
 
+pub use self::abridged::RowKeys;
 pub use self::dealer::{Dealer, Dealt};
 use self::open_batch::{OpenBatch, damaged};
 pub use self::repeat::RowsDigest;
@@ -57,6 +59,8 @@ pub struct Part {
     pub rows_digests: Vec<Digest>,
     pub open: Vec<Bytes>,
     pub inserts: Vec<Inserts>,
+    /// For each record of the delta, the number of a row of its entry.
+    pub numbers: Vec<Vec<u32>>,
 }
 
 impl Staged {
@@ -67,7 +71,7 @@ impl Staged {
         assets: Arc<AssetList>,
         parts: impl IntoIterator<Item = Part>,
     ) -> Self {
-        let Part { mut table, mut rows_digests, mut open, mut inserts } = Part::default();
+        let Part { mut table, mut rows_digests, mut open, mut inserts, .. } = Part::default();
         for part in parts {
             table.extend(part.table);
             rows_digests.extend(part.rows_digests);

@@ -41,6 +41,7 @@ pub struct Encoded {
     pub open: Vec<u8>,
     pub blind: Vec<u8>,
     pub inserts: Inserts,
+    pub numbers: Vec<u32>,
     pub rows: Vec<u8>,
 }
 
@@ -171,6 +172,7 @@ impl Share {
             open: encode_slice(batch, number, self.blinder, open),
             blind: encode_slice(batch, number, Blinder::ZERO, blind),
             inserts: Inserts::of(changes.iter().map(|&(_, old, _)| old == Amount::ZERO)),
+            numbers: changes.iter().map(|(row, ..)| row.number).collect(),
             rows,
         })
     }

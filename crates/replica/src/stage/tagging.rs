@@ -60,6 +60,11 @@ impl Run {
         self.rows.len()
     }
 
+    /// Those that are in some slice.
+    pub fn rows(&self) -> impl Iterator<Item = TaggedRow> {
+        self.rows.iter().map(|row| self.numbered(row))
+    }
+
     /// Appends the rows of `range`.
     pub fn encode(&self, range: SliceRange, out: &mut Vec<u8>) {
         let (first, end) = (self.starts[range.first()], self.starts[range.last() + 1]);
