@@ -339,3 +339,32 @@ The nodes stayed at `e58a3d3`. The last id was `saved`, the other rows were reje
 
 That took about 7 minutes, against 4 after `fb0db96`. `ledger-1` had its tree 115 s after its start, which includes over 30 s of waiting for the others' folders to arrive. The cause was not looked for.
 A plain copy of the ledger disks also took 275 s on these machines, against 45, so their disks are the suspect.
+
+## Fifth round: open batches
+
+Since the last run the ledger had gained open batches, a new client, `rootbook stream`, files over HTTP, fast elections, a new engine and a new proof path.
+The check had been extended to those, but had run only on a small cluster on one machine. Reading the manual against it again gave these changes, which the first run below lacks.
+
+| Promise | Before | Now |
+|---|---|---|
+| `stream` rides through failovers | A burst was one write, once in 12 s, so a fault seldom found a batch open. | Three times as many bursts, each written in 16 pieces over 250 ms. |
+| A file may be JSON Lines | Only CSV was sent. | Half of the files are. |
+| `keep_alive` keeps a batch open | Counted. | A 408 is `GoodRequestRefused`, if the ledger was calm. |
+| Failover is quick | Only gaps of over 1.5 s between roots were listed, which hides it. | Each close that waited over 250 ms is listed. No rule bounds them. |
+
+Each run was made once, with 20 million entries at the full rates, on 13 virtual machines with 52 cores. Five ledger nodes and two proof servers had four cores each.
+Nine auditors shared three machines, two of which were 100 ms away. As before, the timetable of faults is not in this repository.
+
+| | Seed 1, `6ee2e51` | Seed 2, `81e95ad` |
+|---|---|---|
+| Seconds, relays | 360, 2 | 420, 5 |
+| Faults | 118 | 150 |
+| Batches, changes | 1,291, 39,223,659 | 1,856, 49,266,951 |
+| Violations | 0 | **378**, all `CosignatureMissing` |
+
+**The second run's violations were the fault of its set-up.** All were on `relay-5`, for batches 1 to 63, and seven minutes later it still lacked some. The first suspect was its backfill,
+since its disk had been wiped and it was then killed while copying. But it shared 8 GiB with three auditors, and its archive had 2,246 MiB beside 2,245 free. So it had
+pruned batches 1 to 91, [as it should](../docs/feed.md#retention), and with them the first file of cosignatures. The check demands room for every batch, and that run did not give it. No rule was changed.
+
+It did show a hole. The relay fetched each pruned delta from a ledger node when asked, so the checker took it for kept, and `HistoryLost` said nothing. That rule cannot tell a relay that
+has copied the history from one that passes it on. Only the missing cosignatures show the difference, in files of 64 batches. What a hub holds is told only to other hubs, so the README lists this as not checked.
