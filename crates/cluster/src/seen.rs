@@ -64,13 +64,16 @@ pub struct SeenKeeper {
     cluster: Cluster,
     /// Blank, and durable under its name.
     draft: Option<File>,
+    /// The file that the draft will replace. While it is open, the rename need not wait for its
+    /// block to be freed, which takes half as long as the sync.
+    replaced: Option<File>,
     /// What the file was last found or made to hold, which needs no second check.
     checked: Option<SignedHeader>,
 }
 
 impl SeenKeeper {
     pub fn new(cluster: Cluster) -> Self {
-        Self { cluster, draft: None, checked: None }
+        Self { cluster, draft: None, replaced: None, checked: None }
     }
 
     /// Lets the next [`Self::keep`] wait for one block to be written, and for no file to be made.
@@ -86,6 +89,7 @@ impl SeenKeeper {
             self.keep_while_locked(stranded)?;
         }
         self.kept()?;
+        self.replaced = File::open(self.path(SEEN)).ok();
         let blank = line(&" ".repeat(2 * SignedHeader::BYTES));
         files::replace(&path, blank, Readers::Owner)?;
         self.draft = Some(File::options().write(true).open(path)?);
