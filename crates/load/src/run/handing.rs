@@ -48,6 +48,8 @@ pub type Submitted = BoxFuture<'static, Outcome>;
 pub struct Entrance {
     pub exchange: Exchange,
     pub folder: PathBuf,
+    /// Whose `submit` to run, if not this program's.
+    pub program: Option<PathBuf>,
 }
 
 impl Entrance {
@@ -99,9 +101,9 @@ impl Entrance {
             batch: u64,
             root: Root,
         }
-        let folder = self.folder.clone();
+        let (folder, program) = (self.folder.clone(), self.program.clone());
         Box::pin(async move {
-            let mut submit = Command::new(std::env::current_exe()?);
+            let mut submit = Command::new(program.map_or_else(std::env::current_exe, Ok)?);
             submit.args(["submit", "--json", "-c"]).arg(folder).arg(&file);
             submit.args(["--id", &id.to_string(), "--after", &(id - 1).to_string()]);
             let output = submit.kill_on_drop(true).output().await.context("cannot run `submit`")?;

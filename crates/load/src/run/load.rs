@@ -1,6 +1,7 @@
 //! How hard a run pushes, and when everything in it is due.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,9 @@ pub struct Load {
     /// Write each batch to a CSV file beforehand, and start `rootbook submit` at its close
     #[arg(long, conflicts_with_all = ["streamed", "reject_every", "backlog"])]
     pub csv: bool,
+    /// Run this build's `submit` instead, such as an earlier release's against its own nodes
+    #[arg(long, value_name = "FILE", requires = "csv")]
+    pub program: Option<PathBuf>,
     /// Give every Nth close to a batch with an overdraft, which must be rejected for that row
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..))]
     pub reject_every: Option<u32>,
@@ -114,6 +118,7 @@ impl Load {
         streamed: false,
         rush: 0,
         csv: false,
+        program: None,
         reject_every: None,
         backlog: 0,
         proof_rate: 20_000,

@@ -141,7 +141,8 @@ impl Run {
             let watching = watch_nodes(shared.clone(), transport);
             tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
             exchange.warm_up();
-            let entrance = Entrance { exchange, folder: cluster.path().into() };
+            let (folder, program) = (cluster.path().into(), shared.load.program.clone());
+            let entrance = Entrance { exchange, folder, program };
             batches::start(&shared, entrance, head.id - head.batch);
         }
         let user_tallies = proofs::start(&shared, bare)?;
