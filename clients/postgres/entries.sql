@@ -1,0 +1,13 @@
+-- The one part of the recipe that knows your schema. This is for a table
+-- `balances (user_id, currency, amount)` whose amount falls below zero when a user borrows.
+
+create schema rootbook;
+
+-- The ledger holds nothing negative, so debt is an asset of its own. Each row of yours may give any
+-- number of entries: with a `borrowed` column, give that as the debt.
+create function rootbook.entries(held balances)
+returns table (account text, asset text, balance numeric) immutable language sql
+begin atomic
+    values (held.user_id::text, upper(held.currency), greatest(held.amount, 0)),
+           (held.user_id::text, upper(held.currency) || '.DEBT', greatest(-held.amount, 0));
+end;
