@@ -98,9 +98,19 @@ outside Raft's model and inside ours.
 Both forms ran on separate machines. The four-trip form is `experiments/four-trips.patch`. It is simpler than the modelled one: the leader logs its result as a
 *claim* while the others compute, and answers once the claim is committed and a majority has reported the same. The seal still follows, for everybody else.
 
-In eight paired runs its median was lower in six. The gain ran from -0.5 to 1.9 ms, with a mean of 0.8. (The runs' own lines were lost with their machines,
-and only this summary was kept.) The script in the design had promised 4 to 5 ms. We did not find out where the rest went. One reason is plain: a claim can only
-leave once the leader has its own result, so it is a second round trip that overlaps the first, and not none.
+| Series, on separate machines | Paired runs | Four trips faster in | Gain at the median |
+|---|---|---|---|
+| First. Its lines were lost with its machines, and only this summary was kept. | 8 | 6 | -0.5 to 1.9 ms, mean 0.8 |
+| Second, with [every run](commit-latency.md) | 9 | 8 | -0.1 to 3.6 ms, mean 1.8 of about 13 |
 
-So the seal stays. The gain was inside the drift between runs, and the price was a state that the seal does not have: a batch that may have been published, which no
-later leader can tell.
+After the first series we called the gain noise. That was wrong: it is real, and somewhat under one round trip of 2.3 ms. The script in the design had promised 4 to 5 ms.
+A claim can only leave once the leader has its own result, so it is a second round trip that overlaps the first, and not none.
+
+**The seal stays all the same, and that is a trade.** For 1 to 2 ms of a 500 ms interval, the claim brings:
+
+- A state that the seal does not have. If a leader computes wrongly and then restarts, nobody can tell whether it published its claim, and the ledger stops for an
+  operator. With the seal, one wrong node is outvoted whatever else it does, as in 0.3.0.
+- A second kind of entry that means "may be published", which freshness, `restore`, the check of contradicting headers and a tree restored past its log must each know of.
+- Three rules that came later and that its model lacks: the `cancel` above, heads that get their deltas after the result, and changes of members.
+
+It is the largest gain that is known and not taken. Whoever takes it should extend the model with those three first.
