@@ -119,7 +119,11 @@ impl Torture {
         let clients = self.clients(&cluster, record)?;
         let stage = Stage::start(&std::env::current_exe()?, &cluster, clients.clone()).await?;
         let kinds = match self.faults.is_empty() && !self.no_faults {
-            true => Kind::value_variants().to_vec(),
+            true => {
+                let is_wanted =
+                    |kind: &Kind| *kind != Kind::Resplit || self.shape.ledger_ranges > 1;
+                Kind::value_variants().iter().copied().filter(is_wanted).collect()
+            }
             false => self.faults.clone(),
         };
         let storm =

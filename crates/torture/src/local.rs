@@ -32,6 +32,9 @@ pub struct Shape {
     /// Ledger nodes [default: 3 or 5, by the seed]
     #[arg(long, value_name = "N")]
     ledgers: Option<u16>,
+    /// Split each ledger node over this many workers, and strike those too
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub ledger_ranges: u16,
     /// Auditors
     #[arg(long, value_name = "N", default_value_t = 3)]
     auditors: u16,
@@ -43,13 +46,15 @@ pub struct Shape {
 impl Shape {
     pub fn found(&self, path: &Path, max_rows: u32, random: &mut Rng) -> Result<Cluster> {
         let ledgers = if random.bool() { 3 } else { 5 };
+        let fewest_bits = u32::from(self.ledger_ranges).next_power_of_two().ilog2() as u8;
         let plan = Plan {
             ledgers: self.ledgers.unwrap_or(ledgers),
             provers: 2,
             relays: [0, 1, 2, 2][random.usize(..4)],
             auditors: self.auditors,
             base_port: self.base_port,
-            slice_bits: [0, 2, 4, 6][random.usize(..4)],
+            ledger_ranges: self.ledger_ranges,
+            slice_bits: [0, 2, 4, 6][random.usize(..4)].max(fewest_bits),
             compute_threads: Some(2),
             max_rows: max_rows.max(Plan::default().max_rows),
             ..Plan::default()

@@ -18,7 +18,7 @@ use rootbook_checker::record::{Event, Micros, NodeStatus};
 use rootbook_client::status::status;
 use rootbook_cluster::Cluster;
 use rootbook_host::Tcp;
-use rootbook_wire::{Peer, Transport};
+use rootbook_wire::{Peer, Roster, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -85,6 +85,11 @@ impl Clients {
 
     pub fn head(&self) -> u64 {
         self.head.load(Ordering::Relaxed)
+    }
+
+    /// For the operator, who dials every member at its true address.
+    pub fn set_roster(&self, roster: Roster) {
+        self.transport.set_roster(roster);
     }
 
     fn hear_of(&self, batch: u64) {

@@ -1,7 +1,9 @@
 //! What each fault does.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::slice::from_ref;
 use std::time::Duration;
@@ -52,11 +54,16 @@ pub enum Kind {
     PowerCutAll,
     /// Save batches on a bare majority, make one of it forget them, and cut off the rest of it
     Amnesia,
+    /// Give a ledger node other workers or none, as `ledger split` does
+    Resplit,
 }
 
 impl Kind {
     pub fn takes_the_cluster(self) -> bool {
-        matches!(self, Self::Split | Self::KillAll | Self::PowerCutAll | Self::Amnesia)
+        matches!(
+            self,
+            Self::Split | Self::KillAll | Self::PowerCutAll | Self::Amnesia | Self::Resplit
+        )
     }
 
     fn spoils_a_disk(self) -> bool {
@@ -153,6 +160,7 @@ impl Fault<'_> {
             }
             Kind::Split => return self.split().await.map(Some),
             Kind::KillAll | Kind::PowerCutAll => return self.end_all().await.map(Some),
+            Kind::Resplit => return self.resplit().await,
             Kind::Amnesia => return self.amnesia().await,
         }
         Ok(Some(alone.to_vec()))
@@ -211,6 +219,29 @@ impl Fault<'_> {
         let _cut = self.stage.isolate(&side);
         self.linger().await;
         Ok(side)
+    }
+
+    /// The next faults do not wait for the new workers to be level.
+    async fn resplit(&mut self) -> Result<Option<Vec<String>>> {
+        let (stage, ledgers) = (self.stage, self.ledgers());
+        let head = &ledgers[if self.random.bool() { 0 } else { ledgers.len() - 1 }];
+        let most = stage.cluster.slicing()?.count().min(4);
+        // Below the ports that the proxies and outgoing connections get.
+        let mut addresses = BTreeSet::new();
+        let wanted = self.random.usize(..=most);
+        while addresses.len() < wanted {
+            let address = format!("127.0.0.1:{}", fastrand::u16(20_000..30_000));
+            addresses.extend(TcpListener::bind(&address).map(|_| address));
+        }
+        if let Err(refusal) = stage.cluster.split(head, &Vec::from_iter(addresses)).await {
+            eprintln!("{head} is left as it is: {refusal:#}");
+            return Ok(None);
+        }
+        stage.follow_roster()?;
+        self.linger().await;
+        stage.terminate(head).await?;
+        stage.revive(head)?;
+        Ok(Some(vec![head.clone()]))
     }
 
     /// They come back one by one, in any order.

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 
 use anyhow::Result;
 use rootbook_cluster::Cluster;
+use rootbook_wire::{Member, Roster};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,54 +19,58 @@ use tokio::task::JoinSet;
 pub type Link = (String, String);
 
 /// How many faults are cutting each link.
-type Cuts = Arc<BTreeMap<Link, watch::Sender<u32>>>;
+type Cuts = BTreeMap<Link, watch::Sender<u32>>;
 
+#[derive(Default)]
 pub struct Links {
     cuts: Cuts,
-    _proxies: JoinSet<()>,
+    /// By dialler, the proxy that stands for each other member.
+    addresses: BTreeMap<String, BTreeMap<String, String>>,
+    proxies: JoinSet<()>,
 }
 
 impl Links {
-    /// Writes every member's addresses.
-    pub async fn interpose(cluster: &Cluster) -> Result<Self> {
-        let roster = cluster.roster()?;
-        let names = || roster.members().iter().map(|member| member.name.clone());
-        let links = names().flat_map(|from| names().map(move |to| (from.clone(), to)));
-        let cuts: Cuts = Arc::new(links.map(|link| (link, watch::Sender::new(0))).collect());
-        let mut proxies = JoinSet::new();
-        for dialler in names() {
-            let mut addresses = BTreeMap::new();
-            for member in roster.members().iter().filter(|member| member.name != dialler) {
-                let Some(target) = member.address.clone() else { continue };
-                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-                addresses.insert(&member.name, listener.local_addr()?.to_string());
-                let outward = cuts[&(dialler.clone(), member.name.clone())].subscribe();
-                let back = cuts[&(member.name.clone(), dialler.clone())].subscribe();
-                proxies.spawn(proxy(listener, target, outward, back));
+    /// Puts a proxy on each link that has none yet, and writes every member's addresses.
+    pub fn interpose(&mut self, cluster: &Cluster, roster: &Roster) -> Result<()> {
+        for dialler in roster.members().iter().map(|member| &member.name) {
+            let addresses = self.addresses.entry(dialler.clone()).or_default();
+            addresses.retain(|name, _| roster.named(name).is_some());
+            for Member { name, address, .. } in roster.members() {
+                let Some(target) = address.clone() else { continue };
+                if name == dialler || addresses.contains_key(name) {
+                    continue;
+                }
+                let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+                listener.set_nonblocking(true)?;
+                addresses.insert(name.clone(), listener.local_addr()?.to_string());
+                let [outward, back] = [(dialler, name), (name, dialler)].map(|(from, to)| {
+                    self.cuts.entry((from.clone(), to.clone())).or_default().subscribe()
+                });
+                self.proxies.spawn(proxy(TcpListener::from_std(listener)?, target, outward, back));
             }
-            let text = toml::to_string(&addresses)?;
-            fs::write(cluster.path().join(dialler).join("addresses.toml"), text)?;
+            // By a rename, since the member may be reading it.
+            let file = cluster.path().join(dialler).join("addresses.toml");
+            fs::write(file.with_extension("new"), toml::to_string(addresses)?)?;
+            fs::rename(file.with_extension("new"), file)?;
         }
-        Ok(Self { cuts, _proxies: proxies })
+        Ok(())
     }
 
     /// As on a real network, nothing is refused or closed. Bytes wait, and arrive late after it.
     pub fn cut(&self, links: Vec<Link>) -> Cut {
-        links.iter().for_each(|link| self.cuts[link].send_modify(|cuts| *cuts += 1));
-        Cut { cuts: self.cuts.clone(), links }
+        let gates = Vec::from_iter(links.iter().filter_map(|link| self.cuts.get(link).cloned()));
+        gates.iter().for_each(|gate| gate.send_modify(|cuts| *cuts += 1));
+        Cut(gates)
     }
 }
 
 /// Dropping it heals the links.
 #[must_use]
-pub struct Cut {
-    cuts: Cuts,
-    links: Vec<Link>,
-}
+pub struct Cut(Vec<watch::Sender<u32>>);
 
 impl Drop for Cut {
     fn drop(&mut self) {
-        self.links.iter().for_each(|link| self.cuts[link].send_modify(|cuts| *cuts -= 1));
+        self.0.iter().for_each(|gate| gate.send_modify(|cuts| *cuts -= 1));
     }
 }
 

@@ -83,12 +83,20 @@ fn pick_victim(stage: &Stage, free: &mut Vec<String>, random: &mut Rng) -> (Stri
     let describe = |node: &String| match node {
         _ if leader.as_ref() == Some(node) => "leader",
         _ if stage.ledgers().contains(node) => "follower",
+        _ if leader.is_some() && stage.ledger_of(node) == leader => "leader's worker",
+        _ if stage.ledger_of(node).is_some() => "follower's worker",
         _ if stage.nodes(|role| role == Role::Prover).contains(node) => "proof server",
         _ if stage.nodes(|role| role == Role::Relay).contains(node) => "relay",
         _ => "auditor",
     };
     let roles = ["leader", "follower", "proof server", "relay", "auditor"];
     let role = roles[[0, 0, 0, 1, 1, 2, 2, 3, 4][random.usize(..9)]];
+    let is_split = !stage.nodes(|role| role == Role::Worker).is_empty();
+    let role = match role {
+        "leader" if is_split && random.bool() => "leader's worker",
+        "follower" if is_split && random.bool() => "follower's worker",
+        other => other,
+    };
     random.shuffle(free);
     let victim = free.swap_remove(free.iter().position(|it| describe(it) == role).unwrap_or(0));
     let role = describe(&victim);

@@ -26,11 +26,11 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Stage {
     pub clients: Arc<Clients>,
-    cluster: Cluster,
-    roster: Roster,
-    links: Links,
+    pub cluster: Cluster,
+    roster: Mutex<Roster>,
+    links: Mutex<Links>,
     processes: Mutex<Processes>,
-    /// Ledger nodes whose disk is old, empty or damaged. Once a node has started on that disk, with
+    /// Ledger nodes and workers whose disk is old, empty or damaged. Once a node has started on that disk, with
     /// the time and the head then.
     spoiled: Mutex<BTreeMap<String, Option<(Micros, u64)>>>,
 }
@@ -44,7 +44,8 @@ struct Processes {
 
 impl Stage {
     pub async fn start(program: &Path, cluster: &Cluster, clients: Arc<Clients>) -> Result<Self> {
-        let (roster, links) = (cluster.roster()?, Links::interpose(cluster).await?);
+        let (roster, mut links) = (cluster.roster()?, Links::default());
+        links.interpose(cluster, &roster)?;
         let mut supervisor = Supervisor::idle(program, cluster).with_node_command(NODE_COMMAND);
         for name in cluster.local_nodes()? {
             Mailbox::of(&cluster.path().join(&name)).send(Orders::default())?;
@@ -53,7 +54,24 @@ impl Stage {
         supervisor.ready(START_PATIENCE).await?;
         let processes = Processes { supervisor, held: BTreeSet::new(), restarts: BTreeMap::new() };
         let (cluster, processes) = (cluster.clone(), processes.into());
+        let (roster, links) = (roster.into(), links.into());
         Ok(Self { clients, cluster, roster, links, processes, spoiled: Mutex::default() })
+    }
+
+    /// After a change of members, ends for good those that have left, and starts the newcomers.
+    pub fn follow_roster(&self) -> Result<()> {
+        let (before, roster) = (self.nodes(|_| true), self.cluster.roster()?);
+        self.links.lock().interpose(&self.cluster, &roster)?;
+        self.clients.set_roster(roster.clone());
+        *self.roster.lock() = roster;
+        let now = self.nodes(|_| true);
+        let gone = Vec::from_iter(before.iter().filter(|node| !now.contains(node)).cloned());
+        self.kill(&gone)?;
+        self.spoiled.lock().retain(|node, _| now.contains(node));
+        now.iter().filter(|node| !before.contains(node)).try_for_each(|node| {
+            self.order(node, Orders::default())?;
+            self.revive(node)
+        })
     }
 
     /// Starts again whatever ends by itself, as a service manager would. Returns only on failure.
@@ -80,13 +98,21 @@ impl Stage {
     }
 
     pub fn nodes(&self, wanted: impl Fn(Role) -> bool) -> Vec<String> {
-        let members = self.roster.members().iter();
+        let roster = self.roster.lock();
+        let members = roster.members().iter();
         let nodes = members.filter(|member| member.role != Role::Exchange && wanted(member.role));
         nodes.map(|member| member.name.clone()).collect()
     }
 
     pub fn ledgers(&self) -> Vec<String> {
         self.nodes(|role| role == Role::Ledger)
+    }
+
+    /// The ledger node that `node` is, or works for.
+    pub fn ledger_of(&self, node: &str) -> Option<String> {
+        let roster = self.roster.lock();
+        let member = roster.named(node)?;
+        member.head().or((member.role == Role::Ledger).then_some(node)).map(str::to_owned)
     }
 
     pub fn leader(&self) -> Option<String> {
@@ -169,11 +195,10 @@ impl Stage {
     }
 
     /// Leave to spoil a node's disk, which is refused if that would make half of the ledger's so.
+    /// A ledger node and its workers count as one.
     pub fn may_spoil(&self, node: &str) -> bool {
         let (ledgers, survey) = (self.ledgers(), self.clients.survey.borrow());
-        if !ledgers.iter().any(|ledger| ledger == node) {
-            return true;
-        }
+        let Some(own) = self.ledger_of(node) else { return true };
         let mut spoiled = self.spoiled.lock();
         spoiled.retain(|name, started| {
             !started.is_some_and(|(at, head)| {
@@ -182,7 +207,8 @@ impl Stage {
                 survey.asked_at > at && is_back
             })
         });
-        let is_allowed = spoiled.contains_key(node) || spoiled.len() < (ledgers.len() - 1) / 2;
+        let struck = BTreeSet::from_iter(spoiled.keys().filter_map(|name| self.ledger_of(name)));
+        let is_allowed = struck.contains(&own) || struck.len() < (ledgers.len() - 1) / 2;
         if is_allowed {
             spoiled.insert(node.to_owned(), None);
         }
@@ -191,13 +217,14 @@ impl Stage {
 
     /// The links from `side` to every other member, the exchange included.
     pub fn links_from(&self, side: &[String]) -> Vec<Link> {
-        let others = self.roster.members().iter().filter(|member| !side.contains(&member.name));
+        let roster = self.roster.lock();
+        let others = roster.members().iter().filter(|member| !side.contains(&member.name));
         let pairs = others.flat_map(|to| side.iter().map(|from| (from.clone(), to.name.clone())));
         pairs.collect()
     }
 
     pub fn cut(&self, links: Vec<Link>) -> Cut {
-        self.links.cut(links)
+        self.links.lock().cut(links)
     }
 
     pub fn cut_both_ways(&self, links: Vec<Link>) -> Cut {
