@@ -66,8 +66,11 @@ impl Leader {
         }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.room.available_permits() > 0
+    /// Whether a batch with this many rows waiting may start to log them. A few wait for the seal
+    /// before them, which would otherwise queue behind their syncs.
+    pub fn may_open(&self, rows: u32) -> bool {
+        let is_backlog = rows >= self.node.settings.backlog_rows;
+        self.room.available_permits() > 0 && (is_backlog || self.under_way.lock().is_empty())
     }
 
     /// Waits until one more command may be logged.

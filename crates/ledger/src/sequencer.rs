@@ -101,8 +101,8 @@ impl Sequencer {
     }
 
     /// The entry for the request's waiting rows, if they make a step and it is their turn. Without
-    /// `has_room`, no batch is opened.
-    pub fn rows(&mut self, request: &mut Received, has_room: bool) -> Result<Option<Record>, Gap> {
+    /// `may_open`, no batch is opened.
+    pub fn rows(&mut self, request: &mut Received, may_open: bool) -> Result<Option<Record>, Gap> {
         let open = request.open;
         let logged = match &self.open {
             Some(batch) if batch.open == open => batch.table.rows(),
@@ -113,7 +113,7 @@ impl Sequencer {
             }
             _ if !request.is_from_start() => return Err(Gap),
             Some(OpenBatch { feeder: Some(_), .. }) => return Ok(None),
-            _ if request.has_been_logged || !has_room => return Ok(None),
+            _ if request.has_been_logged || !may_open => return Ok(None),
             _ => 0,
         };
         let chunks = request.after(logged).to_vec();

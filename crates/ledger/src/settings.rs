@@ -16,6 +16,8 @@ pub struct Settings {
     /// A leader logs an open batch's rows once this many are waiting, and every node then applies
     /// them. Fewer leave less for the close, and cost more syncs and hashing.
     pub step_rows: u32,
+    /// While an earlier command has no seal, a batch's first rows wait until there are this many.
+    pub backlog_rows: u32,
     /// A leader takes no batch while its archive has more than this many still to sync.
     pub max_unarchived: u64,
     /// How long a start waits for each follower to show its newest header, and for auditors to
@@ -46,6 +48,7 @@ impl Default for Settings {
             max_waiting: 16,
             queue_wait_ms: 2000,
             step_rows: 256,
+            backlog_rows: 4096,
             max_unarchived: 64,
             canvass_ms: 1000,
             checkpoint_ms: 1000,

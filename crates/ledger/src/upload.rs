@@ -96,9 +96,10 @@ impl Upload {
         let leader = self.place.leader.clone();
         loop {
             if self.proposed.is_none() {
-                let has_room = leader.has_room() && check_archive(&leader.node).is_ok();
+                let rows = self.received.chunks.last().map_or(0, RowsChunk::end_row);
+                let may_open = leader.may_open(rows) && check_archive(&leader.node).is_ok();
                 let mut sequencer = leader.sequencer();
-                let record = sequencer.rows(&mut self.received, has_room).map_err(gap)?;
+                let record = sequencer.rows(&mut self.received, may_open).map_err(gap)?;
                 self.proposed = record.map(|record| leader.propose(&sequencer, record));
             }
             tokio::select! {

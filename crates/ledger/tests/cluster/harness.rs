@@ -439,7 +439,7 @@ fn small_settings() -> Settings {
     settings.replica.scrub_records_per_s = 0;
     settings.replica.store.fold_cycle_batches = 4;
     settings.consensus.file_bytes = 4096;
-    settings.step_rows = 2;
+    (settings.step_rows, settings.backlog_rows) = (2, 2);
     settings.consensus.reserve_bytes = 1 << 20;
     settings.feed.archive.keep_bytes = 0;
     settings.feed.archive.cache_bytes = 0;

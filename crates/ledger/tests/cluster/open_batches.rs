@@ -456,3 +456,25 @@ async fn an_auditor_sees_no_sign_of_an_open_batch() {
     assert_eq!(look().await, before);
     assert_eq!(before.iter().flatten().count(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_backlog_of_rows_is_logged_ahead_of_the_seal_before_it() {
+    let mut cluster = Cluster::found(3);
+    cluster.hashing_time = 40 * MOMENT;
+    cluster.machines.iter_mut().for_each(|machine| machine.settings.backlog_rows = 30);
+    cluster.start_all().await;
+    let lines = deposits(40, 1);
+    let (first, second) =
+        (Submit::new(&cluster, 1, &lines[..10]).await, Submit::new(&cluster, 2, &lines).await);
+    let closed = first.begin(&cluster, 0..1).await;
+    closed.send(Frame::Close(first.close));
+
+    let behind = second.begin(&cluster, 0..2).await;
+    assert_eq!(ticket(&cluster, 2).await.held, None);
+    behind.trickle(&second.chunks[2..3]).await;
+    assert_eq!(ticket(&cluster, 2).await.held, Some(Held { submit: second.open.submit, rows: 30 }));
+    assert!(!closed.answer.is_finished());
+
+    assert_eq!(closed.answer.await.unwrap().map(outcome).ok(), Some(cluster.book(1, &lines[..10])));
+    assert_eq!(second.finish(behind, 3).await, Ok(cluster.book(2, &lines)));
+}
