@@ -21,6 +21,13 @@ pub fn keep_freed_memory() {
     unsafe { mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
 }
 
+/// For a command that is over in a tenth of a second. Each of its threads would wait for 2 MiB to be
+/// zeroed, and use little of it.
+pub fn use_small_pages() {
+    #[cfg(target_os = "linux")]
+    let _best_effort = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -77,6 +77,7 @@ pub struct Submit {
 
 impl Submit {
     pub fn run(self, output: Output) -> ExitCode {
+        crate::allocator::use_small_pages();
         let about = std::fs::metadata(&self.file);
         let verdict = match about.is_ok_and(|it| it.is_file() && it.len() < SMALL_FILE_BYTES) {
             true => on_this_thread(self.submit()),
