@@ -268,7 +268,7 @@ pub(super) fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Res
 pub(super) fn on_few_threads<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let mut builder = Builder::new_multi_thread();
     // Packing a chunk is a long task, and a handshake must not wait behind dozens.
-    builder.worker_threads(2).event_interval(4);
+    builder.worker_threads(4).event_interval(4);
     block_on(builder, command)
 }
 
