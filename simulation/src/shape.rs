@@ -198,6 +198,7 @@ impl Shape {
         let mut settings = rootbook_ledger::Settings {
             checkpoint_ms: 300,
             step_rows: 2,
+            backlog_rows: 2,
             log_kept_entries: self.log_kept_entries,
             replica: self.replica(),
             feed: self.feed(),
