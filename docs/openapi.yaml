@@ -297,14 +297,21 @@ paths:
       summary: The newest batch whose seal is in this node's log
       description: No batch later than the greatest of a majority's answers has been published.
       security: [member: []]
-      parameters: [$ref: "#/components/parameters/Seen"]
+      parameters:
+        - $ref: "#/components/parameters/Seen"
+        - name: among
+          in: query
+          description: >
+            The ledger nodes of which the caller counts a majority, sorted, with bare commas between.
+            Unless those are the node's voters, it first has the leader confirm its log.
+          schema: {type: string}
       responses:
         "200":
           description: The batch number, as 8 big-endian bytes.
           content:
             application/octet-stream: {}
         "503":
-          description: The node is not voting yet, waits for witnesses, or has halted.
+          description: The node is not voting yet, waits for witnesses or a leader, or has halted.
           content: *refusal
 
   /v1/recent:

@@ -132,7 +132,7 @@ pub const LEDGER_RECORDS: Target = Target {
 
 pub fn manifest() -> Manifest {
     let checkpoint = Checkpoint { applied: LogId::GENESIS, state: state().encode() };
-    Manifest { voters: vec!["ledger-1".into(), "ledger-2".into()], checkpoint }
+    Manifest { members: vec!["ledger-1".into(), "+ledger-2".into()].into(), checkpoint }
 }
 
 fn message<T: Serialize + DeserializeOwned>(encoded: &Bytes) -> bool {
@@ -150,7 +150,7 @@ pub const RAFT_FRAMES: Target = Target {
         let (vote, last) = (Vote { term: 2, voter: 1, won: true }, Some(POSITION));
         let (head, body) = (Bytes::from("head"), Bytes::from("body"));
         let entry = Logged { id: POSITION, kind: log::Kind::Command, head, body };
-        let voters = manifest().voters;
+        let members = manifest().members;
         let role = Role::Leaderless { last, was_led: true };
         let standing = Standing { term: 2, role, may_lead: true };
         let time = std::time::Duration::from_millis(3);
@@ -164,7 +164,7 @@ pub const RAFT_FRAMES: Target = Target {
             frame::encode(&Canvass { candidate: vote, last }, &[]),
             frame::encode(&Report { answers_ping: true, standing, cost }, &[]),
             frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
-            frame::encode(&Presence { boot: 1, term: 2, voters, last, lost_up_to: last }, &[]),
+            frame::encode(&Presence { boot: 1, term: 2, members, last, lost_up_to: last }, &[]),
             frame::encode(&Piece::Checkpoint(manifest()), &[]),
         ];
         frames.map(|parts| parts.concat()[4..].to_vec()).into()

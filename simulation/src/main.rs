@@ -72,6 +72,9 @@ struct Mode {
     /// Split the ledger nodes over workers, from the start or by the operator
     #[arg(long)]
     workers: bool,
+    /// Have the operator add and remove ledger nodes and relays, under every theme
+    #[arg(long)]
+    members: bool,
 }
 
 /// One seed in this many is run twice, to see that it replays.

@@ -46,7 +46,9 @@ pub struct Shape {
     pub is_spooled: bool,
     /// Faults start, and batches are sent, for this long.
     pub storm: Duration,
+    /// At the start, and never fewer.
     pub ledgers: usize,
+    pub changes_members: bool,
     /// Whether ledger nodes have workers, or may be given them.
     pub has_workers: bool,
     /// For each ledger node at the start. 1 is unsplit.
@@ -78,6 +80,7 @@ impl Shape {
             relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,
             provers: pick(&[1, 1, 2]) as usize,
             auditors: pick(&[2, 2, 3]) as usize,
+            changes_members: false,
             has_workers: false,
             ledger_ranges: 1,
             prover_ranges: 1,
@@ -112,6 +115,10 @@ impl Shape {
     pub fn split_ledger(self, random: &mut SmallRng) -> Self {
         let ledger_ranges = random.random_range(if self.is_operated { 1 } else { 2 }..=3);
         Self { has_workers: true, ledger_ranges, slice_bits: self.slice_bits.max(2), ..self }
+    }
+
+    pub fn with_changing_members(self) -> Self {
+        Self { changes_members: true, ledgers: 3, storm: Duration::from_secs(16), ..self }
     }
 
     /// Each node gets a host of its own name.

@@ -48,6 +48,7 @@ impl World {
         let shape = Shape::random(random, theme);
         let shape = if mode.ranges { shape.split_by_range(random) } else { shape };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
+        let shape = if mode.members { shape.with_changing_members() } else { shape };
         let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
         let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());
         let (record, tampered, notebook, spooled, processes, volumes) = Default::default();

@@ -36,8 +36,10 @@ mod seat;
 
 // Changing who is in it, and their keys.
 mod certificates;
+mod hubs;
 mod issuing;
 mod members;
+mod newcomer;
 mod old_copies;
 mod pins;
 mod provers;

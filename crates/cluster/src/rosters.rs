@@ -23,14 +23,17 @@ const PUSH_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Cluster {
     /// Runs a change of members on the newest roster, and spreads what it makes. Also gives the
-    /// servers that have not taken that.
+    /// servers that have not taken that, but for new ones, whose folders have it.
     pub async fn change<T>(
         &self,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
         self.catch_up(EXCHANGE).await?;
+        let before = self.roster()?;
         let changed = change(self).await?;
-        Ok((changed, self.spread().await?))
+        let mut unreached = self.spread().await?;
+        unreached.retain(|name| before.named(name).is_some());
+        Ok((changed, unreached))
     }
 
     /// Gives the folder of the member `name` the newest roster that any server has.

@@ -111,7 +111,7 @@ impl Cluster {
 
     /// From an outdated folder, `add` would write over the key in force, and `retire` would end it
     /// in favour of a retired one.
-    fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
+    pub(crate) fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
         let trust = self.trust()?;
         let is_retired = |key: &SigningKey| {
             let mut known = trust.ledger_keys.iter();

@@ -15,10 +15,21 @@ use crate::members::set_requirement;
 
 const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    Brief,
+    /// The others are then all there are.
+    ForGood,
+}
+
 impl Cluster {
     /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
     /// too few others have a copy of the history that it keeps.
     pub async fn can_stop(&self, name: &str) -> Result<Result<()>> {
+        self.can_spare(name, Absence::Brief).await
+    }
+
+    pub(crate) async fn can_spare(&self, name: &str, absence: Absence) -> Result<Result<()>> {
         let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
         let roster = transport.roster();
         let node = roster.named(name).filter(|member| member.role != Role::Exchange);
@@ -51,7 +62,8 @@ impl Cluster {
         let mut judge = || match node.role {
             Role::Ledger => {
                 // That many also let the node rejoin: both others of three, or three of five.
-                let majority = roster.with_role(Role::Ledger).count() / 2 + 1;
+                let gone = usize::from(absence == Absence::ForGood);
+                let majority = (roster.with_role(Role::Ledger).count() - gone) / 2 + 1;
                 ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
                 require_copies(majority)
             }

@@ -53,17 +53,25 @@ impl Cluster {
             old.members().iter().cloned().partition(|member| member.head() == Some(head));
         ensure!(at.len() + replaced.len() > 0, "{head} is not split");
         let seats = self.worker_seats(head, at, &members)?;
-        let keys = Vec::from_iter(seats.iter().map(|_| self.platform().new_key()));
-        seats.iter().zip(&keys).for_each(|(seat, key)| add_member(&mut members, seat.member(key)));
-        let roster = old.with_members(members)?;
+        let workers = self.write_workers(seats, &mut members)?;
+        self.publish(&old.with_members(members)?, &self.trust()?)?;
+        Ok(Split { workers, replaced: replaced.into_iter().map(|member| member.name).collect() })
+    }
 
+    /// Writes their folders, and adds them to `members`.
+    pub(crate) fn write_workers(
+        &self,
+        seats: Vec<Seat>,
+        members: &mut Vec<Member>,
+    ) -> Result<Vec<NewWorker>> {
         let (authority, mut workers) = (self.authority()?, Vec::new());
-        for (seat, key) in seats.into_iter().zip(&keys) {
-            let folder = self.folder(&seat.name).0;
+        for seat in seats {
+            let (key, folder) = (self.platform().new_key(), self.folder(&seat.name).0);
+            add_member(members, seat.member(&key));
             let draft = Draft::of(&folder)?.private()?;
             seat.furnish(
                 &Folder(draft.path().to_owned()),
-                key,
+                &key,
                 &authority,
                 None,
                 self.max_rows()?,
@@ -72,12 +80,16 @@ impl Cluster {
             let slices = seat.part.expect("a worker has a range").slices;
             workers.push(NewWorker { name: seat.name, slices, folder });
         }
-        self.publish(&roster, &self.trust()?)?;
-        Ok(Split { workers, replaced: replaced.into_iter().map(|member| member.name).collect() })
+        Ok(workers)
     }
 
     /// Even ranges, under names that no member or folder has had. `others` are the members that stay.
-    fn worker_seats(&self, head: &str, at: &[String], others: &[Member]) -> Result<Vec<Seat>> {
+    pub(crate) fn worker_seats(
+        &self,
+        head: &str,
+        at: &[String],
+        others: &[Member],
+    ) -> Result<Vec<Seat>> {
         let (slicing, roster, here) = (self.slicing()?, self.roster()?, self.nodes()?);
         let ranges = slicing.ranges(at.len().max(1));
         let ranges =

@@ -85,7 +85,7 @@ fn quicker_follower(node: &Node, own: Cost) -> Option<u64> {
 }
 
 /// Ends, with the node to hand over to, once this one has led much slower than that for a while.
-pub async fn until_much_slower(node: &Node, voters: &[String]) -> u64 {
+pub async fn until_much_slower(node: &Node) -> u64 {
     let mut since = Instant::now();
     loop {
         sleep(LOOK_EVERY).await;
@@ -95,7 +95,8 @@ pub async fn until_much_slower(node: &Node, voters: &[String]) -> u64 {
             Some(id) if since.elapsed() >= PERSISTENCE => {
                 let (round_trip, work) =
                     (own.round_trip.unwrap_or_default(), own.work.unwrap_or_default());
-                let to = &voters[id as usize];
+                let members = node.members();
+                let to = members.named(id);
                 tracing::warn!(?round_trip, ?work, to, "the leader is much slower: handing over");
                 let mut remembered = node.costs.remembered.lock();
                 remembered[0].note(round_trip);

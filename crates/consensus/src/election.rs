@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use tokio::time::{sleep, timeout};
 
+use crate::members::id_of;
 use crate::node::Node;
 use crate::raft::{Raft, Vote};
 use crate::rpc::messages::{Role, Standing};
@@ -24,7 +25,7 @@ const TURNS_TO_ELECT: u64 = 2;
 /// Between one candidate and the next: an election, and the spread that parts two rivals.
 const TURNS_APART: u64 = 2 * TURNS_TO_ELECT;
 
-/// By voter id, with this node and without those that it does not hear.
+/// By place among the voters, with this node and without those that it does not hear.
 type Standings = BTreeMap<u64, Standing>;
 
 /// How many turns `own` lets pass before it campaigns. `None` if it should not.
@@ -79,7 +80,7 @@ fn role(node: &Node, own: u64, vote: Option<Vote>, others: &Standings, was_led: 
 }
 
 /// Publishes where this node stands, and campaigns in its turn. Ends only if Raft has.
-pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<Infallible> {
+pub async fn take_part(node: &Node, raft: &Raft) -> io::Result<Infallible> {
     let own = *raft.node_id();
     let (mut votes, mut orders) = (raft.watch_vote_progress(), node.orders.subscribe());
     let (mut links, mut log) = (node.links.changes(), node.log.changes());
@@ -113,7 +114,12 @@ pub async fn take_part(node: &Node, raft: &Raft, voters: &[String]) -> io::Resul
             (newest_term, turns, is_unlucky) = (newest, 0, node.entropy.next_u64() % 2 == 1);
             this_turn.set(Fuse::terminated());
         }
-        match turns_to_wait(own, &standings, voters.len(), is_unlucky) {
+        let members = node.members();
+        let voters = Vec::from_iter(members.voters().map(id_of));
+        let place =
+            |id| (0..).zip(&voters).find(|(_, voter)| **voter == id).map(|(place, _)| place);
+        let standings = standings.iter().filter_map(|(&id, it)| Some((place(id)?, *it))).collect();
+        match place(own).and_then(|own| turns_to_wait(own, &standings, voters.len(), is_unlucky)) {
             None => {
                 turns = 0;
                 this_turn.set(Fuse::terminated());

@@ -9,6 +9,7 @@ mod election;
 mod events;
 mod links;
 mod log;
+mod members;
 mod node;
 mod pace;
 mod proposals;
@@ -16,6 +17,7 @@ mod raft;
 mod recent;
 mod rejoin;
 mod rpc;
+mod seating;
 mod settings;
 mod steering;
 mod types;
@@ -35,6 +37,7 @@ use tracing::Instrument;
 pub use self::events::Events;
 use self::log::{Kind, Manifest};
 pub use self::log::{Remains, bootstrap, check};
+pub use self::members::{Members, Seat};
 use self::node::Node;
 pub use self::pace::DiskWait;
 use self::proposals::Proposal;
@@ -138,23 +141,43 @@ impl Consensus {
         self.node.log.look(|state| state.chain.last()).unwrap_or(LogId::GENESIS)
     }
 
-    /// The other voters' roster names. May be empty until the first [`Event::Restore`].
+    /// The members by this node's newest entry, committed or not. They may be none, or old ones,
+    /// until the first [`Event::Restore`].
+    pub fn members(&self) -> watch::Receiver<Members> {
+        self.node.log.members()
+    }
+
+    /// The other voters' roster names, as in [`Self::members`].
     pub fn peers(&self) -> Vec<String> {
-        let mut voters = self.node.log.look(rejoin::presence).voters;
-        voters.retain(|name| name != self.node.name());
-        voters
+        let members = self.members().borrow().clone();
+        members.voters().filter(|name| *name != self.node.name()).map(Into::into).collect()
+    }
+
+    /// Has the leader take `name` out of the members. Call it until it says that this is done.
+    pub async fn remove(&self, name: &str) -> Result<bool, Refusal> {
+        seating::remove(&self.node, name).await
+    }
+
+    /// Waits until this node's log holds all that was committed before the call.
+    pub async fn catch_up(&self) -> Result<(), NoQuorum> {
+        let (barrier, node) = (Some(self.barrier().await?), &self.node);
+        let held = node.log.until(|state| (state.chain.last() >= barrier).then_some(()));
+        tokio::time::timeout(node.links.patience(), held).await.map_err(|_| NoQuorum)
     }
 
     /// Durably records a checkpoint. One that is no newer than the current one is ignored. After
     /// an error the node carries on from the current one.
     pub async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        let voters = self.node.log.look(|state| {
+        let members = self.node.log.look(|state| {
             let committed = Some(checkpoint.applied) <= state.committed.max(state.applied());
-            state.trusted().filter(|_| committed).map(|manifest| manifest.voters.clone())
+            state
+                .trusted()
+                .filter(|_| committed)
+                .map(|_| state.members_at(checkpoint.applied.index))
         });
         let unknown = || io::Error::other("this node does not know that the entry is committed");
-        let voters = voters.ok_or_else(unknown)?;
-        self.node.log.save_manifest(Arc::new(Manifest { voters, checkpoint })).await
+        let members = members.ok_or_else(unknown)?;
+        self.node.log.save_manifest(Arc::new(Manifest { members, checkpoint })).await
     }
 
     /// Drops the entries up to `index`, but none after the checkpoint, in the background.
@@ -171,6 +194,12 @@ impl Consensus {
     /// start, and every [`Event::Restore`] turns it off again.
     pub fn set_may_lead(&self, may_lead: bool) {
         self.node.set_may_lead(may_lead);
+    }
+
+    /// Says that batches can count on this node whenever it may lead. Until then a learner gets no
+    /// vote, and no voter is let go on its account.
+    pub fn set_dependable(&self) {
+        self.node.orders.send_modify(|orders| orders.is_dependable = true);
     }
 
     /// Counts against this node's disk while it is held. A leader that waits for

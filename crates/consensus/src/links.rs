@@ -18,6 +18,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use tokio_util::sync::CancellationToken;
+
+use crate::members::id_of;
 use crate::node::Node;
 use crate::recent::RecentMax;
 use crate::rpc::messages::{MayLead, PING_ROUTE, Report, Role, Standing};
@@ -39,7 +42,7 @@ pub struct Links {
     settings: Settings,
     /// By voter id.
     links: Mutex<BTreeMap<u64, Link>>,
-    /// Fires when [`Self::heard`] changes.
+    /// Fires when [`Self::heard`] changes, or the members do.
     changed: watch::Sender<()>,
     round_trip_seconds: Labelled<Gauge, 1>,
     timeout_seconds: Labelled<Gauge, 1>,
@@ -161,22 +164,40 @@ impl Links {
 }
 
 /// Keeps a link to each other voter.
-pub async fn keep(node: &Node, voters: &[String]) -> Infallible {
-    let others = || (0..).zip(voters).filter(|(_, name)| *name != node.name());
-    *node.links.links.lock() = others().map(|(id, _)| (id, Link::new())).collect();
-    let mut links = FuturesUnordered::from_iter(others().map(async |(id, name)| {
-        let peer = node.transport.peer(name);
-        loop {
-            let Err(error) = ping(node, id, &peer).await;
-            tracing::trace!(%error, peer = name, "no link");
-            node.links.update(id, |link| link.report = None);
-            node.spares.forget(name);
-            sleep(2 * node.settings.heartbeat()).await;
+pub async fn keep(node: &Node) -> Infallible {
+    let (mut members, mut links) = (node.log.members(), FuturesUnordered::new());
+    let mut kept = BTreeMap::new();
+    node.links.links.lock().clear();
+    loop {
+        let now = members.borrow_and_update().clone();
+        let others = now.voters().filter(|name| *name != node.name());
+        let others = BTreeMap::from_iter(others.map(|name| (id_of(name), name)));
+        kept.retain(|id, _| others.contains_key(id));
+        node.links.links.lock().retain(|id, _| others.contains_key(id));
+        for (id, name) in others {
+            kept.entry(id).or_insert_with(|| {
+                node.links.links.lock().insert(id, Link::new());
+                let (dropped, peer) = (CancellationToken::new(), node.transport.peer(name));
+                links.push(dropped.clone().run_until_cancelled_owned(keep_one(node, id, peer)));
+                dropped.drop_guard()
+            });
         }
-    }));
-    match links.next().await {
-        Some(never) => never,
-        None => std::future::pending().await,
+        node.links.changed.send_replace(());
+        tokio::select! {
+            biased;
+            _ = members.changed() => {}
+            Some(_) = links.next() => {}
+        }
+    }
+}
+
+async fn keep_one(node: &Node, id: u64, peer: Peer) -> Infallible {
+    loop {
+        let Err(error) = ping(node, id, &peer).await;
+        tracing::trace!(%error, peer = peer.name(), "no link");
+        node.links.update(id, |link| link.report = None);
+        node.spares.forget(peer.name());
+        sleep(2 * node.settings.heartbeat()).await;
     }
 }
 

@@ -20,10 +20,10 @@ use crate::log::{Failure, Kind, Log};
 use crate::pace::{self, Pace};
 use crate::proposals::{Proposal, propose_all};
 use crate::raft::{self, Data, Raft};
-use crate::rejoin::{presence, rejoin};
-use crate::rpc::messages::Standing;
+use crate::rejoin::rejoin;
+use crate::rpc::messages::{Readiness, Standing};
 use crate::rpc::spares::Spares;
-use crate::{Command, LogId, Phase, Settings, Status, steering};
+use crate::{Command, LogId, Members, Phase, Settings, Status, steering};
 
 pub struct Node {
     pub transport: Transport,
@@ -52,6 +52,7 @@ pub struct Node {
 #[derive(Clone, Copy, Default)]
 pub struct Orders {
     pub may_lead: bool,
+    pub is_dependable: bool,
     pub purge_index: u64,
 }
 
@@ -122,10 +123,9 @@ impl Node {
     async fn take_part(&self, excused: &mut Vec<String>) -> io::Result<Infallible> {
         rejoin(self, excused).await?;
         excused.clear();
-        let voters = self.log.look(presence).voters;
         tokio::select! {
             biased;
-            never = links::keep(self, &voters) => match never {},
+            never = links::keep(self) => match never {},
             failed = self.run_raft() => failed,
         }
     }
@@ -138,7 +138,7 @@ impl Node {
             *self.raft.lock() = Some(raft.clone());
             reached!("start: the node votes");
 
-            steering::steer(self, &raft, &manifest.voters).await?;
+            steering::steer(self, &raft).await?;
             // openraft cannot be told to step down, but it always starts as a follower.
             self.stop_raft().await;
         }
@@ -199,6 +199,18 @@ impl Node {
         self.orders.borrow().may_lead && self.raft().is_ok() && !self.stopping.is_cancelled()
     }
 
+    pub fn readiness(&self) -> Readiness {
+        match self.raft() {
+            Err(_) if !self.stopping.is_cancelled() => Readiness::Outside,
+            _ if self.may_lead() && self.orders.borrow().is_dependable => Readiness::Ready,
+            _ => Readiness::CatchingUp,
+        }
+    }
+
+    pub fn members(&self) -> Members {
+        self.log.members().borrow().clone()
+    }
+
     pub fn set_may_lead(&self, may_lead: bool) {
         self.orders.send_if_modified(|it| mem::replace(&mut it.may_lead, may_lead) != may_lead);
     }
@@ -220,7 +232,11 @@ impl Node {
         Ok((*confirmed.map_err(Refusal::unavailable)?.read_log_id().log_id()).into())
     }
 
-    pub async fn commit_filler(&self) -> Result<LogId, Refusal> {
+    /// Commits a fresh entry, as the floor of the member `name`.
+    pub async fn vouch_for(&self, name: &str) -> Result<LogId, Refusal> {
+        if self.members().called().all(|member| member != name) {
+            return Err(Refusal::unavailable("the caller is not a member"));
+        }
         let filler = Data::Whole { kind: Kind::Filler, command: Command::default(), receipt: None };
         let written = self.raft()?.client_write(filler).await.map_err(Refusal::unavailable)?;
         Ok(written.log_id.into())

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rootbook_wire::Refusal;
 use tokio::time::{Instant, sleep};
 
+use crate::members::id_of;
 use crate::node::Node;
 use crate::raft::Raft;
 use crate::recent::RecentMax;
@@ -121,11 +122,11 @@ pub async fn watch(node: &Node) -> Infallible {
 }
 
 /// Ends, with the heir, once this node leads on a slow disk and the others would do better.
-pub async fn until_outpaced(node: &Node, raft: &Raft, voters: &[String]) -> u64 {
+pub async fn until_outpaced(node: &Node, raft: &Raft) -> u64 {
     loop {
         until_the_next_look(node).await;
         if node.status.borrow().leading && overdue(node).is_some() {
-            match find_heir(node, raft, voters).await {
+            match find_heir(node, raft).await {
                 Some(heir) => return heir,
                 // Each search costs every follower a sync.
                 None => sleep(node.settings.election()).await,
@@ -141,27 +142,30 @@ pub fn patience(node: &Node) -> Duration {
     (waited / SYNCS_TO_HAND_OVER).min(node.settings.stall()).max(node.links.patience())
 }
 
-async fn find_heir(node: &Node, raft: &Raft, voters: &[String]) -> Option<u64> {
+async fn find_heir(node: &Node, raft: &Raft) -> Option<u64> {
     let committed = node.log.look(|state| state.committed).map(Into::into);
     let patience = patience(node);
-    let others = (0..).zip(voters).filter(|(id, _)| id != raft.node_id());
-    let mut answers = FuturesUnordered::from_iter(others.map(async |(id, name)| {
-        Some((id, ask(&node.transport.peer(name), HowSlow, patience).await.ok()?))
+    let members = node.members();
+    let others = members.voters().filter(|name| *name != node.name());
+    let mut answers = FuturesUnordered::from_iter(others.map(async |name| {
+        Some((id_of(name), ask(&node.transport.peer(name), HowSlow, patience).await.ok()?))
     }));
     let mut quick = Vec::new();
     while let Some(answer) = answers.next().await {
         quick.extend(answer);
-        if quick.len() <= voters.len() / 2 {
+        if quick.len() <= members.voters().count() / 2 {
             continue;
         }
         // Looked at again, since a machine that was paused seems slow only until its jobs have run.
         let (waiting_for, waited) = overdue(node)?;
         let matched = raft.metrics().borrow_watched().replication.clone()?;
         let is_fit = |(id, theirs): &&(u64, Slowness)| {
-            theirs.may_lead && theirs.of_late <= waited / MARGIN && matched[id] >= committed
+            theirs.may_lead
+                && theirs.of_late <= waited / MARGIN
+                && matched.get(id) >= Some(&committed)
         };
         if let Some(&(id, _)) = quick.iter().filter(is_fit).min_by_key(|(_, it)| it.of_late) {
-            let (waited_ms, heir) = (waited.as_millis(), &voters[id as usize]);
+            let (waited_ms, heir) = (waited.as_millis(), members.named(id));
             tracing::warn!(waiting_for, waited_ms, heir, "the leader's disk is slow: handing over");
             return Some(id);
         }

@@ -8,26 +8,28 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use crate::members::id_of;
 use crate::node::{Node, Orders};
 use crate::raft::{Metrics, Raft, Vote};
 use crate::rpc::ask;
 use crate::rpc::messages::{MayLead, Standing};
-use crate::{Phase, Status, cost, election, pace};
+use crate::{Phase, Seat, Status, cost, election, pace, seating};
 
 /// Returns when this node leads and should not, and fails if Raft has.
-pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()> {
+pub async fn steer(node: &Node, raft: &Raft) -> io::Result<()> {
     // The vote, and not the metrics, which would wake this task several times for each entry.
     let mut votes = raft.watch_vote_progress();
     let mut orders = node.orders.subscribe();
     let mut ticks = interval(2 * node.settings.heartbeat());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut silence = Silence::default();
-    let mut elections = pin!(election::take_part(node, raft, voters));
-    let mut slow_disk = pin!(pace::until_outpaced(node, raft, voters));
-    let mut much_slower = pin!(cost::until_much_slower(node, voters));
+    let mut elections = pin!(election::take_part(node, raft));
+    let mut slow_disk = pin!(pace::until_outpaced(node, raft));
+    let mut much_slower = pin!(cost::until_much_slower(node));
+    let mut seating = pin!(seating::keep_moving(node, raft));
     let heir = loop {
-        let Orders { may_lead, purge_index } = *orders.borrow_and_update();
-        let leading = publish_status(node, votes.get(), voters);
+        let Orders { may_lead, purge_index, .. } = *orders.borrow_and_update();
+        let leading = publish_status(node, votes.get());
         if leading && !may_lead && !hand_over(node, raft).await {
             return Ok(());
         }
@@ -38,7 +40,7 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
             _ = ticks.tick() => {
                 check(raft)?;
                 let now = raft.metrics().borrow_watched().clone();
-                if voters.len() > 1 && silence.is_too_long(node, &now) {
+                if node.members().voters().count() > 1 && silence.is_too_long(node, &now) {
                     tracing::warn!("no majority answers this leader, so it steps down");
                     return Ok(());
                 }
@@ -46,6 +48,7 @@ pub async fn steer(node: &Node, raft: &Raft, voters: &[String]) -> io::Result<()
             }
             heir = &mut slow_disk => break heir,
             heir = &mut much_slower => break heir,
+            never = &mut seating => match never {},
             _ = orders.changed() => {}
         }
     };
@@ -58,10 +61,10 @@ fn check(raft: &Raft) -> io::Result<()> {
 }
 
 /// True if this node leads.
-fn publish_status(node: &Node, vote: Option<Vote>, voters: &[String]) -> bool {
+fn publish_status(node: &Node, vote: Option<Vote>) -> bool {
     let term = vote.map_or_else(|| node.log.look(|state| state.term), |it| it.leader_id.term);
     let winner = vote.filter(|vote| vote.committed).map(|vote| vote.leader_id.voted_for);
-    let mut leader = winner.and_then(|id| voters.get(id as usize).cloned());
+    let mut leader = winner.and_then(|id| node.members().named(id).map(str::to_owned));
     let leading = leader.as_deref() == Some(node.name());
     // A follower that is cut off from every election would name its last leader for ever.
     if leading {
@@ -109,13 +112,14 @@ async fn trim(node: &Node, raft: &Raft, metrics: &Metrics, purge_index: u64) -> 
 /// Offers the lead to the willing follower that has the most. False if this node still leads.
 pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
-    let manifest = node.log.look(|state| state.manifest.clone());
-    let (Some(progress), Some(manifest)) = (metrics.replication, manifest) else { return true };
+    let (Some(progress), members) = (metrics.replication, node.members()) else { return true };
 
-    let mut followers: Vec<_> = progress.into_iter().filter(|(id, _)| *id != metrics.id).collect();
-    followers.sort_by_key(|(_, matched)| Reverse(*matched));
-    let willing = join_all(followers.iter().map(async |&(id, _)| {
-        let peer = node.transport.peer(&manifest.voters[id as usize]);
+    let heirs = members.seats().filter(|&(name, seat)| seat.votes() && name != node.name());
+    let mut heirs =
+        Vec::from_iter(heirs.map(|(name, seat)| (seat == Seat::Leaving, id_of(name), name)));
+    heirs.sort_by_key(|(is_leaving, id, _)| (*is_leaving, Reverse(progress.get(id).copied())));
+    let willing = join_all(heirs.iter().map(async |&(_, id, name)| {
+        let peer = node.transport.peer(name);
         ask(&peer, MayLead, node.links.patience() / 2).await.unwrap_or(false).then_some(id)
     }));
     let Some(heir) = willing.await.into_iter().flatten().next() else { return false };

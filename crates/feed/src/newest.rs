@@ -4,6 +4,7 @@
 //! share a node. So the seals of a majority bound what was published, and a node that holds a batch
 //! as late as that bound holds the newest.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -49,12 +50,20 @@ pub async fn newest(transport: &Transport, patience: Duration) -> Result<u64, No
     Ok(select_ok(ways.map(Box::pin)).await?.0)
 }
 
+/// Where to ask a ledger node for its newest seal, to count a majority of `nodes`.
+///
+/// The asker's roster may be old. A node whose own voters are others first has a leader confirm its log.
+pub fn seal_path<'a>(nodes: impl Iterator<Item = &'a str>) -> String {
+    format!("/v1/seal?among={}", Vec::from_iter(BTreeSet::from_iter(nodes)).join(","))
+}
+
 async fn from_ledger_nodes(transport: &Transport, patience: Duration) -> Result<u64, NotKnown> {
     let nodes = transport.peers(Role::Ledger);
+    let path = &seal_path(nodes.iter().map(Peer::name));
     let keep_asking = |(place, node): (usize, Peer)| {
         Box::pin(stream::unfold((node, Duration::ZERO), move |(node, pause)| async move {
             sleep(pause).await;
-            Some(((place, ask(&node).await), (node, RETRY_PAUSE)))
+            Some(((place, ask(&node, path).await), (node, RETRY_PAUSE)))
         }))
     };
     let answers = stream::select_all(nodes.iter().cloned().enumerate().map(keep_asking));
@@ -83,9 +92,9 @@ async fn from_ledger_nodes(transport: &Transport, patience: Duration) -> Result<
     }))
 }
 
-async fn ask(node: &Peer) -> Result<Word, CallError> {
+async fn ask(node: &Peer, seal_path: &str) -> Result<Word, CallError> {
     let get = |path| node.get(path).timeout(ANSWER_TIMEOUT);
-    let seal = get("/v1/seal").bytes(size_of::<u64>()).await?;
+    let seal = get(seal_path).bytes(size_of::<u64>()).await?;
     let sealed = u64::from_be_bytes(seal[..].try_into().map_err(crate::frames::malformed)?);
     let published = match get("/v1/status").json().await? {
         NodeStatus { state: State::Ready, batch: Some(batch), .. } => Knowledge::Has(batch),

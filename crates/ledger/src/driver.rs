@@ -100,10 +100,10 @@ impl Driver {
             Some(replica) => node.history.restore(replica, state.batch).await?,
             None => node.history.reach(state.batch).await?,
         };
-        let (voters, reports) = reports::of_all_voters(&node);
+        let reports = reports::of_all_voters(&node);
         let mut driver = Self {
             node,
-            machine: Machine::new(position, found, state, newest.header, voters),
+            machine: Machine::new(position, found, state, newest.header),
             reports,
             hurry,
             tree: replica.map(Tree::Own),

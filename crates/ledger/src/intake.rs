@@ -170,8 +170,8 @@ pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Res
         let lacks = || Refusal::new(StatusCode::CONFLICT, format!("{name} does not hold that key"));
         status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
     };
-    let voters = node.log.peers().into_iter().chain([node.transport.name().to_owned()]);
-    try_join_all(voters.map(holds_key)).await?;
+    let members = node.log.members().borrow().clone();
+    try_join_all(members.called().map(str::to_owned).map(holds_key)).await?;
     leader.decide(Record::ChangeKey { key }).await?.map(|_| reply::empty()).ok_or_else(deposed)
 }
 

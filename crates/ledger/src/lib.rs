@@ -66,6 +66,7 @@ use tokio_util::sync::CancellationToken;
 pub use genesis::{Genesis, MAX_ROWS, found};
 pub use old_log::{OldLog, Sealed};
 pub use revival::{Reenactor, start_log};
+pub use routes::REMOVE_PATH;
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};
 pub use status::Status;

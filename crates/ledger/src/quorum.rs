@@ -18,16 +18,18 @@ pub struct Report {
 }
 
 /// Each voter's newest reports, this node's among them.
-pub struct Quorum(Vec<BTreeMap<LogId, CommandResult>>);
+#[derive(Default)]
+pub struct Quorum(BTreeMap<usize, BTreeMap<LogId, CommandResult>>);
 
 impl Quorum {
-    pub fn new(voters: usize) -> Self {
-        Self(vec![BTreeMap::new(); voters])
+    /// From now on only these count, and a majority is of these.
+    pub fn set_voters(&mut self, voters: &[usize]) {
+        self.0 = voters.iter().map(|it| (*it, self.0.remove(it).unwrap_or_default())).collect();
     }
 
     /// A repair can change a result, so the later report counts.
     pub fn hear(&mut self, voter: usize, Report { position, result }: Report) {
-        let reports = &mut self.0[voter];
+        let Some(reports) = self.0.get_mut(&voter) else { return };
         reports.insert(position, result);
         if reports.len() > KEPT_REPORTS {
             reports.pop_first();
@@ -35,18 +37,18 @@ impl Quorum {
     }
 
     pub fn forget(&mut self, voter: usize) {
-        self.0[voter].clear();
+        self.0.entry(voter).and_modify(BTreeMap::clear);
     }
 
     /// The result of more than half of all voters, heard or not.
     pub fn agreed(&self, position: LogId) -> Option<CommandResult> {
-        let results = || self.0.iter().filter_map(|reports| reports.get(&position)).copied();
+        let results = || self.0.values().filter_map(|reports| reports.get(&position)).copied();
         results().find(|result| results().filter(|it| it == result).count() > self.0.len() / 2)
     }
 
     /// Whether the results so far differ, so that more are awaited.
     pub fn is_split(&self, position: LogId) -> bool {
-        let heard = self.0.iter().filter(|reports| reports.contains_key(&position)).count();
+        let heard = self.0.values().filter(|reports| reports.contains_key(&position)).count();
         heard > self.0.len() / 2 && self.agreed(position).is_none()
     }
 }
@@ -56,7 +58,8 @@ mod tests {
     use super::*;
 
     fn majority(results: &[Option<CommandResult>]) -> Option<CommandResult> {
-        let (mut quorum, position) = (Quorum::new(results.len()), LogId::GENESIS);
+        let (mut quorum, position) = (Quorum::default(), LogId::GENESIS);
+        quorum.set_voters(&Vec::from_iter(0..results.len()));
         for (voter, result) in results.iter().enumerate() {
             result.iter().for_each(|&result| quorum.hear(voter, Report { position, result }));
         }
@@ -71,5 +74,19 @@ mod tests {
         assert_eq!(majority(&[a, b, b]), b);
         assert_eq!(majority(&[a, a, b, None, None]), None);
         assert_eq!(majority(&[a, a, b, b, a]), a);
+    }
+
+    #[test]
+    fn a_majority_is_of_the_voters_of_the_moment() {
+        let (position, result) = (LogId::GENESIS, CommandResult::AlreadySaved { batch: 1 });
+        let mut quorum = Quorum::default();
+        quorum.set_voters(&[0, 1, 2]);
+        [0, 1, 3].into_iter().for_each(|voter| quorum.hear(voter, Report { position, result }));
+        for (voters, agreed) in
+            [(&[0, 1, 2, 3][..], None), (&[0, 1, 3], Some(result)), (&[0, 3], None)]
+        {
+            quorum.set_voters(voters);
+            assert_eq!(quorum.agreed(position), agreed);
+        }
     }
 }

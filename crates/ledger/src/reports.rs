@@ -3,13 +3,14 @@
 //! Each keeps a call open to every other, whoever leads. So a report costs one trip, and a new leader
 //! has them all already.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{self, BoxStream, select_all};
+use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rootbook_consensus::{Members, Seat};
 use rootbook_wire::{Body, Peer, Response, StatusCode, reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -79,21 +80,60 @@ pub fn serve(node: &Arc<Node>) -> Response {
     reply::typed(reply::JSON, Body::stream(lines))
 }
 
-/// The number of voters, and what they report from now on, this node among them.
-pub fn of_all_voters(node: &Arc<Node>) -> (usize, BoxStream<'static, Event>) {
-    let peers = node.log.peers();
-    let of_peer = |(voter, name): (usize, &String)| {
-        let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
-        let one_call = move |()| {
-            let reports = stream::once(listen(node.clone(), peer.clone())).flatten();
-            let pause =
-                stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
-            events(voter, reports).chain(pause)
-        };
-        stream::repeat(()).flat_map(one_call).boxed()
+/// Who the voters are whenever that changes, and what each reports, this node among them.
+pub fn of_all_voters(node: &Arc<Node>) -> BoxStream<'static, Event> {
+    let mut members = node.log.members();
+    members.mark_changed();
+    let (heard, numbers, next_number) = Default::default();
+    let voters = Voters { node: node.clone(), members, heard, numbers, next_number };
+    stream::unfold(voters, async |mut voters| Some((voters.next().await?, voters))).boxed()
+}
+
+struct Voters {
+    node: Arc<Node>,
+    members: watch::Receiver<Members>,
+    heard: SelectAll<Abortable<BoxStream<'static, Event>>>,
+    /// By name, with the way to stop listening.
+    numbers: BTreeMap<String, (usize, AbortHandle)>,
+    next_number: usize,
+}
+
+impl Voters {
+    async fn next(&mut self) -> Option<Event> {
+        tokio::select! {
+            biased;
+            changed = self.members.changed() => changed.ok()?,
+            Some(event) = self.heard.next() => return Some(event),
+        }
+        let members = self.members.borrow_and_update().clone();
+        let has_left = |name: &String, _: &mut _| !members.seat(name).is_some_and(Seat::votes);
+        for (name, (_, listening)) in self.numbers.extract_if(.., has_left) {
+            self.node.reports.outdated.lock().remove(&name);
+            listening.abort();
+        }
+        for name in members.voters() {
+            self.numbers.entry(name.to_owned()).or_insert_with(|| {
+                self.next_number += 1;
+                let (reports, listening) = abortable(of_voter(&self.node, self.next_number, name));
+                self.heard.push(reports);
+                (self.next_number, listening)
+            });
+        }
+        Some(Event::Voters(self.numbers.values().map(|(number, _)| *number).collect()))
+    }
+}
+
+fn of_voter(node: &Arc<Node>, voter: usize, name: &str) -> BoxStream<'static, Event> {
+    if name == node.transport.name() {
+        return events(voter, own(node.clone()).flat_map(stream::iter)).boxed();
+    }
+    let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
+    let one_call = move |()| {
+        let reports = stream::once(listen(node.clone(), peer.clone())).flatten();
+        let pause = stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
+        events(voter, reports).chain(pause)
     };
-    let own = events(peers.len(), own(node.clone()).flat_map(stream::iter)).boxed();
-    (peers.len() + 1, select_all(peers.iter().enumerate().map(of_peer).chain([own])).boxed())
+    stream::repeat(()).flat_map(one_call).boxed()
 }
 
 /// `reports`, and then that they are void: the voter may come back with another disk.

@@ -8,7 +8,9 @@ use rootbook_client::submit::api::{
     BATCHES_PATH, MIN_TERM_HEADER, OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH,
 };
 use rootbook_consensus::ROUTE_PREFIX;
+use rootbook_feed::newest::seal_path;
 use rootbook_feed::{FeedServer, seen_header};
+use rootbook_host::reached;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 
 use crate::clocks::CLOCK_PATH;
@@ -19,6 +21,8 @@ use crate::split::{BLINDERS_PREFIX, serve_blinder};
 use crate::status::{STATUS_PATH, status};
 use crate::{files, intake, reports, witness};
 
+/// Takes a ledger node's name, and says whether it is out of the log's members. Only a leader answers.
+pub const REMOVE_PATH: &str = "/v1/remove-ledger-node";
 const SEAL_PATH: &str = "/v1/seal";
 const MAX_JSON_BYTES: usize = 4096;
 
@@ -95,6 +99,15 @@ impl Routes {
                 admit_exchange().await?;
                 intake::change_key(node, read_json(request, MAX_JSON_BYTES).await?).await
             }
+            (Method::POST, REMOVE_PATH) => {
+                caller.require(&[Role::Exchange])?;
+                let name: String = read_json(request, MAX_JSON_BYTES).await?;
+                if node.transport.roster().with_role(Role::Ledger).all(|it| it.name != name) {
+                    return Err(Refusal::unavailable("this node's roster has no such ledger node"));
+                }
+                witness::require_vouched(node).await?;
+                Ok(reply::json(&node.log.remove(&name).await?))
+            }
             (Method::GET, RESULTS_PATH) => {
                 caller.require(&[Role::Ledger])?;
                 Ok(reports::serve(node))
@@ -114,6 +127,12 @@ impl Routes {
             (Method::GET, SEAL_PATH) => {
                 // An old disk's answer would have a proof server call an old root fresh.
                 witness::require_vouched(node).await?;
+                // Only for a caller who counts the same voters do any two majorities share a node.
+                let members = node.log.members().borrow().clone();
+                if uri.path_and_query().is_none_or(|asked| *asked != seal_path(members.voters())) {
+                    reached!("seal: the caller counts other voters");
+                    node.log.catch_up().await.map_err(Refusal::unavailable)?;
+                }
                 let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
                 Ok(reply::bytes(batch.to_be_bytes().to_vec()))
             }

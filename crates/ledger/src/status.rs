@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_consensus::Phase;
+use rootbook_consensus::{Phase, Seat};
 use rootbook_protocol::PublicKey;
 use rootbook_wire::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
@@ -74,8 +74,18 @@ pub fn status(node: &Node) -> Status {
     // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
     // until it sees a leader.
     let leader = state == State::Ready && node.leadership.current().is_some();
+    let seat = node.log.members().borrow().seat(node.transport.name());
     let witnessed = node.witnesses.have_vouched();
     let (state, detail) = match state {
+        State::Ready if seat == Some(Seat::Learner) => {
+            (State::Joining, Some("it has no vote yet".into()))
+        }
+        State::Ready | State::Stale
+            if !seat.is_some_and(|seat| seat == Seat::Learner || seat.votes())
+                && log.phase == Phase::Voting =>
+        {
+            (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
+        }
         State::Ready if !witnessed => (State::Joining, Some(node.witnesses.hindrance())),
         _ => (state, detail),
     };

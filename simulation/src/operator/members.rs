@@ -1,4 +1,4 @@
-//! Replacing machines, and adding and removing proof servers and auditors.
+//! Replacing machines, and adding and removing members of every kind.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -7,13 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rootbook_cluster::{Revoking, make_auditor};
+use rootbook_client::status::status;
+use rootbook_cluster::{Cluster, Revoking, make_auditor};
 use rootbook_host::DiskImage;
 use rootbook_protocol::{Auditor, Form};
-use rootbook_wire::Role;
-use tokio::time::sleep;
+use rootbook_wire::{Role, State};
+use tokio::time::{sleep, timeout};
 
-use super::Operator;
+use super::{Operator, PATIENCE};
 use crate::machine::now;
 use crate::process::Stage;
 use crate::world::CLUSTER;
@@ -53,6 +54,53 @@ impl Operator<'_> {
             sleep(POLL).await;
         }
         Ok(())
+    }
+
+    pub(super) async fn add_hub(&mut self, role: Role) -> Result<()> {
+        let name = self.free_name(role.kind()).filter(|_| self.nodes(role).len() < 5);
+        let Some(at) = name.map(|name| format!("{name}:7000")) else { return Ok(()) };
+        let add = async |cluster: &Cluster| match role {
+            Role::Ledger => cluster.add_ledger(&at, &[]),
+            _ => cluster.add_relay(&at),
+        };
+        self.cluster.change(add).await.map(drop)
+    }
+
+    /// As many are left as there were at first, and those ledger nodes vote, so that the faults'
+    /// idea of a minority holds throughout.
+    pub(super) async fn choose_hub_to_remove(&mut self, role: Role) -> Result<()> {
+        let (shape, nodes) = (&self.world.shape, self.nodes(role));
+        let Some((leaving, staying)) = nodes.split_first() else { return Ok(()) };
+        let states = status(&self.cluster.transport()?).await.nodes;
+        let is_ready =
+            |name: &String| states.iter().any(|it| it.name == *name && it.state == State::Ready);
+        let least = if role == Role::Ledger { shape.ledgers } else { shape.relays.max(1) };
+        if staying.iter().filter(|node| is_ready(&node.name)).count() >= least {
+            self.notebook().removing = Some((role, leaving.name.clone()));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn finish_removing(&mut self) -> Result<()> {
+        let Some((role, name)) = self.notebook().removing.clone() else { return Ok(()) };
+        let limit = self.until_interrupted();
+        let remove = async |cluster: &Cluster| match role {
+            Role::Ledger => cluster.remove_ledger(&name, PATIENCE).await,
+            _ => cluster.remove_relay(&name, PATIENCE).await,
+        };
+        let removed = timeout(limit, self.cluster.change(remove)).await.context("interrupted")?;
+        // A ledger that has lost most disks may wait for ever.
+        let may_fail = self.world.record.lock().has_lost_most();
+        let (was_running, _) = match removed {
+            Err(_) if may_fail => return Ok(()),
+            removed => self.in_the_end(removed.context("a hub cannot be removed"))?,
+        };
+        self.notebook().removing = None;
+        self.world.read_ledger_disks();
+        if !was_running {
+            self.world.record.lock().harmed.insert(name);
+        }
+        self.run_what_the_roster_lists().await
     }
 
     pub(super) fn add_prover(&mut self) -> Result<()> {
@@ -118,6 +166,7 @@ impl Operator<'_> {
             while process.life.lock().stage == Stage::Dead {
                 sleep(POLL).await;
             }
+            self.world.record.lock().forgetful.remove(&process.name);
             self.world.processes.lock().retain(|other| other.name != process.name);
         }
         let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);

@@ -53,6 +53,8 @@ enum Chore {
     EnrolAuditor,
     RevokeAuditor,
     Split,
+    AddHub(Role),
+    RemoveHub(Role),
 }
 
 use Chore::*;
@@ -76,6 +78,15 @@ const CHORES: [Chore; 15] = [
     RevokeAuditor,
 ];
 
+const CHANGES_OF_MEMBERS: [Chore; 6] = [
+    AddHub(Role::Ledger),
+    AddHub(Role::Ledger),
+    AddHub(Role::Relay),
+    RemoveHub(Role::Ledger),
+    RemoveHub(Role::Ledger),
+    RemoveHub(Role::Relay),
+];
+
 #[derive(Default)]
 pub struct Notebook {
     /// Each run has only some, so that rare sequences come up in some run.
@@ -96,6 +107,8 @@ pub struct Notebook {
     revoking: Option<String>,
     /// A ledger node that has yet to be restarted onto its new workers.
     splitting: Option<String>,
+    /// A hub whose removal was begun, and must be finished.
+    removing: Option<(Role, String)>,
     /// Nodes that the operator has started with no data.
     pub newcomers: BTreeSet<String>,
     pub restores: u64,
@@ -113,7 +126,7 @@ struct Operator<'a> {
 pub async fn run(world: &World, shell: &Process) -> Result<()> {
     let (cluster, random) = (shell.cluster()?, shell.machine.random());
     let mut operator = Operator { world, shell, cluster, random };
-    if world.shape.is_operated {
+    if world.shape.is_operated || world.shape.changes_members {
         return operator.work().await;
     }
     let left = world.shape.storm.saturating_sub(now());
@@ -130,9 +143,14 @@ impl Operator<'_> {
             self.run_what_the_roster_lists().await?;
             self.finish_splitting().await;
             self.finish_revoking().await?;
+            self.finish_removing().await?;
             self.pause(0..600).await;
             if now() >= self.world.shape.storm {
-                return self.check_the_rest().await;
+                return if self.world.shape.is_operated {
+                    self.check_the_rest().await
+                } else {
+                    Ok(())
+                };
             }
             let chore = self.next_chore();
             tracing::warn!("CHORE {chore:?}");
@@ -144,10 +162,13 @@ impl Operator<'_> {
 
     fn next_chore(&mut self) -> Chore {
         let chores = &mut self.world.notebook.lock().chores;
-        if chores.is_empty() {
+        if chores.is_empty() && !self.world.shape.is_operated {
+            chores.extend(CHANGES_OF_MEMBERS);
+        } else if chores.is_empty() {
             let count = self.random.random_range(2..=CHORES.len());
             chores.extend(CHORES.choose_multiple(&mut self.random, count));
             chores.extend(if self.world.shape.has_workers { &[Split; 3][..] } else { &[] });
+            chores.extend(CHANGES_OF_MEMBERS.iter().filter(|_| self.world.shape.changes_members));
         }
         *chores.choose(&mut self.random).expect("there is a chore")
     }
@@ -170,6 +191,8 @@ impl Operator<'_> {
             AddProver => self.add_prover(),
             RemoveProver => self.remove_prover().await,
             EnrolAuditor => self.enrol_auditor(),
+            AddHub(role) => self.add_hub(role).await,
+            RemoveHub(role) => self.choose_hub_to_remove(role).await,
             Split => self.split().await,
             RevokeAuditor => self.choose_auditor_to_revoke(),
         }

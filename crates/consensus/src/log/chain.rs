@@ -1,14 +1,15 @@
 //! The log's entries as memory knows them: every id and head, and the newest bodies.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::file::LogFile;
 use super::record::{HEADER_BYTES, Kind, Logged};
-use crate::LogId;
+use crate::raft::convert;
+use crate::{LogId, Members};
 
 #[derive(Clone)]
 pub struct Place {
@@ -58,6 +59,8 @@ pub struct Chain {
     /// The entry before the first slot.
     base: Option<LogId>,
     slots: VecDeque<Slot>,
+    /// What the slots that list the members say, by index.
+    changes: Vec<(u64, Members)>,
     cached_bytes: u64,
     /// No slot before this index has a cached body.
     cached_from: u64,
@@ -90,6 +93,11 @@ impl Chain {
         self.slot(index).map(|slot| slot.id).or(self.base.filter(|base| base.index == index))
     }
 
+    /// The last list of members among `indexes`.
+    pub fn members(&self, indexes: RangeInclusive<u64>) -> Option<&Members> {
+        self.changes.iter().rfind(|(index, _)| indexes.contains(index)).map(|(_, members)| members)
+    }
+
     /// By Raft's log matching rule, holding an entry means agreeing on all before it.
     pub fn holds(&self, id: LogId) -> bool {
         self.id_at(id.index) == Some(id)
@@ -101,6 +109,9 @@ impl Chain {
         self.cached_from = self.cached_from.min(slot.id.index);
         let follows = self.last().is_none_or(|last| last.index + 1 == slot.id.index);
         assert!(follows, "entry {} would leave a hole in the log", slot.id);
+        if slot.kind == Kind::Membership {
+            self.changes.push((slot.id.index, convert::members(&convert::decode(&slot.head))));
+        }
         self.cached_bytes += slot.cached_bytes();
         self.slots.push_back(slot);
     }
@@ -149,5 +160,8 @@ impl Chain {
     fn remove(&mut self, positions: Range<usize>) {
         self.cached_bytes -=
             self.slots.drain(positions).map(|slot| slot.cached_bytes()).sum::<u64>();
+        let kept = self.slots.front().zip(self.slots.back());
+        let kept = kept.map_or(0..0, |(first, last)| first.id.index..last.id.index + 1);
+        self.changes.retain(|(index, _)| kept.contains(index));
     }
 }

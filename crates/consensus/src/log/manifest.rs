@@ -9,15 +9,15 @@ use serde::{Deserialize, Serialize};
 
 use super::file::unless_bad_sector;
 use super::record::{FORMAT_VERSION, check_version, checksum};
-use crate::Checkpoint;
+use crate::{Checkpoint, Members};
 
 pub const FILE_NAME: &str = "checkpoint";
 
 /// Also the whole of a Raft snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Roster names. A voter's Raft id is its position here.
-    pub voters: Vec<String>,
+    /// As of the checkpoint's entry.
+    pub members: Members,
     pub checkpoint: Checkpoint,
 }
 

@@ -33,7 +33,7 @@ use self::recover::Recovered;
 pub use self::remains::Remains;
 use self::shelf::Shelf;
 use self::writer::{OnSynced, Writer};
-use crate::{Checkpoint, Damage, LogId, Settings};
+use crate::{Checkpoint, Damage, LogId, Members, Settings};
 
 const FOLDER: &str = "raft";
 
@@ -50,7 +50,7 @@ pub fn bootstrap(data: &Arc<dyn Disk>, voters: &[String], state: &[u8]) -> io::R
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, "this node already has a log"));
     }
     let checkpoint = Checkpoint { applied: LogId::GENESIS, state: Bytes::copy_from_slice(state) };
-    Manifest { voters: voters.to_vec(), checkpoint }.write(&*disk)
+    Manifest { members: voters.to_vec().into(), checkpoint }.write(&*disk)
 }
 
 /// Reads the whole log in a stopped node's `data/` folder. A torn tail is not damage.
@@ -91,6 +91,7 @@ pub struct Log {
     /// Held while the checkpoint file is read or replaced.
     manifest_file: Mutex<()>,
     changed: watch::Sender<()>,
+    members: watch::Sender<Members>,
 }
 
 #[derive(Default)]
@@ -114,6 +115,17 @@ pub struct State {
 impl State {
     pub fn applied(&self) -> Option<LogId> {
         self.manifest.as_ref().map(|manifest| manifest.checkpoint.applied)
+    }
+
+    /// By the newest entry, committed or not, as Raft has it.
+    pub fn members(&self) -> Members {
+        self.members_at(u64::MAX)
+    }
+
+    pub fn members_at(&self, index: u64) -> Members {
+        let Some(manifest) = &self.manifest else { return Members::default() };
+        let later = self.chain.members(manifest.checkpoint.applied.index + 1..=index);
+        later.unwrap_or(&manifest.members).clone()
     }
 
     /// The checkpoint, if the log is known to lack nothing that this node ever acknowledged.
@@ -165,6 +177,7 @@ impl Log {
             state: Mutex::default(),
             manifest_file: Mutex::default(),
             changed: watch::Sender::new(()),
+            members: watch::Sender::default(),
         });
         log.load().await?;
         Ok(log)
@@ -196,7 +209,7 @@ impl Log {
                 tracing::warn!(%damage, "the log is damaged; a peer will supply what it lacks");
             }
         }
-        *self.state.lock() = State {
+        let loaded = State {
             boot: self.entropy.next_u64(),
             term: found.term,
             manifest: found.manifest,
@@ -205,7 +218,7 @@ impl Log {
             shelf: Shelf::new(found.files),
             ..State::default()
         };
-        self.changed.send_replace(());
+        self.update(|state| *state = loaded);
         Ok(())
     }
 
@@ -215,6 +228,15 @@ impl Log {
 
     pub fn changes(&self) -> watch::Receiver<()> {
         self.changed.subscribe()
+    }
+
+    pub fn members(&self) -> watch::Receiver<Members> {
+        self.members.subscribe()
+    }
+
+    fn show_members(&self, state: &State) {
+        let members = state.members();
+        self.members.send_if_modified(|shown| std::mem::replace(shown, members) != *shown);
     }
 
     pub async fn until<T>(&self, mut ready: impl FnMut(&State) -> Option<T>) -> T {
@@ -236,6 +258,7 @@ impl Log {
             state.writer.unsynced_bytes += entry.size();
             state.writer.queued.entries.push((entry, previous.map_or(0, |id| id.term)));
         }
+        self.show_members(&state);
         self.submit(state, on_synced);
     }
 
@@ -384,7 +407,10 @@ impl Log {
     }
 
     fn update(&self, change: impl FnOnce(&mut State)) {
-        change(&mut self.state.lock());
+        let mut state = self.state.lock();
+        change(&mut state);
+        self.show_members(&state);
+        drop(state);
         self.changed.send_replace(());
     }
 }

@@ -20,7 +20,7 @@ pub enum Kind {
     Flagged,
     /// Committed only to give a rejoining node its floor.
     Filler,
-    /// Voter ids. Nothing changes the voters yet, but Raft's storage contract includes it.
+    /// All the members, from here on.
     Membership,
 }
 

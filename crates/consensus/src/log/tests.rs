@@ -15,7 +15,7 @@ fn entry(term: u64, index: u64) -> Logged {
 
 fn manifest(applied: LogId) -> Arc<Manifest> {
     let checkpoint = Checkpoint { applied, state: "state".into() };
-    Arc::new(Manifest { voters: vec!["only".into()], checkpoint })
+    Arc::new(Manifest { members: vec!["only".into()].into(), checkpoint })
 }
 
 fn shared(disk: &MemoryDisk) -> Arc<dyn Disk> {

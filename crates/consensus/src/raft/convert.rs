@@ -1,8 +1,9 @@
 //! Between openraft's types and ours.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use openraft::alias::{EntryOf, MembershipOf, SnapshotOf, StoredMembershipOf};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
@@ -10,11 +11,12 @@ use openraft::raft::{
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, SnapshotMeta};
 
-use super::{Data, Types, Vote};
+use super::{Data, Tenant, Types, Vote};
 use crate::log::{Kind, Logged, Manifest};
+use crate::members::id_of;
 use crate::proposals::Receipt;
 use crate::rpc::messages::{self, Append, Appended, Ballot, Canvass};
-use crate::{Command, LogId};
+use crate::{Command, LogId, Members};
 
 pub type RaftId = openraft::LogId<CommittedLeaderId<u64>>;
 pub type RaftEntry = EntryOf<Types>;
@@ -47,9 +49,7 @@ impl From<messages::Vote> for Vote {
 pub fn entry(Logged { id, kind, head, body }: Logged) -> RaftEntry {
     let payload = match kind {
         Kind::Opening => EntryPayload::Blank,
-        Kind::Membership => {
-            EntryPayload::Membership(membership(head.chunks_exact(8).map(|mut id| id.get_u64())))
-        }
+        Kind::Membership => EntryPayload::Membership(decode(&head)),
         Kind::Command | Kind::Flagged | Kind::Filler => {
             let command = Command { head, body, flagged: kind == Kind::Flagged };
             EntryPayload::Normal(Data::Whole { kind, command, receipt: None })
@@ -62,8 +62,7 @@ pub fn logged(entry: RaftEntry) -> (Logged, Option<Receipt>) {
     let (kind, head, body, receipt) = match entry.payload {
         EntryPayload::Blank => (Kind::Opening, Bytes::new(), Bytes::new(), None),
         EntryPayload::Membership(membership) => {
-            let ids = membership.voter_ids().flat_map(u64::to_be_bytes).collect();
-            (Kind::Membership, ids, Bytes::new(), None)
+            (Kind::Membership, encode(&membership), Bytes::new(), None)
         }
         EntryPayload::Normal(Data::Whole { kind, command, receipt }) => {
             (kind, command.head, command.body, receipt)
@@ -75,18 +74,49 @@ pub fn logged(entry: RaftEntry) -> (Logged, Option<Receipt>) {
     (Logged { id: entry.log_id.into(), kind, head, body }, receipt)
 }
 
-fn membership(ids: impl Iterator<Item = u64>) -> MembershipOf<Types> {
-    MembershipOf::<Types>::new_with_defaults(vec![ids.collect()], [])
+/// Each node's id, whether it votes, and the rest.
+type Listed = Vec<(u64, bool, Tenant)>;
+
+fn listed(membership: &MembershipOf<Types>) -> Listed {
+    let votes = |id| membership.voter_ids().any(|voter| voter == id);
+    membership.nodes().map(|(&id, tenant)| (id, votes(id), tenant.clone())).collect()
 }
 
-pub fn voters(manifest: &Manifest) -> StoredMembershipOf<Types> {
-    let voters = membership(0..manifest.voters.len() as u64);
-    StoredMembershipOf::<Types>::new(Some(LogId::GENESIS.into()), voters)
+fn from_listed(listed: Listed) -> MembershipOf<Types> {
+    let voters = listed.iter().filter(|(_, votes, _)| *votes).map(|(id, ..)| *id).collect();
+    let nodes = BTreeMap::from_iter(listed.into_iter().map(|(id, _, tenant)| (id, tenant)));
+    MembershipOf::<Types>::new(vec![voters], nodes).expect("every voter is among the nodes")
+}
+
+fn encode(membership: &MembershipOf<Types>) -> Bytes {
+    postcard::to_stdvec(&listed(membership)).expect("a list has a length").into()
+}
+
+/// A head that no leader wrote gives no members, and so no majority.
+pub fn decode(head: &[u8]) -> MembershipOf<Types> {
+    from_listed(postcard::from_bytes(head).unwrap_or_default())
+}
+
+pub fn membership(members: &Members) -> MembershipOf<Types> {
+    let listed =
+        members.seats().map(|(name, seat)| (id_of(name), seat.votes(), Tenant::new(name, seat)));
+    from_listed(listed.collect())
+}
+
+pub fn members(membership: &MembershipOf<Types>) -> Members {
+    let listed = listed(membership);
+    listed.iter().map(|(_, votes, tenant)| (tenant.name.as_str(), tenant.seat(*votes))).collect()
+}
+
+/// As if the checkpoint's own entry had set them, which puts them before any later change.
+pub fn stored_members(manifest: &Manifest) -> StoredMembershipOf<Types> {
+    let entry = Some(manifest.checkpoint.applied.into());
+    StoredMembershipOf::<Types>::new(entry, membership(&manifest.members))
 }
 
 pub fn snapshot(manifest: Arc<Manifest>) -> RaftSnapshot {
     let last_log_id = Some(manifest.checkpoint.applied.into());
-    let meta = SnapshotMeta { last_log_id, last_membership: voters(&manifest) };
+    let meta = SnapshotMeta { last_log_id, last_membership: stored_members(&manifest) };
     RaftSnapshot { meta, snapshot: manifest }
 }
 

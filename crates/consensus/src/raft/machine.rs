@@ -34,7 +34,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Arc<Manifest>;
 
     async fn applied_state(&mut self) -> io::Result<(Option<RaftId>, StoredMembershipOf<Types>)> {
-        Ok((Some(self.applied.into()), convert::voters(&self.manifest)))
+        Ok((Some(self.applied.into()), convert::stored_members(&self.manifest)))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>

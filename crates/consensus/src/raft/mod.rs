@@ -12,21 +12,24 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use openraft::impls::leader_id_std::LeaderId;
-use openraft::{Config, EmptyNode, SnapshotPolicy};
+use openraft::{Config, SnapshotPolicy};
+
+use serde::{Deserialize, Serialize};
 
 use self::machine::Machine;
 use self::network::Network;
 use self::storage::Storage;
 use crate::log::{Kind, Manifest};
+use crate::members::id_of;
 use crate::node::Node;
 use crate::proposals::Receipt;
-use crate::{Command, Settings};
+use crate::{Command, Seat, Settings};
 
 openraft::declare_raft_types!(
     pub Types:
         D = Data,
         R = (),
-        Node = EmptyNode,
+        Node = Tenant,
         // One leader a term, as in the Raft paper, so a term and an index name an entry.
         LeaderId = LeaderId<u64, u64>,
         AsyncRuntime = runtime::Runtime,
@@ -43,6 +46,31 @@ const NOBODY: u64 = u64::MAX;
 const LEASE_MS: u64 = 1 << 32;
 /// Messages are limited in bytes, by the log's reader. This only bounds a run of tiny entries.
 const ENTRIES_PER_MESSAGE: u64 = 1024;
+
+/// What openraft keeps about a node. With whether it votes, that gives its [`Seat`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenant {
+    name: String,
+    is_leaving: bool,
+    is_removed: bool,
+}
+
+impl Tenant {
+    pub fn new(name: &str, seat: Seat) -> Self {
+        let is_leaving = matches!(seat, Seat::Leaving | Seat::Retired);
+        Self { name: name.into(), is_leaving, is_removed: seat == Seat::Removed }
+    }
+
+    fn seat(&self, votes: bool) -> Seat {
+        match (votes, self.is_leaving) {
+            (true, false) => Seat::Voter,
+            (true, true) => Seat::Leaving,
+            _ if self.is_removed => Seat::Removed,
+            (false, true) => Seat::Retired,
+            (false, false) => Seat::Learner,
+        }
+    }
+}
 
 /// What openraft carries in an entry.
 pub enum Data {
@@ -97,15 +125,13 @@ pub fn config(settings: &Settings) -> io::Result<Arc<Config>> {
 
 /// Starts Raft as a follower that has already used up its vote in the log's term.
 pub async fn start(node: &Node, manifest: &Manifest) -> io::Result<Raft> {
-    let id = manifest.voters.iter().position(|name| name == node.name());
-    let id = id.ok_or_else(|| io::Error::other(format!("{} is not a voter", node.name())))?;
     // openraft takes all that it finds at start for durable.
     node.log.flush().await?;
     let vote = Vote::new(node.log.look(|state| state.term), NOBODY);
     let raft = Raft::new(
-        id as u64,
+        id_of(node.name()),
         config(&node.settings)?,
-        Network::new(node, &manifest.voters),
+        Network::new(node),
         Storage::new(node.log.clone(), Some(vote)),
         Machine::new(node.log.clone(), manifest),
     );

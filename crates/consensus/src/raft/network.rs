@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::{self, BoxFuture};
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
+use openraft::RaftNetworkFactory;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{
     Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
@@ -16,11 +17,10 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{EmptyNode, RaftNetworkFactory};
-use rootbook_wire::Peer;
+use rootbook_wire::{Peer, Transport};
 
 use super::convert::{self, RaftSnapshot};
-use super::{Types, Vote};
+use super::{Tenant, Types, Vote};
 use crate::Settings;
 use crate::links::Links;
 use crate::log::Manifest;
@@ -32,26 +32,26 @@ use crate::rpc::{ask, pipeline};
 type Sent<T> = Result<T, RPCError<Types>>;
 
 pub struct Network {
-    /// By voter id. Each looks up its address in the live roster whenever it dials.
-    peers: Vec<Peer>,
+    /// A peer looks up its address in the live roster whenever it dials.
+    transport: Transport,
     settings: Arc<Settings>,
     links: Arc<Links>,
     spares: Arc<Spares>,
 }
 
 impl Network {
-    pub fn new(node: &Node, voters: &[String]) -> Self {
+    pub fn new(node: &Node) -> Self {
         Self {
-            peers: voters.iter().map(|name| node.transport.peer(name)).collect(),
+            transport: node.transport.clone(),
             settings: Arc::new(node.settings.clone()),
             links: node.links.clone(),
             spares: node.spares.clone(),
         }
     }
 
-    fn link(&self, target: u64, heartbeats: bool) -> Link {
+    fn link(&self, target: &Tenant, heartbeats: bool) -> Link {
         Link {
-            peer: self.peers[target as usize].clone(),
+            peer: self.transport.peer(&target.name),
             settings: self.settings.clone(),
             links: self.links.clone(),
             spares: self.spares.clone(),
@@ -63,11 +63,11 @@ impl Network {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
-    async fn new_client(&mut self, target: u64, _node: &EmptyNode) -> Link {
+    async fn new_client(&mut self, _id: u64, target: &Tenant) -> Link {
         self.link(target, false)
     }
 
-    async fn new_heartbeat_client(&mut self, target: u64, _node: &EmptyNode) -> Link {
+    async fn new_heartbeat_client(&mut self, _id: u64, target: &Tenant) -> Link {
         self.link(target, true)
     }
 }

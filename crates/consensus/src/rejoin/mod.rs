@@ -2,14 +2,16 @@
 //!
 //! It finds a *floor*, an entry at or after everything that it may ever have acknowledged, and a
 //! term at or after any in which it may have voted. Then it copies the log up to the floor.
-//! `tests/model.rs` checks the rule, and `docs/consensus.md` explains it.
+//! `tests/model.rs` and `tests/members_model.rs` check the rule, and `docs/consensus.md` explains it.
 
 mod copy;
 mod roll_call;
 
+use std::collections::BTreeSet;
 use std::io;
 
-use futures::future::select_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rootbook_host::reached;
 use tokio::time::sleep;
 
@@ -21,7 +23,7 @@ use crate::rpc::ask;
 use crate::rpc::messages::Vouch;
 
 /// With fewer, a majority without this node is every other node, and the roll call works too.
-const SHORTCUT_VOTERS: usize = 5;
+const SHORTCUT_OTHERS: usize = 3;
 
 struct Floor {
     id: LogId,
@@ -36,16 +38,17 @@ pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
     if !excused.is_empty() {
         tracing::warn!(?excused, "the operator has given up on whatever only these voters hold");
     }
-    let voters = roll_call::find_voters(node).await;
-    if let Some(stranger) = excused.iter().find(|name| !voters.contains(name)) {
+    let others = roll_call::others(node, &node.members());
+    if let Some(stranger) =
+        excused.iter().find(|name| !others.contains(*name) && *name != node.name())
+    {
         return Err(io::Error::other(format!("{stranger:?} is named as absent but is no voter")));
     }
-    let others: Vec<_> = voters.iter().filter(|name| *name != node.name()).cloned().collect();
     loop {
         let floor = tokio::select! {
             biased;
-            floor = roll_call::call(node, &others, excused) => floor,
-            floor = shortcut(node, &others), if voters.len() >= SHORTCUT_VOTERS => floor,
+            floor = roll_call::call(node, excused) => floor,
+            floor = shortcut(node) => floor,
         };
         reached!("roll call: a floor is found");
         node.log.save_term(floor.term).await?;
@@ -66,19 +69,30 @@ pub async fn rejoin(node: &Node, excused: &[String]) -> io::Result<()> {
 /// This node is silent, so an entry made from now on is committed only by a majority of the others.
 /// That entry is after all that was committed before, and no candidate that this node may once
 /// have voted for can win without it.
-async fn shortcut(node: &Node, others: &[String]) -> Floor {
-    select_all(others.iter().map(|name| Box::pin(until_vouched_by(node, name)))).await.0
-}
-
-/// Only a leader can vouch, and any voter may become one.
-async fn until_vouched_by(node: &Node, name: &str) -> Floor {
-    let peer = node.transport.peer(name);
+async fn shortcut(node: &Node) -> Floor {
+    let (mut asking, mut asked) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
-        // The roll call gets a head start, since it costs the cluster no entry.
-        sleep(node.settings.election()).await;
-        if let Ok(id) = ask(&peer, Vouch, node.settings.stall()).await {
-            reached!("roll call: a leader vouches");
-            return Floor { id, term: id.term, holder: name.to_owned() };
+        tokio::select! {
+            biased;
+            Some((holder, answer)) = asking.next() => {
+                asked.remove(&holder);
+                if let io::Result::<LogId>::Ok(id) = answer {
+                    reached!("roll call: a leader vouches");
+                    return Floor { id, term: id.term, holder };
+                }
+            }
+            // The roll call gets a head start, since it costs the cluster no entry.
+            () = sleep(node.settings.election()) => {
+                // Only a leader can vouch, and any node may become one.
+                let others = roll_call::others(node, &node.members());
+                let is_shorter = others.len() >= SHORTCUT_OTHERS;
+                for name in others.into_iter().filter(|it| is_shorter && asked.insert(it.clone())) {
+                    asking.push(async move {
+                        let answer = ask(&node.transport.peer(&name), Vouch, node.settings.stall()).await;
+                        (name, answer)
+                    });
+                }
+            }
         }
     }
 }

@@ -1,117 +1,122 @@
-//! Asking every other voter how far it has come.
+//! Asking every other member how far it has come.
+//!
+//! An old disk remembers old members. So who must answer is taken from the newest log that any
+//! answer shows, and the call goes on until all of those have answered and shown none newer.
 
-use futures::StreamExt;
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use rootbook_host::reached;
 use rootbook_wire::Role;
 use tokio::time::sleep;
 
 use super::Floor;
+use crate::Members;
 use crate::log::State;
 use crate::node::Node;
 use crate::rpc::ask;
 use crate::rpc::messages::{Presence, RollCall};
 
-/// The answers, by voter name.
-type Round<'a> = Vec<(&'a str, Presence)>;
+/// The answers, by name, with this node's own.
+type Round = BTreeMap<String, Presence>;
 
 pub fn presence(state: &State) -> Presence {
     Presence {
         boot: state.boot,
         term: state.term,
-        voters: state.manifest.as_ref().map(|it| it.voters.clone()).unwrap_or_default(),
+        members: state.members(),
         last: state.chain.last(),
         lost_up_to: state.lost_up_to,
     }
 }
 
-/// An empty disk learns the voters from a ledger node that has a log. It never makes them up.
-pub async fn find_voters(node: &Node) -> Vec<String> {
-    let mut voters = node.log.look(presence).voters;
-    while voters.is_empty() {
-        reached!("roll call: the disk is empty");
-        node.note_waiting("a ledger node that has a log: this one has none".into());
-        sleep(node.settings.heartbeat()).await;
-        let peers = node.transport.peers(Role::Ledger);
-        let answers = peers.iter().map(|it| ask(it, RollCall, node.settings.stall()));
-        let mut answers = FuturesUnordered::from_iter(answers);
-        while voters.is_empty()
-            && let Some(answer) = answers.next().await
-        {
-            voters = answer.map(|presence| presence.voters).unwrap_or_default();
-        }
-    }
-    voters
+/// Every other node that `members` or the roster names. Those of an old disk may all be gone.
+pub fn others(node: &Node, members: &Members) -> BTreeSet<String> {
+    let roster = node.transport.roster();
+    let listed = roster.with_role(Role::Ledger).map(|member| member.name.as_str());
+    members.called().chain(listed).filter(|name| *name != node.name()).map(Into::into).collect()
 }
 
-/// One round is not enough: an entry can move to a voter that has answered, from one that then
+/// One round is not enough: an entry can move to a member that has answered, from one that then
 /// loses it before it is asked. Equal boot ids in two rounds show that nobody restarted meanwhile.
-pub async fn call(node: &Node, others: &[String], excused: &[String]) -> Floor {
-    let mut earlier_boots = None;
+pub async fn call(node: &Node, excused: &[String]) -> Floor {
+    let (mut members, mut earlier_boots) = (node.log.look(State::members), None);
     loop {
-        let decided = match ask_everyone(node, others, excused).await {
-            Ok(mut round) => {
-                let boots: Vec<_> = round.iter().map(|(name, it)| (*name, it.boot)).collect();
-                if earlier_boots.replace(boots.clone()) != Some(boots) {
+        let round = ask_everyone(node, &members, excused).await;
+        let newest = round.iter().filter_map(|(name, it)| Some((it.last?, name))).max();
+        let waiting_for = if let Some((id, holder)) = newest {
+            if std::mem::replace(&mut members, round[holder].members.clone()) != members {
+                reached!("roll call: a newer log has other members");
+            }
+            match boots(node, &round, &members, excused) {
+                Ok(boots) if earlier_boots.replace(boots.clone()).as_ref() != Some(&boots) => {
                     continue;
                 }
-                reached!("roll call: two rounds agree");
-                round.push((node.name(), node.log.look(presence)));
-                decide(&round, others.len() + 1, excused)
+                Ok(_) => {
+                    reached!("roll call: two rounds agree");
+                    let term = round.values().map(|it| it.term).fold(id.term, u64::max);
+                    let floor = Floor { id, term, holder: holder.clone() };
+                    match refusal(&round, &members, &floor, excused) {
+                        Some(refusal) => refusal,
+                        None => return floor,
+                    }
+                }
+                Err(waiting_for) => {
+                    earlier_boots = None;
+                    waiting_for
+                }
             }
-            Err(silent) => {
-                earlier_boots = None;
-                Err(format!("{} to answer the roll call", silent.join(" and ")))
-            }
+        } else {
+            // It never makes the members up.
+            reached!("roll call: the disk is empty");
+            earlier_boots = None;
+            "a ledger node that has a log: this one has none".into()
         };
-        match decided {
-            Ok(floor) => return floor,
-            Err(waiting_for) => node.note_waiting(waiting_for),
-        }
+        node.note_waiting(waiting_for);
         sleep(node.settings.heartbeat()).await;
     }
 }
 
-/// Fails with the names of those who had to answer and did not.
-async fn ask_everyone<'a>(
-    node: &Node,
-    others: &'a [String],
-    excused: &[String],
-) -> Result<Round<'a>, Vec<&'a str>> {
-    let answers = join_all(others.iter().map(async |name| {
-        let settings = &node.settings;
-        let patience = if excused.contains(name) { settings.election() } else { settings.stall() };
-        ask(&node.transport.peer(name), RollCall, patience).await
+async fn ask_everyone(node: &Node, members: &Members, excused: &[String]) -> Round {
+    let answers = join_all(others(node, members).into_iter().map(async |name| {
+        let is_awaited = members.called().any(|called| called == name) && !excused.contains(&name);
+        // An empty disk knows of nobody, and may be far from all.
+        let is_awaited = is_awaited || *members == Members::default();
+        let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
+        Some((name.clone(), ask(&node.transport.peer(&name), RollCall, patience).await.ok()?))
     }));
-    let (mut round, mut silent) = (Vec::new(), Vec::new());
-    for (name, answer) in others.iter().zip(answers.await) {
-        match answer {
-            Ok(presence) => round.push((name.as_str(), presence)),
-            Err(_) if excused.contains(name) => {}
-            Err(_) => silent.push(name.as_str()),
-        }
-    }
-    if silent.is_empty() { Ok(round) } else { Err(silent) }
+    let answers = answers.await.into_iter().flatten();
+    answers.chain([(node.name().to_owned(), node.log.look(presence))]).collect()
 }
 
-/// The floor, or what to wait for.
-///
+/// The boot id of each member, or what to wait for.
+fn boots(
+    node: &Node,
+    round: &Round,
+    members: &Members,
+    excused: &[String],
+) -> Result<Vec<(String, u64)>, String> {
+    if members.called().all(|name| name != node.name()) {
+        return Err("the leader to admit this node, unless it was removed".into());
+    }
+    let is_silent =
+        |name: &&str| !round.contains_key(*name) && !excused.iter().any(|it| it == name);
+    let silent = Vec::from_iter(members.called().filter(is_silent));
+    if !silent.is_empty() {
+        return Err(format!("{} to answer the roll call", silent.join(" and ")));
+    }
+    Ok(members.called().filter_map(|name| Some((name.to_owned(), round.get(name)?.boot))).collect())
+}
+
 /// The rule holds while only a minority of disks is old. An old disk cannot be told from a good
 /// one, but an empty or damaged one can, so a majority of those is refused rather than trusted.
-fn decide(round: &Round, voters: usize, excused: &[String]) -> Result<Floor, String> {
-    let highest = round.iter().filter_map(|(name, it)| Some((it.last?, *name))).max();
-    let (id, holder) = highest.ok_or("a voter that has a log")?;
-    let lost: Vec<_> = round
-        .iter()
-        .filter(|(_, presence)| presence.last.is_none() || presence.lost_up_to > Some(id))
-        .map(|(name, _)| *name)
-        .filter(|name| !excused.iter().any(|excused| excused == name))
-        .collect();
-    if lost.len() > voters / 2 {
-        let lost = lost.join(" and ");
-        return Err(format!("an operator: {lost} lost entries that no other voter may have"));
-    }
-    let term = round.iter().map(|(_, presence)| presence.term).fold(id.term, u64::max);
-    Ok(Floor { id, term, holder: holder.to_owned() })
+fn refusal(round: &Round, members: &Members, floor: &Floor, excused: &[String]) -> Option<String> {
+    let has_lost = |name: &str| {
+        let has_lost = |it: &Presence| it.last.is_none() || it.lost_up_to > Some(floor.id);
+        round.get(name).is_some_and(has_lost) && !excused.iter().any(|excused| excused == name)
+    };
+    let lost = Vec::from_iter(members.voters().filter(|name| has_lost(name))).join(" and ");
+    members
+        .is_majority(has_lost)
+        .then(|| format!("an operator: {lost} lost entries that no other voter may have"))
 }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Manifest;
-use crate::{LogId, Work};
+use crate::{LogId, Members, Work};
 
 /// A request, posted to the route of that name.
 pub trait Question: Serialize + DeserializeOwned {
@@ -29,6 +29,7 @@ routes! {
     "vote": Canvass => Ballot,
     "snapshot": Snapshot => Vote,
     "may-lead": MayLead => bool,
+    "how-ready": HowReady => Readiness,
     "how-slow": HowSlow => Slowness,
     "hand-over": HandOver => (),
     "barrier": Barrier => LogId,
@@ -130,6 +131,18 @@ pub struct Snapshot {
 #[derive(Serialize, Deserialize)]
 pub struct MayLead;
 
+#[derive(Serialize, Deserialize)]
+pub struct HowReady;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// It has not got past its roll call, as a node that has no seat never does.
+    Outside,
+    CatchingUp,
+    /// Batches can count on it.
+    Ready,
+}
+
 /// Answered only after a fresh sync: a disk that has had nothing to do may be slow and not know.
 #[derive(Serialize, Deserialize)]
 pub struct HowSlow;
@@ -161,8 +174,8 @@ pub struct RollCall;
 pub struct Presence {
     pub boot: u64,
     pub term: u64,
-    /// Empty on an empty disk.
-    pub voters: Vec<String>,
+    /// As of `last`.
+    pub members: Members,
     /// `None` on an empty disk.
     pub last: Option<LogId>,
     /// Where the log ended, if it is known to have lost entries.

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::messages::{
-    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowSlow, MayLead, PING_ROUTE,
-    Question, REPLICATE_ROUTE, RollCall, Snapshot, Vote, Vouch,
+    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowReady, HowSlow, MayLead,
+    PING_ROUTE, Question, REPLICATE_ROUTE, RollCall, Snapshot, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
 use crate::log::Logged;
@@ -60,9 +60,10 @@ impl Node {
             Snapshot::ROUTE => answer(body, |it| self.install(it)).await,
             HandOver::ROUTE => answer(body, |it| self.take_over(it)).await,
             MayLead::ROUTE => answer(body, |MayLead| async { Ok(self.may_lead()) }).await,
+            HowReady::ROUTE => answer(body, |HowReady| async { Ok(self.readiness()) }).await,
             HowSlow::ROUTE => answer(body, |HowSlow| pace::slowness(self)).await,
             Barrier::ROUTE => answer(body, |Barrier| self.read_index()).await,
-            Vouch::ROUTE => answer(body, |Vouch| self.commit_filler()).await,
+            Vouch::ROUTE => answer(body, |Vouch| self.vouch_for(&caller.name)).await,
             RollCall::ROUTE => {
                 let presence = self.log.look_durably(rejoin::presence);
                 answer(body, |RollCall| async { presence.await.map_err(Refusal::unavailable) })

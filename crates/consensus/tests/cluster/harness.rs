@@ -68,6 +68,21 @@ pub struct Node {
     pub refuses_streams: Arc<AtomicBool>,
     pub process: Option<Process>,
     address: String,
+    /// One that is taken off the roster never starts again.
+    pub is_listed: bool,
+}
+
+impl Node {
+    fn new(name: &str) -> Self {
+        Self {
+            disk: MemoryDisk::new(),
+            disk_delay_ms: Arc::new(AtomicU64::new(2)),
+            refuses_streams: Arc::default(),
+            process: None,
+            address: format!("{name}:1"),
+            is_listed: true,
+        }
+    }
 }
 
 pub struct Cluster {
@@ -104,16 +119,9 @@ impl Cluster {
     pub async fn new(voters: usize, seed: u64) -> Self {
         let names: Vec<_> = (0..voters).map(name).collect();
         let nodes = names.iter().map(|name| {
-            let disk = MemoryDisk::new();
-            bootstrap(&(Arc::new(disk.clone()) as Arc<dyn Disk>), &names, &[]).unwrap();
-            let disk_delay_ms = Arc::new(AtomicU64::new(2));
-            Node {
-                disk,
-                disk_delay_ms,
-                refuses_streams: Arc::default(),
-                process: None,
-                address: format!("{name}:1"),
-            }
+            let node = Node::new(name);
+            bootstrap(&(Arc::new(node.disk.clone()) as Arc<dyn Disk>), &names, &[]).unwrap();
+            node
         });
         let mut cluster = Self {
             nodes: nodes.collect(),
@@ -151,7 +159,8 @@ impl Cluster {
             public_url: None,
             part: None,
         };
-        Roster::new(self.nodes.iter().enumerate().map(member).chain([exchange]).collect()).unwrap()
+        let listed = self.nodes.iter().enumerate().filter(|(_, node)| node.is_listed);
+        Roster::new(listed.map(member).chain([exchange]).collect()).unwrap()
     }
 
     pub fn exchange(&self) -> Transport {
@@ -161,7 +170,7 @@ impl Cluster {
 
     pub async fn start_all(&mut self) {
         for node in self.all() {
-            if self.nodes[node].process.is_none() {
+            if self.nodes[node].process.is_none() && self.nodes[node].is_listed {
                 self.start(node).await;
             }
         }
@@ -184,6 +193,7 @@ impl Cluster {
         let settings = Settings { absent_voters, ..self.settings.clone() };
         let (log, events) = Consensus::start(&host, &transport, settings).await?;
 
+        log.set_dependable();
         let (served, refuses_streams) = (log.clone(), self.nodes[node].refuses_streams.clone());
         let handler = move |caller, request: Request| {
             let log = served.clone();
@@ -229,6 +239,23 @@ impl Cluster {
 
     pub fn move_to(&mut self, node: usize, address: &str) {
         self.nodes[node].address = address.to_owned();
+        self.spread_roster();
+    }
+
+    /// With an empty disk, and not started.
+    pub fn list_new_node(&mut self) -> usize {
+        self.nodes.push(Node::new(&name(self.nodes.len())));
+        self.spread_roster();
+        self.nodes.len() - 1
+    }
+
+    pub fn unlist(&mut self, node: usize) {
+        self.nodes[node].is_listed = false;
+        self.kill(node);
+        self.spread_roster();
+    }
+
+    fn spread_roster(&self) {
         self.processes().for_each(|(_, process)| process.transport.set_roster(self.roster()));
     }
 

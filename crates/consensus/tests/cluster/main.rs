@@ -8,6 +8,7 @@ mod harness;
 mod healing;
 mod leading;
 mod machine;
+mod members;
 mod network;
 mod rejoining;
 mod two_pasts;

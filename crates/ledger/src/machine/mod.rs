@@ -40,6 +40,8 @@ pub enum Event {
         voter: usize,
         report: Report,
     },
+    /// Whose reports count from now on.
+    Voters(Vec<usize>),
     /// That voter's reports no longer count, until it repeats them.
     Lost {
         voter: usize,
@@ -172,7 +174,7 @@ pub struct Machine {
 impl Machine {
     /// From a checkpoint at `applied`, with the tree at `newest`, which may be a later batch.
     /// The log ends at `found`.
-    pub fn new(applied: LogId, found: LogId, state: State, newest: Header, voters: usize) -> Self {
+    pub fn new(applied: LogId, found: LogId, state: State, newest: Header) -> Self {
         assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
         Self {
             pending: Pending::default(),
@@ -187,7 +189,7 @@ impl Machine {
             is_tree_stale: false,
             is_borrowed: false,
             unreported: VecDeque::new(),
-            quorum: Quorum::new(voters),
+            quorum: Quorum::default(),
             leading: None,
         }
     }
@@ -231,6 +233,7 @@ impl Machine {
                     tracing::warn!(position = %report.position, "the results so far differ, so more are awaited");
                 }
             }
+            Event::Voters(voters) => self.quorum.set_voters(&voters),
             Event::Lost { voter } => self.quorum.forget(voter),
             Event::Worked(executed) => self.finish_job(executed),
             Event::Repaired(newest) => {

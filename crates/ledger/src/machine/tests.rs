@@ -41,7 +41,10 @@ fn machine() -> Machine {
 
 /// With a log that ends at `found`, and a tree at `batch`.
 fn started(found: LogId, batch: u64) -> Machine {
-    Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch), 3)
+    let mut machine =
+        Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch));
+    machine.handle(Event::Voters(vec![0, 1, 2]));
+    machine
 }
 
 fn rows(position: LogId, id: u64, rows: Range<u32>, closes: bool) -> Event {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join_all, ready};
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use rootbook_host::Knowledge::{Has, HasNone, Unknown};
 use rootbook_host::{Lane, reached};
@@ -51,20 +51,27 @@ async fn check_the_start(node: &Node) -> Infallible {
         () = hearing.until_nobody_is_awaited() => reached!("rollback check: witnesses vouch for it"),
     }
     node.witnesses.vouched.cancel();
+    node.log.set_dependable();
     keep_marks(node).await
 }
 
 /// Every published batch is on one node of any majority, and the roll call has heard that node.
 /// Fewer would not do: they may be the ones that were left behind.
 async fn until_most_peers_vouch(node: &Node) {
-    let ask = |peer: &Peer| peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>();
-    let vouches = |peer: &Status| peer.witnessed && peer.node.state != State::Halted;
-    let majority = node.log.peers().len().div_ceil(2) + 1;
+    let ask = async |peer: Peer| {
+        let status = peer.get(STATUS_PATH).timeout(patience(node)).json::<Status>().await.ok()?;
+        (status.witnessed && status.node.state != State::Halted).then(|| peer.name().to_owned())
+    };
     loop {
-        let peers = FuturesUnordered::from_iter(node.transport.peers(Role::Ledger).iter().map(ask));
-        let vouching = peers.filter(|answer| ready(answer.as_ref().is_ok_and(vouches)));
-        if vouching.take(majority).count().await == majority {
-            return;
+        let members = node.log.members().borrow().clone();
+        let peers = node.log.peers().into_iter().map(|name| node.transport.peer(&name));
+        let (mut answers, mut vouching) =
+            (FuturesUnordered::from_iter(peers.map(ask)), BTreeSet::new());
+        while let Some(answer) = answers.next().await {
+            vouching.extend(answer);
+            if members.is_majority(|name| vouching.contains(name)) {
+                return;
+            }
         }
         pause(node).await;
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
+use rootbook_feed::newest::seal_path;
 use rootbook_wire::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,6 +26,8 @@ pub struct Rounds {
     held: watch::Receiver<Option<u64>>,
     timeout: Duration,
     last_number: u64,
+    /// The question, which names the ledger nodes that are counted, and the first round that put it.
+    question: (String, u64),
     /// Oldest first.
     under_way: VecDeque<Round>,
     /// For each node, the newest round that had begun when each unanswered question was asked.
@@ -53,8 +56,8 @@ impl Rounds {
         held: watch::Receiver<Option<u64>>,
         timeout: Duration,
     ) -> Self {
-        let (under_way, asked, answers) = Default::default();
-        Self { transport, held, timeout, last_number: 0, under_way, asked, answers }
+        let (question, under_way, asked, answers) = Default::default();
+        Self { transport, held, timeout, last_number: 0, question, under_way, asked, answers }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -67,8 +70,15 @@ impl Rounds {
 
     pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Verdict>>) {
         let roster = self.transport.roster();
-        let seals = roster.with_role(Role::Ledger).map(|node| (node.name.clone(), None)).collect();
+        let nodes = || roster.with_role(Role::Ledger).map(|node| node.name.as_str());
+        let seals = Vec::from_iter(nodes().map(|name| (name.to_owned(), None)));
         self.last_number += 1;
+        let path = seal_path(nodes());
+        if path != self.question.0 {
+            // An answer holds only among the nodes that its question named.
+            self.question = (path, self.last_number);
+            self.under_way.iter_mut().for_each(|round| round.seals.clone_from(&seals));
+        }
         let (began, number) = (Instant::now(), self.last_number);
         self.under_way.push_back(Round { began, waiting, number, seals });
     }
@@ -101,6 +111,7 @@ impl Rounds {
     fn hear(&mut self, Answer { node, round, seal }: Answer) {
         let (_, asked) = self.asked.get_mut(&node).expect("it was asked");
         asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
+        let seal = seal.filter(|_| round >= self.question.1);
         let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
         for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
             *heard = heard.iter().chain(&seal).min().copied();
@@ -117,7 +128,7 @@ impl Rounds {
             }
             let (node, round) = (node.clone(), self.last_number);
             asked.push(round);
-            let question = peer.get("/v1/seal").timeout(QUESTION_TIMEOUT);
+            let question = peer.get(&self.question.0).timeout(QUESTION_TIMEOUT);
             self.answers.push(Box::pin(async move {
                 let bytes = question.bytes(size_of::<u64>()).await.ok();
                 let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);

@@ -4,12 +4,24 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
+use rootbook_cluster::Cluster;
 
+use super::hubs::{Add, Remove};
 use super::split::{Split, Unsplit};
 use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Ledger {
+    /// Write a new ledger node's folder. It votes once it runs and has caught up
+    Add {
+        #[command(flatten)]
+        node: Add,
+        /// Split it from the start, with a worker at each of these
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+        workers: Vec<String>,
+    },
+    /// Take a ledger node's vote away and shut it out, once the others can do without it
+    Remove(Remove),
     /// Split a ledger node's tree over new workers, in place of any that it has
     Split(Split),
     /// Have a split ledger node hold its tree itself again
@@ -19,6 +31,10 @@ pub enum Ledger {
 impl Ledger {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
+            Self::Add { node, workers } => {
+                node.run(|it, at| it.add_ledger(at, &workers), output).await
+            }
+            Self::Remove(remove) => remove.run(Cluster::remove_ledger, output).await,
             Self::Split(split) => split.run(output).await,
             Self::Unsplit(unsplit) => unsplit.run(output).await,
         }

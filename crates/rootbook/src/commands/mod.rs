@@ -9,6 +9,7 @@ mod check;
 mod dismiss;
 mod explain;
 mod heads;
+mod hubs;
 mod issue;
 mod ledger;
 mod monitor;

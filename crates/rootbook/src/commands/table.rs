@@ -9,7 +9,7 @@ use clap::Subcommand;
 use tokio::runtime::Builder;
 
 use super::{
-    auditor, backup, books, can_stop, certificates, check, dismiss, explain, issue, ledger,
+    auditor, backup, books, can_stop, certificates, check, dismiss, explain, hubs, issue, ledger,
     monitor, past,
 };
 use super::{
@@ -193,9 +193,12 @@ pub enum Operate {
     Restore(backup::Restore),
     /// Give a ledger node, worker or relay a new address
     Move(run::Move),
-    /// Split a ledger node over workers
+    /// Add or remove a ledger node, or split one over workers
     #[command(subcommand)]
     Ledger(ledger::Ledger),
+    /// Add or remove a relay
+    #[command(subcommand)]
+    Relay(hubs::Relay),
     /// Add or remove a proof server, for all keys or a range of them
     #[command(subcommand)]
     Prover(prover::Prover),
@@ -222,6 +225,7 @@ impl Operate {
             Self::Restore(restore) => on_every_core(restore.run(output)),
             Self::Move(moving) => on_this_thread(moving.run(output)),
             Self::Ledger(ledger) => on_this_thread(ledger.run(output)),
+            Self::Relay(relay) => on_this_thread(relay.run(output)),
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),

@@ -9,6 +9,7 @@ mod auditor_keys;
 mod backup;
 mod dates;
 mod known_later;
+mod members;
 mod newest;
 mod released;
 mod replacing;

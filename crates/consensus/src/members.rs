@@ -1,0 +1,109 @@
+//! Who takes part in the log, and as what. It is the log itself that says, by its newest such entry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A node moves down this list, one entry at a time. One that has never voted may skip to the end.
+///
+/// A roll call goes by the newest entry that it hears of, which may yet be lost, or be followed by one
+/// more meanwhile. So a node is called for one step before it can vote, and for one after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Seat {
+    /// It gets the log, and votes once it has caught up.
+    Learner,
+    Voter,
+    /// It votes until the others can do without it.
+    Leaving,
+    /// It votes no more, but may yet lead if that entry is lost.
+    Retired,
+    /// Only remembered, so that it is not admitted again while the roster lists it.
+    Removed,
+}
+
+impl Seat {
+    /// What a name is stored behind. A list of voters is thus as release 0.3.0 wrote it.
+    const MARKS: [(&str, Self); 5] = [
+        ("+", Self::Learner),
+        ("-", Self::Leaving),
+        ("~", Self::Retired),
+        ("!", Self::Removed),
+        ("", Self::Voter),
+    ];
+
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Voter | Self::Leaving)
+    }
+}
+
+/// By roster name. Cheap to clone. An empty disk has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<String>", into = "Vec<String>")]
+pub struct Members(Arc<BTreeMap<String, Seat>>);
+
+impl Members {
+    pub fn seat(&self, name: &str) -> Option<Seat> {
+        self.0.get(name).copied()
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = (&str, Seat)> {
+        self.0.iter().map(|(name, seat)| (name.as_str(), *seat))
+    }
+
+    /// In the order of their names.
+    pub fn voters(&self) -> impl Iterator<Item = &str> {
+        self.seats().filter(|(_, seat)| seat.votes()).map(|(name, _)| name)
+    }
+
+    /// Those who may hold a vote or an acknowledgement that still counts.
+    pub fn called(&self) -> impl Iterator<Item = &str> {
+        self.seats().filter(|(_, seat)| *seat != Seat::Removed).map(|(name, _)| name)
+    }
+
+    /// Whether `holds` is true of more than half of the voters.
+    pub fn is_majority(&self, holds: impl Fn(&str) -> bool) -> bool {
+        2 * self.voters().filter(|name| holds(name)).count() > self.voters().count()
+    }
+
+    pub(crate) fn named(&self, id: u64) -> Option<&str> {
+        self.seats().map(|(name, _)| name).find(|name| id_of(name) == id)
+    }
+
+    pub(crate) fn with(&self, name: &str, seat: Option<Seat>) -> Self {
+        let others = self.seats().filter(|(other, _)| *other != name);
+        others.chain(seat.map(|seat| (name, seat))).collect()
+    }
+}
+
+/// A node's Raft id: FNV-1a of its name, so that nobody need keep a table of them.
+pub(crate) fn id_of(name: &str) -> u64 {
+    let mix = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    name.bytes().fold(0xcbf2_9ce4_8422_2325, mix)
+}
+
+impl<'a> FromIterator<(&'a str, Seat)> for Members {
+    fn from_iter<I: IntoIterator<Item = (&'a str, Seat)>>(seats: I) -> Self {
+        Self(Arc::new(seats.into_iter().map(|(name, seat)| (name.to_owned(), seat)).collect()))
+    }
+}
+
+impl From<Vec<String>> for Members {
+    fn from(marked: Vec<String>) -> Self {
+        let seats = marked.iter().filter_map(|marked| {
+            Seat::MARKS.iter().find_map(|(mark, seat)| Some((marked.strip_prefix(mark)?, *seat)))
+        });
+        seats.collect()
+    }
+}
+
+impl From<Members> for Vec<String> {
+    fn from(members: Members) -> Self {
+        let marked = |(name, own): (&str, Seat)| {
+            let mark = Seat::MARKS.iter().find(|(_, seat)| *seat == own);
+            [mark.expect("every seat has a mark").0, name].concat()
+        };
+        members.seats().map(marked).collect()
+    }
+}
