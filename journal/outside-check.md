@@ -355,12 +355,24 @@ The check had been extended to those, but had run only on a small cluster on one
 Each run was made once, with 20 million entries at the full rates, on 13 virtual machines with 52 cores. Five ledger nodes and two proof servers had four cores each.
 Nine auditors shared three machines, two of which were 100 ms away. As before, the timetable of faults is not in this repository.
 
-| | Seed 1, `6ee2e51` | Seed 2, `81e95ad` |
-|---|---|---|
-| Seconds, relays | 360, 2 | 420, 5 |
-| Faults | 118 | 150 |
-| Batches, changes | 1,291, 39,223,659 | 1,856, 49,266,951 |
-| Violations | 0 | **378**, all `CosignatureMissing` |
+| | Seed 1, `6ee2e51` | Seed 2, `81e95ad` | Seed 3, `39fbce7` |
+|---|---|---|---|
+| New in it | | Short slices, hedging, a relay fed by a relay | Signed rosters, a thread for freshness |
+| Seconds, relays | 360, 2 | 420, 5 | 420, 5 |
+| Faults | 118 | 150 | 149 |
+| Leader killed, paused, stopped | 8, 11, 3 | 16, 8, 2 | 8, 9, 4 |
+| Batches, changes | 1,291, 39,223,659 | 1,856, 49,266,951 | the same |
+| Batches that carried on under a new leader, and under the same | 3, 14 | 3, 26 | 4, 33 |
+| Proofs, and those that said `stale` | 5,686,739, 355,971 | 6,096,543, 379,612 | 7,270,112, 363,496 |
+| Requests refused with 503, and unanswered | 165,116, 18,103 | 217,818, 25,327 | 179,965, 19,525 |
+| Receipts, backups | 719, 15 | 1,124, 15 | 1,056, 16 |
+| Longest gap in roots, in proofs | 11.8 s, 19.7 s | 9.2 s, 37.8 s | 9.9 s, 13.4 s |
+| Closes that waited over 250 ms | 29 | 28 | 27 |
+| From the end of the load until every node was level | 64 s | 0.6 s | 5.5 s |
+| Violations | 0 | **378**, all `CosignatureMissing` | 0 |
+
+No log had a panic, and no node halted or exited by itself. Memory, threads and open files were sampled every 2 s and ended near or below their peaks, but most processes lived only a minute or two, so a slow leak would not show.
+Users offered 7.2 or 8.4 million requests, and the recorder sends none while no server has room.
 
 **The second run's violations were the fault of its set-up.** All were on `relay-5`, for batches 1 to 63, and seven minutes later it still lacked some. The first suspect was its backfill,
 since its disk had been wiped and it was then killed while copying. But it shared 8 GiB with three auditors, and its archive had 2,246 MiB beside 2,245 free. So it had
@@ -368,3 +380,15 @@ pruned batches 1 to 91, [as it should](../docs/feed.md#retention), and with them
 
 It did show a hole. The relay fetched each pruned delta from a ledger node when asked, so the checker took it for kept, and `HistoryLost` said nothing. That rule cannot tell a relay that
 has copied the history from one that passes it on. Only the missing cosignatures show the difference, in files of 64 batches. What a hub holds is told only to other hubs, so the README lists this as not checked.
+The third run had another seed and later code, and gave that relay a larger disk, which a power cut does not touch.
+
+**The long gaps.** The longest in roots were the power cuts of every ledger node. The others of over 2.5 s each fell when overlapping faults had left fewer than three nodes with a tree and a working disk.
+A restarted ledger node needed 3 to 14 s for its tree, and an emptied one 16 to 33 s, while a fault came every 4.5 s. One looked worse: a leader was stopped, handed over in 20 ms, and the next root took 3.7 s. Two other
+nodes had just rebuilt their trees, and were still 120 batches behind. Several gaps of 2.1 to 2.3 s had no slow close in them, which fits [the spool's start](../docs/exchange.md#the-spool-folder) beside a silent node.
+Most short waits fell under lossy links or slow disks. One of 1.0 s in the second run, after a paused leader had been replaced in about 0.2 s, is not explained.
+
+The long gaps in proofs came when both servers were down or starting. Late in a run one took 12 to 44 s to start, or to refill an empty disk.
+
+**A distant auditor is slow to restart,** since it fetches again every delta since its segments were written. Late in the first run that took 47 to 72 s. In the second it took at most 34 s, with short slices and more relays, which were not measured apart.
+
+**Not reached.** No key or certificate changed on these machines, no node was short of memory, most disks were never old, and the whole cluster never lost power at once. Only 10 batches carried on under a new leader through the recorder's own client.
