@@ -380,10 +380,10 @@ pruned batches 1 to 91, [as it should](../docs/feed.md#retention), and with them
 
 It did show a hole. The relay fetched each pruned delta from a ledger node when asked, so the checker took it for kept, and `HistoryLost` said nothing. That rule cannot tell a relay that
 has copied the history from one that passes it on. Only the missing cosignatures show the difference, in files of 64 batches. What a hub holds is told only to other hubs, so the README lists this as not checked.
-The third run had another seed and later code, and gave that relay a larger disk, which a power cut does not touch.
+The third run had another seed and later code, and gave that relay a larger disk, which a power cut does not touch. It also replaced a ledger machine, whose last 50 s of logs, and any faults in them, went with it.
 
 **The long gaps.** The longest in roots were the power cuts of every ledger node. The others of over 2.5 s each fell when overlapping faults had left fewer than three nodes with a tree and a working disk.
-A restarted ledger node needed 3 to 14 s for its tree, and an emptied one 16 to 33 s, while a fault came every 4.5 s. One looked worse: a leader was stopped, handed over in 20 ms, and the next root took 3.7 s. Two other
+A restarted ledger node needed 3 to 14 s for its tree, and an emptied or rolled-back one up to 33 s, while a fault came every 4.5 s. One looked worse: a leader was stopped, handed over in 20 ms, and the next root took 3.7 s. Two other
 nodes had just rebuilt their trees, and were still 120 batches behind. Several gaps of 2.1 to 2.3 s had no slow close in them, which fits [the spool's start](../docs/exchange.md#the-spool-folder) beside a silent node.
 Most short waits fell under lossy links or slow disks. One of 1.0 s in the second run, after a paused leader had been replaced in about 0.2 s, is not explained.
 
