@@ -157,3 +157,19 @@ impl Shared {
         unanswered.into_values().for_each(|asker| _ = asker.send(Err(cause.clone())));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rootbook_host::Pipes;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_link_keeps_only_so_many_questions_even_if_their_askers_leave() {
+        let holder = Peer::public(Arc::new(Pipes::default()), "http://holder", None).unwrap();
+        let link = Link::new(holder, Duration::from_secs(60));
+        let question = Question { batch: 0, at_least: 0, tags: Vec::new() };
+        let kept = (0..2 * MOST_KEPT).filter(|_| link.queue(&question, false).is_ok());
+        assert_eq!(kept.count(), MOST_KEPT);
+    }
+}
