@@ -36,7 +36,8 @@ const SHUNNED: Duration = Duration::from_millis(250);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
 const PROOFS_A_THREAD: u32 = 10_000;
-const CONNECTIONS_A_THREAD: u32 = 2_000;
+/// A handshake and a whole check cost the generator up to 0.7 ms.
+const CONNECTIONS_A_THREAD: u32 = 500;
 /// The oldest root is not asked for when its end is nearer than this.
 const WINDOW_MARGIN: Duration = Duration::from_millis(100);
 /// A fresh answer is at most this many batches behind.
