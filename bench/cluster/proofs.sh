@@ -24,11 +24,11 @@ for n in "${!servers[@]}"; do start prover-$((n + 1)) "${servers[n]}"; done
 for node in "$cluster"/{ledger,relay,auditor}-*; do start_sharing "${node##*/}" "$others"; done
 until_ready
 
-rootbook=$(realpath "${GENERATOR:-$rootbook}")
+generator=$(realpath "${GENERATOR:-$rootbook}")
 ulimit -n "$(ulimit -Hn)"
 batches() { load "$others" --traffic skewed --proof-rate 0 --skip-final-root --json "$@" 2>/dev/null; }
 # A full window, and the first folds, come before anything is timed.
-batches --seconds 5 --interval-ms 50 >/dev/null
+batches --seconds 10 --interval-ms 100 >/dev/null
 sleep 3
 
 # start_bare: as many bytes an answer as the last load had.
@@ -36,7 +36,7 @@ start_bare() {
     local bytes calls=1 node=$cluster/prover-1
     [[ $flags != *--whole-checks* ]] || calls=2
     bytes=$(jq ".answer_bytes / .proofs / $calls | round" "$scratch/proofs")
-    taskset -c "${servers[0]}" "$rootbook" bench bare --listen $host:6999 --answer-bytes $bytes \
+    taskset -c "${servers[0]}" "$generator" bench bare --listen $host:6999 --answer-bytes $bytes \
         --certificate "$node/public-cert.pem" --key "$node/public-key.pem" 2>>"$scratch/bare.log" &
     pids[bare]=$!
 }
@@ -54,12 +54,12 @@ for name in "$@"; do
         flags="--bare https://$host:6999${name#bare}" timed=(bare)
         start_bare
     fi
-    # Opening connections takes a generator half a millisecond each.
+    # A generator makes every batch so far again, and then takes half a millisecond for each connection.
     [[ $flags =~ --connections\ ([0-9]+) ]] && each=${BASH_REMATCH[1]} || each=256
-    begin=$(($(date +%s) + 3 + each * ${#servers[@]} / 2000))
+    begin=$(($(date +%s) + 6 + each * ${#servers[@]} / 2000))
     batches --seconds "$seconds" --start-at $begin >"$scratch/batches" &
     submitter=$!
-    load "$users" --proofs-only --traffic skewed --seconds "$seconds" --start-at $begin --json \
+    rootbook=$generator load "$users" --proofs-only --traffic skewed --seconds "$seconds" --start-at $begin --json \
         $flags 2>"$scratch/asker.log" >"$scratch/proofs" &
     asker=$!
     sleep "$(date +%s.%N | awk -v begin=$begin '{ print begin - $1 }')"
