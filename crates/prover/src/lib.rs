@@ -52,7 +52,8 @@ pub async fn run(
     let board = Board::open(&host, trust.clone(), settings.board).await?;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
-    let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone());
+    let follower =
+        Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
     let pins = Pins::open(&host, trust.clone()).await?;
     reached!("start: the proof server's pins are open");
     let live = (follower.reader(), Duty::Proofs(settings.replica.slices));
