@@ -5,10 +5,17 @@
 //! the ledger's [`Inserts`]. Nothing here is signed: a follower believes a short slice only once the
 //! plain one that it makes of it has the header's digest. `docs/spec.md` has the bytes.
 
+use std::collections::BTreeMap;
+
 use bytes::{Buf, Bytes};
 use rootbook_lanes::{Hashable, Lanes};
 use rootbook_protocol::{Encoded, Form, Path, Reader, Record, SliceHead, decode_slice};
 
+/// A larger slice goes plain. A follower holds short ones before it can check them, so this bounds
+/// the memory that a lying source can claim.
+pub(crate) const MAX_SHORT_BYTES: usize = 1 << 20;
+/// About 4,000 batches of 50,000 changes.
+const REMEMBERED_BYTES: usize = 32 << 20;
 const PREFIX_BYTES: usize = 8;
 /// In place of a value's length, before a record that is given whole.
 const WHOLE: u8 = 255;
@@ -45,6 +52,35 @@ impl Inserts {
             (length <= joined.len()).then(|| Self(joined.split_to(length)))
         };
         (0..slices).map(next).collect::<Option<_>>().filter(|_| joined.is_empty())
+    }
+}
+
+/// The newest batches' inserts. They outlast the batches in a hub's memory, so that an auditor that
+/// has fallen behind gets short slices too.
+#[derive(Default)]
+pub(crate) struct RecentInserts {
+    batches: BTreeMap<u64, Vec<Inserts>>,
+    bytes: usize,
+}
+
+impl RecentInserts {
+    pub(crate) fn add(&mut self, batch: u64, slices: &[Inserts]) {
+        let bytes = |slices: &[Inserts]| {
+            size_of_val(slices) + slices.iter().map(|bits| bits.0.len()).sum::<usize>()
+        };
+        if !slices.is_empty() && !self.batches.contains_key(&batch) {
+            self.bytes += bytes(slices);
+            self.batches.insert(batch, slices.to_vec());
+        }
+        while self.bytes > REMEMBERED_BYTES
+            && let Some((_, oldest)) = self.batches.pop_first()
+        {
+            self.bytes -= bytes(&oldest);
+        }
+    }
+
+    pub(crate) fn of(&self, batch: u64) -> Vec<Inserts> {
+        self.batches.get(&batch).cloned().unwrap_or_default()
     }
 }
 
@@ -162,6 +198,13 @@ mod tests {
             assert_eq!(without, (index == 1).then_some(*new));
         }
         assert!((0..short.len()).all(|end| decode(&short[..end]).is_none()));
+    }
+
+    #[test]
+    fn the_oldest_inserts_are_forgotten_first() {
+        let (mut recent, slices) = (RecentInserts::default(), [Inserts(vec![0; 10 << 20].into())]);
+        [1, 2, 2, 3, 4].into_iter().for_each(|batch| recent.add(batch, &slices));
+        assert_eq!([1, 2, 3, 4].map(|batch| recent.of(batch).len()), [0, 1, 1, 1]);
     }
 
     #[test]

@@ -55,7 +55,8 @@ impl Archive {
             }
         }
         let read = self.read_file(Lane::Disk, batch, wanted).await?;
-        Ok(Held::new(&read, self.0.workers.clone()))
+        let inserts = self.0.state.lock().inserts.of(batch);
+        Ok(Held::new(&Batch { inserts, ..read }, self.0.workers.clone()))
     }
 
     /// Tells the mender of any damage.

@@ -11,6 +11,7 @@ use super::batch_file::{self, Wanted};
 use super::retention::{Space, Start};
 use super::{Held, WriteError, asset_file, same_header};
 use crate::Batch;
+use crate::short::RecentInserts;
 
 #[derive(Default)]
 pub(super) struct State {
@@ -21,6 +22,7 @@ pub(super) struct State {
     /// The held batches that are written, with their sizes, in the order that they came.
     cached: VecDeque<(u64, u64)>,
     cached_bytes: u64,
+    pub(super) inserts: RecentInserts,
 
     /// In the order that they came, and until they are durable.
     pub(super) unwritten: VecDeque<Batch>,
@@ -120,6 +122,7 @@ impl State {
             }
             None => _ = self.held.insert(batch.number(), Held::new(batch, workers.clone())),
         }
+        self.inserts.add(batch.number(), &batch.inserts);
         Ok(())
     }
 

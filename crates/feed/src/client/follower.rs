@@ -13,8 +13,9 @@ use super::{FeedClient, FeedError, Sources, lanes};
 use crate::Batch;
 use crate::frames::Extra;
 
-/// Parts fetched ahead of the consumer: about three batches of 50,000 changes.
-const READ_AHEAD_PARTS: usize = 32;
+/// Parts fetched ahead of the consumer: 7 to 14 batches of 50,000 changes. A follower that is
+/// catching up then has work in hand for the round trip that a lost packet costs.
+const READ_AHEAD_PARTS: usize = 128;
 
 /// Every batch after a given one, in order, whichever sources fail. Dropping it ends the stream.
 pub struct Follower {

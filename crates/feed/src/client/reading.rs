@@ -19,6 +19,7 @@ use super::outlet::{Outlet, Slice};
 use super::probe::{self, Activity, Gauge, Lag, Progress};
 use super::{FeedClient, FeedError, Miss, Round, expect};
 use crate::frames::{Extra, Frames, head_in, malformed};
+use crate::short::MAX_SHORT_BYTES;
 use crate::{Batch, Inserts};
 
 /// A source that is alive but sends no more of a batch has stalled all the same.
@@ -270,7 +271,10 @@ impl<'a> Reading<'a> {
             self.progress.lock().receive(bytes.len());
             group_bytes += bytes.len();
             group.push(match kind {
-                FrameKind::ShortSlice if self.extra == Extra::ShortSlices => Slice::Short(bytes),
+                FrameKind::ShortSlice if self.extra == Extra::ShortSlices => {
+                    expect(bytes.len() <= MAX_SHORT_BYTES, "a short slice is over 1 MiB")?;
+                    Slice::Short(bytes)
+                }
                 FrameKind::Slice => {
                     self.progress.lock().begin(Activity::Checking);
                     let digest = published.table[slice].digest(self.form);

@@ -18,6 +18,7 @@ use super::shelf::Shelf;
 use crate::archive::{Held, Wanted};
 use crate::frames::{Extra, frame, head_frame};
 use crate::hub::joined;
+use crate::short::MAX_SHORT_BYTES;
 use crate::{Archive, Board, Chunks, Inserts};
 
 /// Slices derived ahead of the one being sent.
@@ -95,7 +96,7 @@ fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra, pace: u6
         async move {
             if extra == Extra::ShortSlices
                 && let Some(short) = held.short_slice(form, slice).await
-                && short.len() <= FrameKind::MAX_PAYLOAD_BYTES
+                && short.len() <= MAX_SHORT_BYTES
             {
                 return Ok(frame(FrameKind::ShortSlice, short));
             }

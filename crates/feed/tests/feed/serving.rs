@@ -178,3 +178,20 @@ async fn only_a_stream_that_asked_for_extras_is_kept_warm() {
         assert_eq!(longest, silence_ms, "{extra}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_read_from_disk_still_comes_short_unless_its_slices_are_huge() {
+    for (rows, short_slices) in [(3, 4), (30_000, 0)] {
+        let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(2, 2, rows));
+        cluster.settings.archive.cache_bytes = 0;
+        let hub = cluster.hub("ledger-1", &chain, 0..=0).await;
+        for number in 1..=2 {
+            let inserts = vec![Inserts::of([false].into_iter()); 4];
+            hub.kept.archive.append(Batch { inserts, ..chain.batch(number) }).await.unwrap();
+        }
+        pass_seconds(1).await;
+        let client = cluster.client("auditor-2", Sources::Hubs);
+        let mut follower = client.follow_short(chain.signed(0), Form::Blind, chain.batch(1).range);
+        assert_eq!(soon(follower.next()).await.unwrap().short.len(), short_slices);
+    }
+}
