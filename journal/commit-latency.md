@@ -16,6 +16,92 @@ The stages are the leader's medians in ms, from when it had the close (streamed)
 | | 2 | 53.2 / 90 | 22.7 | 17.2 | 20.3 | 21.7 | 42.2 | 41.0 | 46.0 |
 | | 3 | 42.7 / 84 | 9.3 | 7.7 | 9.8 | 10.6 | 28.4 | 33.9 | 38.0 |
 
+## Where the time goes
+
+Marks were patched into the client, and set beside the leader's stages. These are medians in ms, of 40 batches at 300M entries under leader 1.
+A trip is 1.15 ms, and a sync 0.75.
+
+| Streamed | Takes | Floor | |
+|---|---|---|---|
+| The last rows are packed, and the close is sent | 0.2 | 0.1 | |
+| To the leader, and into its log | 1.4 | 1.15 | |
+| The close waits for the step before | 0.1 | 0 | It was 1.06 until a close could [stop a step](steps.md#a-close-that-finds-a-step-under-way). |
+| Last rows tagged, last steps, header | 3.4 | 0.7 | 28 ms of processor: 9 in the tree, 7 to walk and encode cold rows, 5 in three digests of each slice. |
+| A follower's result is heard | 3.7 | 2.3 | Its sync is hidden behind its hashing. In other runs this took 1.4 to 2.1, since a quicker follower makes up for the trips. |
+| The seal is committed, and the header signed | 4.0 | 3.05 | Two trips and a sync. It queued behind the next batch's rows. |
+| To the exchange | 1.1 | 1.15 | |
+| `seen` | 1.2 | 0.75 | The rename freed a block. |
+| **In all** | **15.1** | **9.2** | The probe's floor of 4.7 has four trips and one sync, and no hashing or `seen`. |
+
+So the six trips and two syncs alone are 8.4 ms, and 1.2 times the probe's floor is out of this protocol's reach on any machines.
+
+| From the close, or the start of `submit` | Whole, numbers, 300M | CSV, long names, 20M |
+|---|---|---|
+| The process is running | | 5.6 |
+| Rows are encoded; or the first MiB is read, and the keys | 2.0 | 12.9 |
+| The first row leaves | 2.2 | 24.9: TCP, TLS, and two round trips for the ticket |
+| All are parsed and packed | 5.7 | 28.8 |
+| The close is in the leader's log, and the client has heard so | 15.9 | 56.3, for 2 MB |
+| The answer | 45.6 | 81.2 |
+| `seen` is durable, and the process has ended | 47.3 | 85.7 |
+
+I had expected parsing and packing to be in the way. They are over before the link needs them. I had also suspected that steps left cores idle during
+the upload, but a trace of each step showed the tree at work from the second millisecond on. A whole batch is 225 ms of processor on these machines, or 28 ms on 8 cores, nearly all
+in the engine. That and the trips are the time, so only a faster engine can shorten it.
+
+## What each change gains by itself
+
+These machines drift by 3 ms within a minute, and leaders differ by as much. So variants were clusters of 20M entries on the same machines, under the same leader, and took turns
+for 4 s each: 16 batches of 25,000 rows, streamed every 250 ms. The medians of each turn, in ms:
+
+| Variant | Turns | Median | Leader's close to publication | Kept |
+|---|---|---|---|---|
+| Control | 13.0 14.3 11.3 12.2 11.5 14.6 12.7 11.3 9.8 12.5 | 12.3 | 8.4 | |
+| Two network threads, and not eight | 13.7 13.0 10.4 11.8 11.5 13.3 12.9 10.9 9.9 11.4 | 11.6 | 8.3 | No: the leader gains nothing that shows |
+| **The next batch's first rows wait for the seal** | 14.6 11.9 11.5 11.6 11.5 10.9 10.6 10.0 10.0 10.9 | 11.2 | 7.7 | Yes, as `backlog_rows` |
+| Control, later | 12.0 10.3 11.4 11.7 11.5 11.4 10.1 12.4 | 11.5 | 8.0 | |
+| Rows wait for the seal, again | 11.6 11.1 9.7 11.8 11.2 11.2 10.7 11.6 | 11.2 | 7.5 | |
+| A step wakes a thread for every 192 rows, and not 1,024 | 12.6 11.1 10.6 12.5 12.5 11.1 10.1 11.5 | 11.3 | 7.8 | No |
+| At `290fa94`, with the seal | 15.7 12.5 13.2 13.2 12.6 13.6 13.0 11.5 12.0 | 13.0 | 9.1 | |
+| At `290fa94`, [in four trips](open-batches.md#four-trips-or-six) | 12.7 11.4 11.8 10.9 12.7 11.3 9.4 10.0 11.0 | 11.3 | 7.7 | No, though it won 8 turns of 9, by 1.8 on average |
+
+The lead moved during the first turn of the first control. One network thread, `step_rows = 1024` and CUBIC in place of BBR each ran twice, and none stood out from the drift.
+
+`submit` took turns likewise, with 8 files of 50,000 long names in each:
+
+| Variant | Turns | Median | Median of the turns' worst |
+|---|---|---|---|
+| Control | 103 92 89 90 83 88 93 84 | 89 | 144 |
+| **Four threads to pack, and not two** | 97 90 88 92 78 80 77 81 | 84 | 133 |
+| **No huge pages** | 89 86 88 94 82 81 75 75 | 84 | 96 |
+
+The last was set from outside, before the process began. The command now sets it itself, once its arguments are parsed.
+
+**`seen`** was timed by a script of its file operations: 0.07 ms to write, 0.74 to sync and 0.46 to rename. With the old file held open, the rename takes 0.07, and closing that file
+later takes the rest. Writing with `O_DIRECT` took no less.
+
+**Not built.** `submit` could connect while it reads its first block, and could send rows on a guess of the leader. By the trace, those would save about 3 and 5 ms of 85, and
+the second needs one more file in the exchange's folder.
+
+## Trips, syncs, copies and changes of thread
+
+For one batch of 50,000 rows, with three ledger nodes and a connection already open.
+
+| After the close, by reading the code | 0.3.0 | Whole | Streamed |
+|---|---|---|---|
+| One-way trips | 8: two are the ticket's, beside the upload | 8, likewise | 6 |
+| Syncs that the root waits for, one after another | 2 of the log, and 2 for `seen` | 2, and 1 | 2, and 1 |
+| Copies of a row between machines | 2 in turn, of 24 bytes | 2 in turn, of 12 bytes | None but the last 2 ms of rows |
+
+| On the leader, counted over 10 or 20 batches on one machine | 0.3.0 | Whole | Streamed |
+|---|---|---|---|
+| Bytes sent, with no relay following it | 2.44 MB | 1.38 | 1.47 |
+| Syncs of any file, all through the interval | 7 | 14 | 120 |
+| Times that a thread went to sleep, beyond those of an idle node | 172 | 165 | 2,150 |
+
+So streaming takes work off the close, and pays with a sync and about 18 wake-ups for each step. The changes of thread after the close are the same in kind as in 0.3.0:
+socket to Raft, to the disk and to the tree side by side, and back, and then to the disk and back for the seal. Together they take 0.5 ms on the leader before hashing, and 0.2 after the seal.
+
 # Before open batches
 
 The baseline took about 58 ms at the median, against a target of 50 ms at the 99th percentile. Its stages said
