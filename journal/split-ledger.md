@@ -53,7 +53,8 @@ is 7 to 20 ms by arithmetic, on a root of about 12.
 | Answer the exchange before the deltas are in | | Not built. It would move the number and not the feed, and the exchange could show a header that the archive lacks. |
 | An archive on each worker | none | Not built. Relays would dial every worker, and 0.3.0's cannot. |
 
-On loopback, a split leader's median from sealed to published was 0.1 ms.
+The first version was run on separate machines, at 300 million entries with two workers a node, and rows sent as they happen. Its median to root was 35.1 ms, against 11.1 to 19.4 in three runs
+unsplit. The leader had its result at 5.8 ms and a majority at 9.7, and published at 26.7.
 
 ## What it costs a node that is not split
 

@@ -61,7 +61,7 @@ impl FeedClient {
 
     /// From one to `count` headers in a row, each signed and linked to the one before.
     pub async fn headers(&self, from: u64, count: usize) -> Result<Vec<SignedHeader>, FeedError> {
-        self.ask(0, |source| async move {
+        self.ask(|source| async move {
             let run = self.unchecked_headers(&source, from, count).await?;
             self.check_signed(&source, &run[0]).await?;
             let keyring = self.keyring();
@@ -75,7 +75,7 @@ impl FeedClient {
 
     /// The headers that changed the ledger's key, oldest first, as far as one source knows them.
     pub async fn handovers(&self) -> Result<Vec<SignedHeader>, FeedError> {
-        self.ask(0, |source| async move { self.learn_handovers(&source).await }).await
+        self.ask(|source| async move { self.learn_handovers(&source).await }).await
     }
 
     /// Decodes a `Published` that the ledger signed, and that contradicts none seen lately.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rootbook_host::{Host, Lane, Workers};
 use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Published, SliceRange};
-use rootbook_wire::{Call, CallError, Peer, Reply, StatusCode, Transport};
+use rootbook_wire::{Call, CallError, Member, Peer, Reply, StatusCode, Transport};
 use tokio::time::Instant;
 
 pub use follower::Follower;
@@ -123,7 +123,7 @@ impl FeedClient {
 
     /// The newest batch of the first source that answers, which may be behind others.
     pub async fn head(&self) -> Result<Arc<Published>, FeedError> {
-        self.ask(0, |source| async move { self.head_of(&source).await }).await
+        self.ask(|source| async move { self.head_of(&source).await }).await
     }
 
     async fn head_of(&self, source: &Peer) -> Result<Arc<Published>, Miss> {
@@ -132,7 +132,7 @@ impl FeedClient {
     }
 
     pub async fn published(&self, batch: u64) -> Result<Arc<Published>, FeedError> {
-        self.ask(0, |source| async move {
+        self.ask(|source| async move {
             let bytes = self.get(&source, &format!("/v1/batches/{batch}")).bytes(MAX_LIST_BYTES);
             let published = self.accept(&source, &bytes.await?).await?;
             expect(published.batch() == batch, "it is another batch")?;
@@ -196,7 +196,13 @@ impl FeedClient {
         attempt: usize,
     ) -> Result<Piece, FeedError> {
         let path = &format!("/v1/pieces/{form}/{slice}");
-        self.ask(attempt, |source| async move {
+        let (mut order, mut skip, roster) = (self.order(), attempt, self.0.transport.roster());
+        // A worker's head could only ask it back. It draws on all the others, whose roots need their links.
+        if let Some(head) = roster.named(self.0.transport.name()).and_then(Member::head) {
+            order.retain(|source| source.name() != head);
+            skip += slice;
+        }
+        self.ask_in(order, skip, |source| async move {
             let reply = match self.piece_of_worker(&source, slice, path).await {
                 Some(reply) => reply,
                 None => self.get(&source, path).send().await?,
@@ -216,7 +222,7 @@ impl FeedClient {
     }
 
     async fn with_digest(&self, path: &str, digest: Digest) -> Result<Bytes, FeedError> {
-        self.ask(0, |source| async move {
+        self.ask(|source| async move {
             let bytes = self.get(&source, path).bytes(FrameKind::MAX_PAYLOAD_BYTES).await?;
             Ok(self.check_digest(bytes, digest).await?)
         })
@@ -232,12 +238,24 @@ impl FeedClient {
         if is_small { check() } else { self.0.workers.run(Lane::Compute, check).await }
     }
 
-    /// Tries each source in turn, after passing over the first `skip` of those in good standing.
-    async fn ask<T, F>(&self, skip: usize, request: impl Fn(Peer) -> F) -> Result<T, FeedError>
+    /// Tries each source in turn.
+    async fn ask<T, F>(&self, request: impl Fn(Peer) -> F) -> Result<T, FeedError>
     where
         F: Future<Output = Result<T, Miss>>,
     {
-        let mut order = self.order();
+        self.ask_in(self.order(), 0, request).await
+    }
+
+    /// It passes over the first `skip` of those in good standing.
+    async fn ask_in<T, F>(
+        &self,
+        mut order: Vec<Peer>,
+        skip: usize,
+        request: impl Fn(Peer) -> F,
+    ) -> Result<T, FeedError>
+    where
+        F: Future<Output = Result<T, Miss>>,
+    {
         let sound = order.iter().filter(|it| !self.0.failed.lock().contains_key(it.name())).count();
         order[..sound].rotate_left(skip.checked_rem(sound).unwrap_or(0));
         let mut round = Round::default();
