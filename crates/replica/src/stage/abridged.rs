@@ -67,3 +67,34 @@ impl RowKeys {
         Ok(open.into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rootbook_protocol::{Blinder, encode_slice};
+
+    use super::*;
+
+    #[test]
+    fn amounts_of_every_length_come_back_and_no_damaged_copy_does() {
+        let amounts = (0..128).step_by(7).map(|bits| 1 << bits).chain([0, u128::MAX]);
+        let record = |(amount, n): (u128, u8)| OpenRecord {
+            tag: Tag([n; 32]),
+            asset: n.into(),
+            amount: Amount(amount),
+        };
+        let records = Vec::from_iter(amounts.zip(1..).map(record));
+        let keys = RowKeys(records.iter().rev().map(|it| (it.tag, it.asset)).collect());
+        let numbers = Vec::from_iter((0..records.len() as u32).rev());
+        let open = encode_slice(7, 3, Blinder([9; 32]), records.into_iter());
+        let summary = SliceSummary { open: Digest::of(&open), ..Default::default() };
+
+        let abridged = abridge(&open, &numbers);
+        assert_eq!(keys.expand(&abridged, &summary).unwrap(), open);
+        for byte in 0..abridged.len() {
+            let mut flipped = abridged.clone();
+            flipped[byte] ^= 0x80;
+            assert!(keys.expand(&flipped, &summary).is_err());
+            assert!(keys.expand(&abridged[..byte], &summary).is_err());
+        }
+    }
+}
