@@ -64,7 +64,7 @@ pub enum Start {
     /// Run the main job on made-up data, with a live view
     Demo(rootbook_load::Demo),
     /// Write a new cluster's folder, from a dump of the books
-    Init(books::Init),
+    Init(Box<books::Init>),
     /// Start every node of a cluster, and stop them on Ctrl-C
     Up(run::Up),
     /// Show every node's position
