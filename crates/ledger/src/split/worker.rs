@@ -76,7 +76,8 @@ pub async fn run_worker_on(
         feed,
         reader: replica.reader(),
         hurry: replica.hurry(),
-        pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head))),
+        pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head)))
+            .paced(settings.worker_pieces_bytes_per_s),
         links,
         state: Mutex::new((State::Joining, Some(format!("waiting for {head}")))),
         head,
