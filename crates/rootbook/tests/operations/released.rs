@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::shell::{Ran, Shell};
-use crate::site::{LEDGERS, Site};
+use crate::site::{LEDGERS, SMALL, Site};
 
 /// The build that `ROOTBOOK_OLDER` names, or else one made from the repository's history.
 pub fn command() -> &'static Path {
@@ -44,9 +44,8 @@ struct Mixed {
 
 impl Mixed {
     /// The auditors join a ledger that has some history.
-    fn running() -> Self {
-        let site =
-            Site::running("--provers 1 --relays 1 --auditors 1 --slice-bits 2 --compute-threads 2");
+    fn running(flags: &str) -> Self {
+        let site = Site::running(&format!("{SMALL} {flags}"));
         site.pay(3);
         for ((name, form), count) in OUTSIDERS.into_iter().zip(2..) {
             let keygen = format!("auditor keygen outside/{name} --name {name} {form} --json");
@@ -124,7 +123,7 @@ impl Mixed {
 
 #[test]
 fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
-    let mixed = Mixed::running();
+    let mixed = Mixed::running("");
     let (site, shell) = (&mixed.site, &mixed.site.shell);
     mixed.assert_followed();
 
@@ -153,4 +152,9 @@ fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
 
     shell.run("totals -c c --reveal-balances --out totals.json").succeeds();
     assert_eq!(mixed.verify(&shell.read("totals.json"))["batch"], site.saved());
+}
+
+#[test]
+fn auditors_of_the_release_follow_a_split_ledger() {
+    Mixed::running("--ledger-ranges 2").assert_followed();
 }

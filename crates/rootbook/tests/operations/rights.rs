@@ -98,6 +98,15 @@ fn assert_issuer_is_limited(site: &Site) {
     }
 }
 
+/// The roster spells its role `exchange`, for the sake of 0.3.0.
+#[test]
+fn a_worker_has_none_of_the_exchanges_rights() {
+    let site = Site::running(&format!("{SMALL} --ledger-ranges 2"));
+    let writes = ["/v1/ticket", "/v1/submit", "/v1/outcome", "/v1/signing-key", "/v1/pins"];
+    let expected = [&writes[..], &["/v1/evidence", "/metrics"]].concat();
+    assert_eq!(forbidden_to(&site.shell, "ledger-1-worker-1"), expected);
+}
+
 /// The monitor and the backup once had the exchange's key, and links took the key that signs headers.
 #[test]
 fn init_gives_each_job_a_key_that_can_do_no_other() {
