@@ -166,6 +166,7 @@ fn run_apart(seed: u64, mode: Mode) -> Result<Tally> {
     let folder = scratch()?;
     command.arg("--keep").arg(folder.path()).env("RAYON_NUM_THREADS", "1");
     command.args(mode.ranges.then_some("--ranges")).args(mode.workers.then_some("--workers"));
+    command.args(mode.members.then_some("--members"));
     let output = command.output()?;
     if !output.status.success() {
         let complaint = String::from_utf8_lossy(&output.stderr);

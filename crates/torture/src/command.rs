@@ -39,6 +39,9 @@ pub struct Torture {
     /// Cause only these faults
     #[arg(long, value_name = "KIND,...", value_delimiter = ',', conflicts_with = "no_faults")]
     faults: Vec<Kind>,
+    /// Also add and remove ledger nodes and relays, as about one fault in four
+    #[arg(long, conflicts_with = "no_faults")]
+    members: bool,
     /// Let the cluster recover after each fault, to measure what each costs
     #[arg(long, conflicts_with = "no_faults")]
     one_at_a_time: bool,
@@ -117,15 +120,21 @@ impl Torture {
         let (mut random, rows) = (Rng::with_seed(self.seed), self.changes.unwrap_or(0));
         let cluster = block_in_place(|| self.shape.found(cluster, rows, &mut random))?;
         let clients = self.clients(&cluster, record)?;
-        let stage = Stage::start(&std::env::current_exe()?, &cluster, clients.clone()).await?;
-        let kinds = match self.faults.is_empty() && !self.no_faults {
+        let mut stage = Stage::start(&std::env::current_exe()?, &cluster, clients.clone()).await?;
+        let mut kinds = match self.faults.is_empty() && !self.no_faults {
             true => {
-                let is_wanted =
-                    |kind: &Kind| *kind != Kind::Resplit || self.shape.ledger_ranges > 1;
+                let is_wanted = |kind: &Kind| match kind {
+                    Kind::Resplit => self.shape.ledger_ranges > 1,
+                    other => *other != Kind::Members,
+                };
                 Kind::value_variants().iter().copied().filter(is_wanted).collect()
             }
             false => self.faults.clone(),
         };
+        if self.members {
+            kinds.extend(vec![Kind::Members; kinds.len().div_ceil(3)]);
+        }
+        stage.changes_members = kinds.contains(&Kind::Members);
         let storm =
             Storm { kinds, one_at_a_time: self.one_at_a_time, length: seconds(self.seconds) };
         let (calm, is_calm) = oneshot::channel();
@@ -137,6 +146,8 @@ impl Torture {
         };
         // Read only now, so that the exchange dials through the proxies.
         let (transport, recovery) = (cluster.transport()?, seconds(self.recovery_seconds));
+        let _watching =
+            AbortOnDropHandle::new(tokio::spawn(cluster.keep_current(transport.clone())));
         // In a task of its own, since a fault blocks this one while it copies or empties a disk.
         let load = AbortOnDropHandle::new(tokio::spawn(async move {
             clients.run(transport, random, async { Ok(is_calm.await?) }, recovery).await

@@ -96,6 +96,7 @@ impl Operator<'_> {
             removed => self.in_the_end(removed.context("a hub cannot be removed"))?,
         };
         self.notebook().removing = None;
+        self.notebook().removed.insert(name.clone());
         self.world.read_ledger_disks();
         if !was_running {
             self.world.record.lock().harmed.insert(name);
@@ -155,10 +156,13 @@ impl Operator<'_> {
     /// Starts every member, and stops for good the nodes that are members no more.
     pub(super) async fn run_what_the_roster_lists(&mut self) -> Result<()> {
         let (roster, running) = (self.cluster.roster()?, self.world.members());
-        let mut known = BTreeSet::new();
+        let (removed, is_roster_sound) =
+            (self.notebook().removed.clone(), self.world.shape.is_operated);
+        let mut known = BTreeSet::from_iter(&removed);
         for process in &running {
             known.insert(&process.name);
-            if roster.named(&process.name).is_some() {
+            let is_listed = roster.named(&process.name).is_some() || !is_roster_sound;
+            if is_listed && !removed.contains(&process.name) {
                 process.start();
                 continue;
             }

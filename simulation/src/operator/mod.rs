@@ -109,6 +109,8 @@ pub struct Notebook {
     splitting: Option<String>,
     /// A hub whose removal was begun, and must be finished.
     removing: Option<(Role, String)>,
+    /// The hubs that it has removed, which a roster that was put back may list again.
+    removed: BTreeSet<String>,
     /// Nodes that the operator has started with no data.
     pub newcomers: BTreeSet<String>,
     pub restores: u64,

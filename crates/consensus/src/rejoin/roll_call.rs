@@ -41,8 +41,9 @@ pub fn others(node: &Node, members: &Members) -> BTreeSet<String> {
 /// loses it before it is asked. Equal boot ids in two rounds show that nobody restarted meanwhile.
 pub async fn call(node: &Node, excused: &[String]) -> Floor {
     let (mut members, mut earlier_boots) = (node.log.look(State::members), None);
+    let mut is_stuck = false;
     loop {
-        let round = ask_everyone(node, &members, excused).await;
+        let round = ask_everyone(node, &members, excused, is_stuck).await;
         let newest = round.iter().filter_map(|(name, it)| Some((it.last?, name))).max();
         let waiting_for = if let Some((id, holder)) = newest {
             if std::mem::replace(&mut members, round[holder].members.clone()) != members {
@@ -72,16 +73,17 @@ pub async fn call(node: &Node, excused: &[String]) -> Floor {
             earlier_boots = None;
             "a ledger node that has a log: this one has none".into()
         };
+        is_stuck = earlier_boots.is_none();
         node.note_waiting(waiting_for);
         sleep(node.settings.heartbeat()).await;
     }
 }
 
-async fn ask_everyone(node: &Node, members: &Members, excused: &[String]) -> Round {
+/// Those who need not answer get little time, unless the last round failed and they may know better.
+async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stuck: bool) -> Round {
     let answers = join_all(others(node, members).into_iter().map(async |name| {
-        let is_awaited = members.called().any(|called| called == name) && !excused.contains(&name);
-        // An empty disk knows of nobody, and may be far from all.
-        let is_awaited = is_awaited || *members == Members::default();
+        let is_member = members.called().any(|called| called == name);
+        let is_awaited = (is_member || is_stuck) && !excused.contains(&name);
         let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
         Some((name.clone(), ask(&node.transport.peer(&name), RollCall, patience).await.ok()?))
     }));

@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use crate::rosters::send_far;
 use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
+use crate::upgrade::run_by_the_release;
 
 fn add(site: &Site, kind: &str) -> String {
     let line = format!("{kind} add -c c --at 127.0.0.1:{} --json", own_ports());
@@ -60,6 +61,26 @@ fn every_ledger_node_and_relay_is_replaced_under_load() {
     });
     assert_eq!(ledgers(&site), ["ledger-4", "ledger-5", "ledger-6"]);
     site.stop(&leader(&site), Signal::KILL);
+    site.assert_sound();
+    eventually("proofs are fresh", || {
+        site.shell.run("prove -c c kim BTC").json(0)["stale"] == false
+    });
+}
+
+#[test]
+fn a_folder_and_followers_of_the_release_carry_on_from_three_to_five_and_back() {
+    let site = run_by_the_release(SMALL);
+    restart(&site, &LEDGERS.map(str::to_owned));
+    site.assert_sound();
+    site.under_load(|| {
+        add_and_start(&site, "ledger");
+        add_and_start(&site, "ledger");
+        add_and_start(&site, "relay");
+        for name in &LEDGERS[..2] {
+            site.shell.run(&format!("ledger remove -c c {name}")).succeeds();
+            site.stop(name, Signal::KILL);
+        }
+    });
     site.assert_sound();
     eventually("proofs are fresh", || {
         site.shell.run("prove -c c kim BTC").json(0)["stale"] == false

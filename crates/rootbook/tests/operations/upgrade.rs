@@ -22,7 +22,7 @@ fn founded_by_the_release(flags: &str) -> Shell {
     shell
 }
 
-fn run_by_the_release(flags: &str) -> Site {
+pub fn run_by_the_release(flags: &str) -> Site {
     Site::run_by(released::command(), founded_by_the_release(flags))
 }
 

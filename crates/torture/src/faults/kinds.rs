@@ -56,13 +56,20 @@ pub enum Kind {
     Amnesia,
     /// Give a ledger node other workers or none, as `ledger split` does
     Resplit,
+    /// Add or remove a ledger node or a relay, and kill ledger nodes meanwhile
+    Members,
 }
 
 impl Kind {
     pub fn takes_the_cluster(self) -> bool {
         matches!(
             self,
-            Self::Split | Self::KillAll | Self::PowerCutAll | Self::Amnesia | Self::Resplit
+            Self::Split
+                | Self::KillAll
+                | Self::PowerCutAll
+                | Self::Amnesia
+                | Self::Resplit
+                | Self::Members
         )
     }
 
@@ -161,6 +168,7 @@ impl Fault<'_> {
             Kind::Split => return self.split().await.map(Some),
             Kind::KillAll | Kind::PowerCutAll => return self.end_all().await.map(Some),
             Kind::Resplit => return self.resplit().await,
+            Kind::Members => return self.change_members().await,
             Kind::Amnesia => return self.amnesia().await,
         }
         Ok(Some(alone.to_vec()))
@@ -172,7 +180,7 @@ impl Fault<'_> {
         sleep(Duration::from_millis(self.random.u64(ms))).await;
     }
 
-    async fn revive_later(&mut self, nodes: &[String]) -> Result<()> {
+    pub(super) async fn revive_later(&mut self, nodes: &[String]) -> Result<()> {
         self.linger().await;
         nodes.iter().try_for_each(|node| self.stage.revive(node))
     }
@@ -204,7 +212,7 @@ impl Fault<'_> {
     }
 
     /// The leader comes first, and the others in any order.
-    fn ledgers(&mut self) -> Vec<String> {
+    pub(super) fn ledgers(&mut self) -> Vec<String> {
         let (mut ledgers, leader) = (self.stage.ledgers(), self.stage.leader());
         self.random.shuffle(&mut ledgers);
         ledgers.sort_by_key(|ledger| Some(ledger) != leader.as_ref());
@@ -226,12 +234,9 @@ impl Fault<'_> {
         let (stage, ledgers) = (self.stage, self.ledgers());
         let head = &ledgers[if self.random.bool() { 0 } else { ledgers.len() - 1 }];
         let most = stage.cluster.slicing()?.count().min(4);
-        // Below the ports that the proxies and outgoing connections get.
-        let mut addresses = BTreeSet::new();
-        let wanted = self.random.usize(..=most);
+        let (mut addresses, wanted) = (BTreeSet::new(), self.random.usize(..=most));
         while addresses.len() < wanted {
-            let address = format!("127.0.0.1:{}", fastrand::u16(20_000..30_000));
-            addresses.extend(TcpListener::bind(&address).map(|_| address));
+            addresses.insert(free_address());
         }
         if let Err(refusal) = stage.cluster.split(head, &Vec::from_iter(addresses)).await {
             eprintln!("{head} is left as it is: {refusal:#}");
@@ -278,5 +283,15 @@ impl Fault<'_> {
         sleep(Duration::from_millis(self.random.u64(2000..4000))).await;
         drop(cut);
         Ok(Some(ledgers))
+    }
+}
+
+/// Below the ports that the proxies and outgoing connections get.
+pub(super) fn free_address() -> String {
+    loop {
+        let address = format!("127.0.0.1:{}", fastrand::u16(20_000..30_000));
+        if TcpListener::bind(&address).is_ok() {
+            return address;
+        }
     }
 }

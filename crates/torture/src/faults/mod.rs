@@ -3,6 +3,7 @@
 mod damage;
 mod kinds;
 mod links;
+mod members;
 mod stage;
 
 use std::time::Duration;

@@ -27,6 +27,8 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 pub struct Stage {
     pub clients: Arc<Clients>,
     pub cluster: Cluster,
+    /// If so, there may be just three voters, however many ledger nodes are listed.
+    pub changes_members: bool,
     roster: Mutex<Roster>,
     links: Mutex<Links>,
     processes: Mutex<Processes>,
@@ -55,7 +57,15 @@ impl Stage {
         let processes = Processes { supervisor, held: BTreeSet::new(), restarts: BTreeMap::new() };
         let (cluster, processes) = (cluster.clone(), processes.into());
         let (roster, links) = (roster.into(), links.into());
-        Ok(Self { clients, cluster, roster, links, processes, spoiled: Mutex::default() })
+        Ok(Self {
+            clients,
+            cluster,
+            changes_members: false,
+            roster,
+            links,
+            processes,
+            spoiled: Mutex::default(),
+        })
     }
 
     /// After a change of members, ends for good those that have left, and starts the newcomers.
@@ -208,7 +218,8 @@ impl Stage {
             })
         });
         let struck = BTreeSet::from_iter(spoiled.keys().filter_map(|name| self.ledger_of(name)));
-        let is_allowed = struck.contains(&own) || struck.len() < (ledgers.len() - 1) / 2;
+        let most = if self.changes_members { 1 } else { (ledgers.len() - 1) / 2 };
+        let is_allowed = struck.contains(&own) || struck.len() < most;
         if is_allowed {
             spoiled.insert(node.to_owned(), None);
         }
