@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
+use rootbook_feed::hub::cosignatures_of;
 use rootbook_feed::{Board, BoardSettings, ClientSettings, MAX_HEADERS};
 use rootbook_protocol::{Attested, Cosignature, Header, SignedHeader};
 use tokio::time::timeout;
@@ -17,6 +19,21 @@ const MOST_LINKS: u64 = 350_000;
 const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Past {
+    /// A header with the sound cosignatures that any hub keeps of it. They may be too few.
+    pub async fn attested(&self, batch: u64) -> Result<Attested, PastError> {
+        let (header, roster) = (self.header(batch).await?, self.transport.roster());
+        let hubs = Vec::from_iter(roster.hubs().map(|hub| self.transport.peer(&hub.name)));
+        let answers = join_all(hubs.iter().map(|hub| cosignatures_of(hub, batch))).await;
+        let mut cosignatures = Vec::<Cosignature>::new();
+        for one in answers.into_iter().flatten().flatten() {
+            if !cosignatures.contains(&one) && one.is_about(&header.header) && one.is_signed() {
+                cosignatures.push(one);
+            }
+        }
+        let handovers = self.feed.handovers().await.map_err(|error| PastError::of(batch, error))?;
+        Ok(Attested { header, handovers, cosignatures })
+    }
+
     /// A header that enough auditors cosigned after replaying `batch`, an open one among them, and
     /// the headers from `batch` up to it.
     pub async fn vouched(&self, batch: u64) -> Result<(Vec<Header>, Attested), PastError> {

@@ -63,6 +63,11 @@ impl ProveError {
         }
     }
 
+    /// No server gave an answer, right or wrong.
+    pub fn is_for_want_of_a_server(&self) -> bool {
+        matches!(self, Self::NoServers | Self::Fetch { .. })
+    }
+
     fn is_time_out(&self) -> bool {
         matches!(self, Self::Fetch { error: FetchError::Failed(CallError::TimedOut), .. })
     }

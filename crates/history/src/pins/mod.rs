@@ -11,6 +11,7 @@ mod joining;
 mod keeper;
 mod note;
 mod of_workers;
+mod passing;
 mod pin;
 mod schedule;
 mod serve;

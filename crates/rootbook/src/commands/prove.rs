@@ -12,6 +12,7 @@ use rootbook_host::Tcp;
 use rootbook_protocol::{Account, Asset, Credential};
 use serde_json::Value;
 
+use super::past::BatchFlags;
 use super::verify::in_words;
 use crate::input::read_text;
 use crate::output::{Output, note};
@@ -32,9 +33,8 @@ pub struct Prove {
     /// Print an ordinary receipt for each asset instead, one a line
     #[arg(long)]
     separate: bool,
-    /// One of the latest 100 batches, or a pinned one [default: the newest]
-    #[arg(long, value_name = "N")]
-    batch: Option<u64>,
+    #[command(flatten)]
+    when: BatchFlags,
     /// Ask only this proof server, such as prover-2
     #[arg(long, value_name = "NAME", conflicts_with = "url")]
     from: Option<String>,
@@ -71,9 +71,13 @@ impl Prove {
             credential.certificate.ledger == trust.ledger,
             "the proof key and the trust file are for different ledgers"
         );
-        let client = ProofClient::new(self.servers()?, trust);
-        let ProvenJointly { receipt, statements } =
-            client.prove_all(&credential, &self.assets, self.batch).await?;
+        let client = ProofClient::new(self.servers()?, trust.clone());
+        let ProvenJointly { receipt, statements } = if self.when.needs_a_search() {
+            ensure!(self.cluster.is_some(), "--at and --id read the archive, which takes -c DIR");
+            self.when.prove(self.cluster()?, (&client, &trust), &credential, &self.assets).await?
+        } else {
+            client.prove_all(&credential, &self.assets, self.when.batch).await?
+        };
         let code = if self.separate {
             let lines = receipt
                 .separate()?

@@ -489,3 +489,30 @@ fn a_new_server_that_has_yet_to_hear_of_a_pin_does_not_deny_it() {
     asked.succeeds();
     wait_until_old(&shell, 2, "prover-2");
 }
+
+#[test]
+fn one_account_is_proved_at_an_old_id_or_time_with_no_pin() {
+    let shell = cluster(1, "--auditors 1");
+    let [_ledger, auditor, _prover] =
+        ["ledger-1", "auditor-1", "prover-1"].map(|node| start(&shell, node));
+    submit(&shell, 1..=2);
+    let between = jiff::Timestamp::now();
+    submit(&shell, 3..=9);
+    shell.wait_for_node("auditor-1", "ready", Some(9));
+    wait_until_old(&shell, 3, "prover-1");
+    let at = format!("--at {between}");
+    for (when, batch) in [("--id 3", 3), (&*at, 2), ("--id 9", 9)] {
+        let receipt = shell.run(&format!("prove -c c 1001 BTC USDT ETH {when}")).succeeds();
+        let shown = shell.pipe(&receipt, "verify - --trust c/trust.json --json").json(0);
+        let balances = [0, 1, 2].map(|place| &shown["entries"][place]["balance"]);
+        assert_eq!(json!(balances), json!([format!("{batch}.5"), "1250.75", null]));
+        assert_eq!([&shown["batch"], &shown["cosigners"]], [batch, 1]);
+    }
+    assert!(pins(&shell).iter().all(|pin| pin["batch"] == 0));
+    shell.run("prove -c c 1001 BTC --id 99").fails_with("no batch has the id 99");
+
+    drop(auditor);
+    submit(&shell, 10..=16);
+    wait_until_old(&shell, 10, "prover-1");
+    shell.run("prove -c c 1001 BTC --id 10").fails_with("no receipt that the trust file accepts");
+}

@@ -3,6 +3,7 @@
 mod calendar;
 mod pins;
 mod rebuild;
+mod receipt;
 mod totals;
 
 use std::path::PathBuf;
@@ -75,10 +76,10 @@ impl Asker {
 
 #[derive(Args)]
 #[group(multiple = false)]
-struct BatchFlags {
+pub struct BatchFlags {
     /// The batch [default: the newest]
     #[arg(long, value_name = "N")]
-    batch: Option<u64>,
+    pub batch: Option<u64>,
     /// The batch with this id of the exchange's
     #[arg(long, value_name = "ID")]
     id: Option<u64>,
@@ -88,6 +89,10 @@ struct BatchFlags {
 }
 
 impl BatchFlags {
+    pub fn needs_a_search(&self) -> bool {
+        self.id.is_some() || self.at.is_some()
+    }
+
     async fn find(&self, past: &Past) -> Result<Header> {
         Ok(match (self.batch, self.id, &self.at) {
             (Some(batch), ..) => past.header(batch).await?.header,

@@ -1,0 +1,42 @@
+//! `prove --at` and `--id`: one account's receipt at any batch that can be rebuilt.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rootbook_client::prove::{ProofClient, ProvenJointly};
+use rootbook_cluster::Cluster;
+use rootbook_host::OsDisk;
+use rootbook_protocol::{Asset, Credential, JointReceipt, Trust};
+
+use super::{Asker, BatchFlags};
+
+impl BatchFlags {
+    /// Asks the proof servers first, since they are quicker for a batch that is recent or pinned.
+    pub async fn prove(
+        &self,
+        cluster: Cluster,
+        (client, trust): (&ProofClient, &Trust),
+        credential: &Credential,
+        assets: &[Asset],
+    ) -> Result<ProvenJointly> {
+        let past = Asker::exchange(cluster)?.past;
+        let batch = self.find(&past).await?.batch;
+        match client.prove_all(credential, assets, Some(batch)).await {
+            Err(error) if error.is_for_want_of_a_server() => {}
+            proven => return Ok(proven?),
+        }
+        let attested = past.attested(batch).await?;
+        let not_cosigned = || format!("batch {batch} has no receipt that the trust file accepts");
+        trust
+            .count_cosigners(&attested.header.header, &attested.cosignatures)
+            .with_context(not_cosigned)?;
+
+        let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
+        let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
+        let disk = Arc::new(OsDisk::lock(scratch.path())?);
+        let answer = past.prove(batch, &Vec::from_iter(assets.iter().map(tag)), disk).await?;
+        let receipt = JointReceipt::new(credential, assets, answer, attested);
+        let statements = receipt.verify(trust).context("the receipt would not hold")?;
+        Ok(ProvenJointly { receipt, statements })
+    }
+}
