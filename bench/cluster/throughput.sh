@@ -9,7 +9,8 @@ rows=${ROWS:-100000}
 interval_ms=$((rows * 1000 / ${RATE:-3000000}))
 cores=$(taskset -cp $$ | sed 's/.*: //')
 nodes=(ledger-1 ledger-2 ledger-3 prover-1 auditor-1)
-found --max-rows "$rows" --ledgers 3 --provers 1 --relays 0 --auditors 1
+found --max-rows "$rows" --ledgers 3 --provers 1 --relays 0 --auditors 1 \
+    --compute-threads "${THREADS:-8}"
 for node in "${nodes[@]}"; do
     start_sharing "$node" "$cores"
 done
@@ -21,7 +22,7 @@ for node in "${nodes[@]}"; do
 done
 TIMEFORMAT='%U %S'
 { time load "$cores" --json --changes "$rows" --interval-ms $interval_ms "$@" \
-    >"$scratch/report" 2>"$scratch/load.log" || echo FAILED; } 2>"$scratch/generator"
+    >"$scratch/report" 2>"$scratch/load.log" || echo "FAILED: $(tail -n 2 "$scratch/load.log")"; } 2>"$scratch/generator"
 
 changes=$(jq .changes "$scratch/report")
 per_change() { awk -v changes="$changes" -v name="$1" '{ printf "%s %.2f, ", name, ($1 + $2) * 1000 / changes }'; }
@@ -31,4 +32,6 @@ for node in "${nodes[@]}"; do
 done
 awk '{ print $1 * 1000, $2 * 1000 }' "$scratch/generator" | per_change generator
 echo
+# Past its limit a cluster falls behind, and this is then what it can do.
+jq -r --argjson ms $interval_ms '"cosigned \(.changes * 1000 / (.batches * $ms + .cosigned_max_ms) | round) a second"' "$scratch/report"
 echo "$changes changes, $rows every $interval_ms ms: $(brief <"$scratch/report")"
