@@ -130,7 +130,7 @@ impl Exchange {
 #[derive(Subcommand)]
 pub enum User {
     /// Fetch and check a proof, and print its receipt
-    Prove(prove::Prove),
+    Prove(Box<prove::Prove>),
     /// Check a receipt, or a statement of totals, offline
     Verify(verify::Verify),
 }
