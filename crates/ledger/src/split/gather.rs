@@ -135,7 +135,11 @@ async fn level(
         match attempt.await {
             Ok((link, signed, assets)) => {
                 node.workers.note_reached(&name);
-                return Level { worker: Worker { name, range, link }, signed, assets };
+                return Level {
+                    worker: Worker { name, range, link, writes: Vec::new() },
+                    signed,
+                    assets,
+                };
             }
             Err(error) => node.workers.note_awaited(&name, error),
         }

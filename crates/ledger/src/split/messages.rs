@@ -41,8 +41,12 @@ pub enum Reply {
     Level { signed: Box<SignedHeader>, assets: Bytes },
     /// Answers [`Order::Close`], without the deltas. A result needs only their digests.
     Closed { table: Vec<SliceSummary>, rows_digests: Vec<Digest> },
-    /// Follows [`Self::Closed`], and travels while the nodes agree. They are abridged.
+    /// Follows [`Self::Closed`] with each slice's last writes, which travel while the nodes agree.
     Deltas(Vec<Bytes>, Vec<Inserts>),
+    /// Answers [`Order::Open`]: earlier writes were of another batch.
+    Opened,
+    /// What the latest steps wrote in each slice.
+    Writes(Vec<Bytes>),
     /// Answers [`Order::Close`] with the range's first bad row. Nothing is staged.
     Refused(Reason),
     /// At any time: a restart would replay the deltas after this batch.
@@ -132,6 +136,11 @@ impl Message for Reply {
                 out.push(4);
                 out.extend(batch.to_be_bytes());
             }
+            Self::Opened => out.push(5),
+            Self::Writes(slices) => {
+                out.push(6);
+                slices.iter().for_each(|slice| write_sized(slice, out));
+            }
         }
     }
 
@@ -156,6 +165,8 @@ impl Message for Reply {
                 Self::Refused(reason.map_err(|_| UNKNOWN)?)
             }
             4 => Self::OldestSegment(reader.u64()?),
+            5 => Self::Opened,
+            6 => Self::Writes(read_rest(reader, |reader| read_sized(reader, frame))?),
             _ => return Err(UNKNOWN),
         })
     }

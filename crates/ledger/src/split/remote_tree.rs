@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ pub struct Worker {
     pub name: String,
     pub range: SliceRange,
     pub link: Link<Order, Reply>,
+    /// All that it has told of its newest batch, each time for each of its slices.
+    pub writes: Vec<Vec<Bytes>>,
 }
 
 /// After an error it is of no more use.
@@ -125,12 +128,18 @@ impl RemoteTree {
         reached!("head: it has a result, and no deltas yet");
 
         let deltas = try_join_all(tree.workers.iter_mut().map(Worker::deltas)).await?;
-        let (abridged, inserts): (Vec<_>, Vec<_>) = deltas.into_iter().unzip();
-        let (keys, threads) = (std::mem::take(&mut tree.keys), node.host.workers.clone());
+        let (writes, inserts): (Vec<_>, Vec<_>) = deltas.into_iter().unzip();
+        let ranges = Vec::from_iter(tree.workers.iter().map(|worker| worker.range));
+        let (keys, head, ledger) = (take(&mut tree.keys), node.clone(), tree.ledger);
         let expand = move || {
             let staged = &mut executed.candidate.as_mut().expect("the batch was staged").staged;
-            let slices = abridged.iter().flatten().zip(&staged.table);
-            let open = threads.map(slices, |(abridged, summary)| keys.expand(abridged, summary));
+            let slices = ranges.iter().zip(&writes).flat_map(|(range, writes)| {
+                range.slices().enumerate().map(move |(nth, slice)| (slice, nth, writes))
+            });
+            let open = head.host.workers.map(slices, |(slice, nth, writes)| {
+                let place = (batch, slice, head.keys.secret.blinder(&ledger, batch, slice));
+                keys.delta(place, writes.iter().map(|told| &told[nth][..]), &staged.table[slice])
+            });
             staged.open = open.into_iter().collect::<Result<_, _>>().map_err(io::Error::other)?;
             staged.inserts = inserts.concat();
             io::Result::Ok(executed)
@@ -226,19 +235,29 @@ impl Worker {
         .await
     }
 
-    async fn deltas(&mut self) -> io::Result<(Vec<Bytes>, Vec<Inserts>)> {
+    /// All of the batch's writes.
+    async fn deltas(&mut self) -> io::Result<(Vec<Vec<Bytes>>, Vec<Inserts>)> {
         let slices = self.range.slices().count();
-        self.next(|reply| match reply {
-            Reply::Deltas(open, inserts) if open.len() == slices => Some((open, inserts)),
+        let expected = |reply| match reply {
+            Reply::Deltas(last, inserts) if last.len() == slices => Some((last, inserts)),
             _ => None,
-        })
-        .await
+        };
+        let (last, inserts) = self.next(expected).await?;
+        self.writes.push(last);
+        Ok((take(&mut self.writes), inserts))
     }
 
-    /// The next reply, which must be what `expected` takes.
+    /// The next reply but for writes, which must be what `expected` takes. Safe to cancel.
     async fn next<T>(&mut self, expected: impl Fn(Reply) -> Option<T>) -> io::Result<T> {
-        let reply =
-            self.link.next().await.and_then(|reply| expected(reply).ok_or_else(out_of_turn));
+        let reply = loop {
+            match self.link.next().await {
+                Ok(Reply::Opened) => self.writes.clear(),
+                Ok(Reply::Writes(told)) if told.len() == self.range.slices().count() => {
+                    self.writes.push(told)
+                }
+                other => break other.and_then(|reply| expected(reply).ok_or_else(out_of_turn)),
+            }
+        };
         reply.map_err(|error| io::Error::other(format!("{}: {error}", self.name)))
     }
 }

@@ -29,6 +29,9 @@ use crate::{Error, Settings, bases};
 /// Auditors get their pieces from hubs, which limit how many each may have open.
 const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::Exchange];
 
+/// A few kB, which is all that is then left for the close. Fewer would only wake the head more often.
+const ROWS_A_TELLING: usize = 512;
+
 struct Worker {
     host: Host,
     name: String,
@@ -253,6 +256,7 @@ fn obey(
         match (order?, replica.open_rows().is_some()) {
             (Order::Open { kind, blinders }, false) if blinders.len() == range.slices().count() => {
                 replica.open_part(kind, &blinders);
+                outbox.send(&Reply::Opened);
             }
             (Order::Rows(more), true) => rows.push(more),
             (Order::Close { rows: last, assets }, true) => {
@@ -266,7 +270,7 @@ fn obey(
                             (take(&mut part.table), take(&mut part.rows_digests));
                         outbox.send(&Reply::Closed { table, rows_digests });
                         reached!("worker: it has sent its summaries");
-                        outbox.send(&Reply::Deltas(part.abridged(), part.inserts));
+                        outbox.send(&Reply::Deltas(part.untold, part.inserts));
                     }
                     Err(StageError::Refused(reason)) => outbox.send(&Reply::Refused(reason)),
                     Err(damage) => return Err(io::Error::other(damage)),
@@ -289,6 +293,9 @@ fn obey(
         reached!("worker: a step begins");
         replica.take_rows(&rows).map_err(io::Error::other)?;
         replica.step().map_err(io::Error::other)?;
+        if let Some(writes) = replica.tell_writes(ROWS_A_TELLING) {
+            outbox.send(&Reply::Writes(writes));
+        }
     }
     Ok(())
 }

@@ -1,39 +1,42 @@
-//! A slice's delta on its way from a worker to its head, in a quarter of its bytes.
+//! How a head comes by its workers' deltas with almost nothing sent after the close.
 //!
-//! The head tagged the rows, so a record need only name one of its entry's rows, and give the amount:
-//! the row's number in 3 bytes, the amount's length in 1, and the amount without its leading zeros.
+//! A worker tells what each step wrote, all through the interval. The head tagged the rows, so a write
+//! need only name one of its entry's rows: that row's number in 3 bytes, the amount's length in 1,
+//! and the amount without its leading zeros. An entry's last write counts.
 
 use bytes::Bytes;
-use rootbook_protocol::{Amount, AssetIndex, DecodeError, Digest, Encoded, OpenRecord, Reader};
-use rootbook_protocol::{Record, SliceHead, SliceSummary, Tag, decode_slice};
+use rootbook_protocol::{Amount, AssetIndex, Blinder, DecodeError, Digest, OpenRecord, Path};
+use rootbook_protocol::{Reader, SliceSummary, Tag, encode_slice};
 
-use super::{Dealt, Part};
+use super::Dealt;
 
-const NUMBER_BYTES: usize = 3;
+/// In place of a length: the entry has ended where it began, and has no record.
+const UNCHANGED: u8 = u8::MAX;
 
-impl Part {
-    /// Each slice's delta, for [`RowKeys::expand`].
-    pub fn abridged(&self) -> Vec<Bytes> {
-        self.open.iter().zip(&self.numbers).map(|(open, rows)| abridge(open, rows).into()).collect()
-    }
+/// `amount` is `None` for an entry that is unchanged after all.
+pub fn tell_write(row: u32, amount: Option<Amount>, out: &mut Vec<u8>) {
+    assert!(row >> 24 == 0, "a batch has a million rows at most");
+    let bytes = amount.unwrap_or_default().0.to_be_bytes();
+    let bytes = &bytes[amount.unwrap_or_default().0.leading_zeros() as usize / 8..];
+    let length = amount.map_or(UNCHANGED, |_| bytes.len() as u8);
+    out.extend_from_slice(&(row << 8 | u32::from(length)).to_be_bytes());
+    out.extend_from_slice(bytes);
 }
 
-fn abridge(open: &[u8], numbers: &[u32]) -> Vec<u8> {
-    let (head, records) = decode_slice::<OpenRecord>(open).expect("it has just been encoded");
-    let mut out = head.encode();
-    out.reserve(numbers.len() * (NUMBER_BYTES + 1 + size_of::<Amount>()));
-    for (record, number) in records.zip(numbers) {
-        assert!(number >> (8 * NUMBER_BYTES) == 0, "a batch has a million rows at most");
-        let amount = &record.amount.0.to_be_bytes()[record.amount.0.leading_zeros() as usize / 8..];
-        out.extend_from_slice(&(number << 8 | amount.len() as u32).to_be_bytes());
-        out.extend_from_slice(amount);
+fn read_write(reader: &mut Reader<'_>) -> Result<(usize, Option<Amount>), DecodeError> {
+    let (word, mut bytes) = (reader.u32()?, [0; size_of::<Amount>()]);
+    let (row, length) = (word as usize >> 8, word as u8);
+    if length == UNCHANGED {
+        return Ok((row, None));
     }
-    out
+    let zeros = bytes.len().checked_sub(length.into()).ok_or(DecodeError::Long)?;
+    bytes[zeros..].copy_from_slice(reader.take(length.into())?);
+    Ok((row, Some(Amount(u128::from_be_bytes(bytes)))))
 }
 
-/// The tag and asset of each row of a batch, by its number.
+/// The entry of each row of a batch, by the row's number.
 #[derive(Default)]
-pub struct RowKeys(Vec<(Tag, AssetIndex)>);
+pub struct RowKeys(Vec<(Path, Tag, AssetIndex)>);
 
 impl RowKeys {
     pub fn note(&mut self, dealt: &Dealt) {
@@ -42,25 +45,32 @@ impl RowKeys {
             if number >= self.0.len() {
                 self.0.resize(number + 1, Default::default());
             }
-            self.0[number] = (row.tag, row.asset);
+            self.0[number] = (row.path, row.tag, row.asset);
         }
     }
 
-    /// The open delta that `summary` names, or an error.
-    pub fn expand(&self, abridged: &[u8], summary: &SliceSummary) -> Result<Bytes, DecodeError> {
-        let mut reader = Reader::new(abridged);
-        let head = SliceHead::read(&mut reader)?;
-        let mut open = head.encode();
-        open.reserve((head.count as usize).min(abridged.len()) * OpenRecord::BYTES);
-        while !reader.rest().is_empty() {
-            let (word, mut amount) = (reader.u32()?, [0; size_of::<Amount>()]);
-            let (key, zeros) =
-                (self.0.get(word as usize >> 8), amount.len().checked_sub(word as u8 as usize));
-            let (&(tag, asset), zeros) =
-                key.zip(zeros).ok_or(DecodeError::Invalid("a record is of no row"))?;
-            amount[zeros..].copy_from_slice(reader.take(word as u8 as usize)?);
-            OpenRecord { tag, asset, amount: Amount(u128::from_be_bytes(amount)) }.write(&mut open);
+    /// From all of one slice's writes in order, the open delta that `summary` names, or an error.
+    pub fn delta<'a>(
+        &self,
+        (batch, slice, blinder): (u64, usize, Blinder),
+        writes: impl Iterator<Item = &'a [u8]>,
+        summary: &SliceSummary,
+    ) -> Result<Bytes, DecodeError> {
+        let mut written = Vec::new();
+        for mut reader in writes.map(Reader::new) {
+            while !reader.rest().is_empty() {
+                let (row, amount) = read_write(&mut reader)?;
+                written.push((self.0.get(row).ok_or(DecodeError::Invalid("no such row"))?, amount));
+            }
         }
+        // Stable, and quick over the steps' runs.
+        written.sort_by_key(|((path, ..), _)| path);
+        let entries = written.chunk_by(|(one, _), (next, _)| one.0 == next.0);
+        let records = Vec::from_iter(entries.filter_map(|writes| {
+            let &(&(_, tag, asset), amount) = writes.last()?;
+            Some(OpenRecord { tag, asset, amount: amount? })
+        }));
+        let open = encode_slice(batch, slice, blinder, records.into_iter());
         if Digest::of(&open) != summary.open {
             return Err(DecodeError::Invalid("a delta is not the one that its summary names"));
         }
@@ -70,31 +80,37 @@ impl RowKeys {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_protocol::{Blinder, encode_slice};
-
     use super::*;
 
     #[test]
-    fn amounts_of_every_length_come_back_and_no_damaged_copy_does() {
+    fn the_last_write_of_each_entry_counts_and_no_damaged_copy_passes() {
         let amounts = (0..128).step_by(7).map(|bits| 1 << bits).chain([0, u128::MAX]);
         let record = |(amount, n): (u128, u8)| OpenRecord {
             tag: Tag([n; 32]),
             asset: n.into(),
             amount: Amount(amount),
         };
-        let records = Vec::from_iter(amounts.zip(1..).map(record));
-        let keys = RowKeys(records.iter().rev().map(|it| (it.tag, it.asset)).collect());
-        let numbers = Vec::from_iter((0..records.len() as u32).rev());
-        let open = encode_slice(7, 3, Blinder([9; 32]), records.into_iter());
-        let summary = SliceSummary { open: Digest::of(&open), ..Default::default() };
+        let records = Vec::from_iter(amounts.zip(0..).map(record));
+        // Each entry has two rows, and one more entry ends where it began.
+        let entries = records.len() as u32 + 1;
+        let key = |row: u32| (row % entries) as u8;
+        let keys = (0..2 * entries).map(key).map(|n| (Path([n; 32]), Tag([n; 32]), n.into()));
+        let keys = RowKeys(keys.collect());
+        let (mut early, mut late) = (Vec::new(), Vec::new());
+        for row in (0..entries).rev() {
+            tell_write(row, Some(Amount(5)), &mut early);
+            tell_write(entries + row, records.get(row as usize).map(|it| it.amount), &mut late);
+        }
 
-        let abridged = abridge(&open, &numbers);
-        assert_eq!(keys.expand(&abridged, &summary).unwrap(), open);
-        for byte in 0..abridged.len() {
-            let mut flipped = abridged.clone();
+        let place @ (batch, slice, blinder) = (7, 3, Blinder([9; 32]));
+        let open = encode_slice(batch, slice, blinder, records.into_iter());
+        let summary = SliceSummary { open: Digest::of(&open), ..Default::default() };
+        let delta = |late: &[u8]| keys.delta(place, [&early[..], late].into_iter(), &summary);
+        assert_eq!(delta(&late).unwrap(), open);
+        for byte in 0..late.len() {
+            let mut flipped = late.clone();
             flipped[byte] ^= 0x80;
-            assert!(keys.expand(&flipped, &summary).is_err());
-            assert!(keys.expand(&abridged[..byte], &summary).is_err());
+            assert!(delta(&flipped).is_err() && delta(&late[..byte]).is_err());
         }
     }
 }

@@ -59,8 +59,8 @@ pub struct Part {
     pub rows_digests: Vec<Digest>,
     pub open: Vec<Bytes>,
     pub inserts: Vec<Inserts>,
-    /// For each record of the delta, the number of a row of its entry.
-    pub numbers: Vec<Vec<u32>>,
+    /// On a worker: the writes since [`Replica::tell_writes`].
+    pub untold: Vec<Bytes>,
 }
 
 impl Staged {
@@ -138,7 +138,7 @@ impl Replica<OpenRecord> {
         assert_eq!(self.slices.len(), slicing.count(), "a ledger holds every slice");
         let batch = self.newest_staged() + 1;
         let blinders = slicing.all().slices().map(|slice| secret.blinder(&ledger, batch, slice));
-        self.open_part(kind, &Vec::from_iter(blinders));
+        self.open_slices(kind, &Vec::from_iter(blinders), false);
         let (workers, assets) = (self.host.workers.clone(), self.staged_assets().clone());
         let dealer = Dealer::new(workers, &self.settings, (secret, slicing), kind, assets);
         self.opened().dealer = Some(dealer);
@@ -199,13 +199,17 @@ impl Replica<OpenRecord> {
     /// Opens a batch on top of the newest staged one, with a blinder for each slice that is held.
     /// Panics if one is open.
     pub fn open_part(&mut self, kind: Kind, blinders: &[Blinder]) {
+        self.open_slices(kind, blinders, true);
+    }
+
+    fn open_slices(&mut self, kind: Kind, blinders: &[Blinder], has_head: bool) {
         assert!(self.open.is_none(), "one batch takes rows at a time");
         assert_eq!(blinders.len(), self.slices.len());
         self.hurry.0.store(false, Relaxed);
         let assets = self.staged_assets().clone();
         let shares = self.slices.values_mut().zip(blinders).map(|(slice, &blinder)| {
             slice.open(&assets).map_err(damaged(&self.reader, slice))?;
-            Ok(Share::new(kind, blinder))
+            Ok(Share::new(kind, blinder, has_head))
         });
         let slices = shares.collect::<Result<_, _>>().map(|shares| OpenBatch {
             assets,
@@ -239,6 +243,13 @@ impl Replica<OpenRecord> {
     pub fn step(&mut self) -> Result<(), StageError> {
         let open = self.open.as_mut().expect("rows come while a batch is open");
         advance(&mut open.slices, |open| open.step(self.slices.values_mut(), &self.hurry))
+    }
+
+    /// What the steps of at least `rows` more rows have written in each slice, for [`RowKeys::delta`].
+    pub fn tell_writes(&mut self, rows: usize) -> Option<Vec<Bytes>> {
+        let shares = &mut self.opened().slices.as_mut().ok()?.shares;
+        let is_due = shares.iter().map(Share::untold).sum::<usize>() >= rows;
+        is_due.then(|| shares.iter_mut().map(|share| share.tell().into()).collect())
     }
 
     pub fn hurry(&self) -> Hurry {

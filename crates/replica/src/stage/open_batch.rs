@@ -50,7 +50,7 @@ struct Closed {
     summary: SliceSummary,
     open: Bytes,
     inserts: Inserts,
-    numbers: Vec<u32>,
+    untold: Bytes,
     rows_digest: Digest,
 }
 
@@ -115,7 +115,7 @@ impl OpenBatch {
             table: closed.iter().map(|it| it.summary).collect(),
             rows_digests: closed.iter().map(|it| it.rows_digest).collect(),
             inserts: closed.iter().map(|it| it.inserts.clone()).collect(),
-            numbers: closed.iter_mut().map(|it| std::mem::take(&mut it.numbers)).collect(),
+            untold: closed.iter().map(|it| it.untold.clone()).collect(),
             open: closed.into_iter().map(|it| it.open).collect(),
         })
     }
@@ -157,7 +157,7 @@ impl OpenBatch {
                 summary,
                 open: encoded.open.into(),
                 inserts: encoded.inserts,
-                numbers: encoded.numbers,
+                untold: encoded.untold.into(),
                 rows_digest,
             }
         };

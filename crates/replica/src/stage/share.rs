@@ -12,6 +12,7 @@ use rootbook_protocol::encode_slice;
 use rootbook_protocol::{Amount, AssetList, Blinder, Leaf, OpenRecord, Path, ValueHash};
 use rootbook_store::Error;
 
+use super::abridged::tell_write;
 use super::net::{Net, OutOfRange};
 use super::rows::Rows;
 use super::tagging::{Run, TaggedRow};
@@ -27,6 +28,8 @@ pub struct Share {
     writes: Vec<Write>,
     /// What is still to be added to the balance in the tree, and why it cannot be.
     held: BTreeMap<Path, (Net, OutOfRange)>,
+    /// On a worker: how many of the outcomes its head has been told.
+    told: Option<usize>,
 }
 
 /// What one step did to one entry.
@@ -41,14 +44,32 @@ pub struct Encoded {
     pub open: Vec<u8>,
     pub blind: Vec<u8>,
     pub inserts: Inserts,
-    pub numbers: Vec<u32>,
+    /// On a worker: the writes that its head has yet to be told.
+    pub untold: Vec<u8>,
     pub rows: Vec<u8>,
 }
 
 impl Share {
-    pub fn new(kind: Kind, blinder: Blinder) -> Self {
+    pub fn new(kind: Kind, blinder: Blinder, has_head: bool) -> Self {
         let (rows, outcomes, writes, held) = Default::default();
-        Self { kind, blinder, rows, outcomes, writes, held }
+        Self { kind, blinder, rows, outcomes, writes, held, told: has_head.then_some(0) }
+    }
+
+    /// The rows that steps have taken since the last [`Self::tell`].
+    pub fn untold(&self) -> usize {
+        self.told.map_or(0, |told| self.outcomes.len() - told)
+    }
+
+    /// What those steps wrote.
+    pub fn tell(&mut self) -> Vec<u8> {
+        let (first, mut out) = (self.outcomes.len() - self.untold(), Vec::new());
+        for (row, outcome) in self.rows.as_slice()[first..].iter().zip(&self.outcomes[first..]) {
+            if let Some(write) = *outcome {
+                tell_write(row.number, Some(self.writes[write as usize].new), &mut out);
+            }
+        }
+        self.told = self.told.map(|_| self.outcomes.len());
+        out
     }
 
     /// The rows that no step has taken yet.
@@ -135,7 +156,7 @@ impl Share {
     pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, Reason> {
         assert_eq!(self.waiting(), 0, "a step has taken every row");
         self.warm();
-        let mut rows = self.rows.digest_buffer();
+        let (mut rows, mut untold) = (self.rows.digest_buffer(), self.tell());
         let (mut changes, mut refusals) = (Vec::with_capacity(self.writes.len()), Vec::new());
         for entry in self.rows.entries_from(0) {
             let row = entry.any_row();
@@ -147,11 +168,13 @@ impl Share {
             entry.write_for_digest(&mut rows);
             let outcomes = entry.places().filter_map(|place| self.outcomes[place]);
             let mut writes = outcomes.map(|write| &self.writes[write as usize]);
-            if let Some(first) = writes.next()
-                && let last = writes.next_back().unwrap_or(first)
-                && first.old != last.new
-            {
-                changes.push((row, first.old, last));
+            if let Some(first) = writes.next() {
+                let last = writes.next_back().unwrap_or(first);
+                if first.old != last.new {
+                    changes.push((row, first.old, last));
+                } else if self.told.is_some() {
+                    tell_write(row.number, None, &mut untold);
+                }
             }
         }
         if let Some(first) = refusals.into_iter().min_by_key(Reason::row) {
@@ -172,7 +195,7 @@ impl Share {
             open: encode_slice(batch, number, self.blinder, open),
             blind: encode_slice(batch, number, Blinder::ZERO, blind),
             inserts: Inserts::of(changes.iter().map(|&(_, old, _)| old == Amount::ZERO)),
-            numbers: changes.iter().map(|(row, ..)| row.number).collect(),
+            untold,
             rows,
         })
     }
