@@ -114,8 +114,12 @@ impl Budget {
         let is_warm = |levels: u32| total(levels).saturating_add(segment_bytes) <= with_cache;
         // Versions that may never come are no reason to read a small ledger the slow way.
         let is_large = segment_bytes > memory / 8;
+        // A flood of changes takes as much memory again, for folds side by side and for the caller's
+        // deltas. Segments that it pushed out of the page cache would come back a fault at a time.
+        let slack = if is_large { least_bytes } else { 0 };
+        let stays_warm = |levels| total(levels).saturating_add(segment_bytes + slack) <= with_cache;
         // Once the disk sets the pace, a finer tree only takes page cache, and so costs reads.
-        let levels = ((coarse..=finest).rfind(|levels| fits(levels) && is_warm(*levels)))
+        let levels = ((coarse..=finest).rfind(|levels| fits(levels) && stays_warm(*levels)))
             .or_else(|| {
                 (coarse..=finest).rfind(|&it| !is_large && load.tree_bytes(it) <= memory / 16)
             })
@@ -178,6 +182,10 @@ mod tests {
         Budget::new(&Settings { memory_mib, retained_versions, ..Settings::default() }, load)
     }
 
+    fn without_proofs(memory_mib: u64) -> Budget {
+        Budget::new(&Settings { memory_mib, serves_proofs: false, ..Settings::default() }, OPEN)
+    }
+
     #[test]
     fn the_full_ledger_fits_small_machines_without_folding_faster() {
         for budget in [budget(8192, 100, OPEN), budget(4096, 1, BLIND)] {
@@ -199,10 +207,16 @@ mod tests {
 
     #[test]
     fn a_node_that_serves_no_proofs_has_a_finer_tree_instead_of_old_hashes() {
-        let settings =
-            Settings { memory_mib: MIB_OF_32_GIB, serves_proofs: false, ..Settings::default() };
-        let budget = Budget::new(&settings, OPEN);
+        let budget = without_proofs(35 << 10);
         assert_eq!((budget.levels, budget.undo_bytes, budget.is_cold), (21, 0, false));
+        assert_eq!(self::budget(35 << 10, 100, OPEN).levels, 20);
+    }
+
+    /// With a level more, batches sent back to back pushed the segments out, and took up to seconds.
+    #[test]
+    fn the_tree_leaves_room_for_a_flood_of_changes() {
+        let budget = without_proofs(MIB_OF_32_GIB);
+        assert_eq!((budget.levels, budget.is_cold), (20, false));
     }
 
     /// Room for 100 whole versions of them once left buckets of 39, read as if from the disk.
