@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep_until};
 const LONGEST: Duration = Duration::from_millis(80);
 /// Timers tick in milliseconds, so a shorter wait would take longer than was meant.
 const SHORTEST: Duration = Duration::from_millis(1);
+/// Slices that reach a relay late make up no more time than this, or they would leave in a burst.
+const MOST_OVERDUE: Duration = Duration::from_millis(8);
 
 /// Lets `count` frames through at `bytes_per_s`, or at once if that is 0.
 pub(super) fn paced(
@@ -25,6 +27,7 @@ pub(super) fn paced(
     let (mut due, longest_each) = (Instant::now(), LONGEST / count as u32);
     frames.and_then(move |frame| {
         let nanos = (frame[1].len() as u64 * 1_000_000_000).checked_div(bytes_per_s).unwrap_or(0);
+        due += Instant::now().saturating_duration_since(due + MOST_OVERDUE);
         let next = due + Duration::from_nanos(nanos).min(longest_each);
         let due = std::mem::replace(&mut due, next);
         async move {
@@ -55,5 +58,16 @@ mod tests {
             assert_eq!(paced(frames, 64, pace as u64).count().await, 64);
             assert!(ms.contains(&began.elapsed().as_millis()), "{bytes}: {:?}", began.elapsed());
         }
+    }
+
+    /// A relay whose own source was slow once sent each auditor a whole batch at once.
+    #[tokio::test(start_paused = true)]
+    async fn slices_that_come_late_are_spread_all_the_same() {
+        let frames = stream::repeat([Bytes::new(), vec![0; 32_000].into()]).take(64).map(Ok);
+        let frames = paced(frames, 64, 32_000_000);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let began = Instant::now();
+        assert_eq!(frames.count().await, 64);
+        assert!((53..=56).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
     }
 }
