@@ -50,6 +50,10 @@ pub async fn newest(transport: &Transport, patience: Duration) -> Result<u64, No
     Ok(select_ok(ways.map(Box::pin)).await?.0)
 }
 
+/// In the answer of a ledger node whose voters are not those that [`seal_path`] named: its own, with
+/// commas between.
+pub const VOTERS_HEADER: &str = "rootbook-voters";
+
 /// Where to ask a ledger node for its newest seal, to count a majority of `nodes`.
 ///
 /// The asker's roster may be old. A node whose own voters are others first has a leader confirm its log.

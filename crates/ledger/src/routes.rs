@@ -8,7 +8,7 @@ use rootbook_client::submit::api::{
     BATCHES_PATH, MIN_TERM_HEADER, OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH,
 };
 use rootbook_consensus::ROUTE_PREFIX;
-use rootbook_feed::newest::seal_path;
+use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_feed::{FeedServer, seen_header};
 use rootbook_host::reached;
 use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
@@ -129,12 +129,20 @@ impl Routes {
                 witness::require_vouched(node).await?;
                 // Only for a caller who counts the same voters do any two majorities share a node.
                 let members = node.log.members().borrow().clone();
-                if uri.path_and_query().is_none_or(|asked| *asked != seal_path(members.voters())) {
+                let counts_others =
+                    uri.path_and_query().is_none_or(|asked| *asked != seal_path(members.voters()));
+                if counts_others {
                     reached!("seal: the caller counts other voters");
                     node.log.catch_up().await.map_err(Refusal::unavailable)?;
                 }
                 let batch = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
-                Ok(reply::bytes(batch.to_be_bytes().to_vec()))
+                let mut answer = reply::bytes(batch.to_be_bytes().to_vec());
+                if counts_others
+                    && let Ok(voters) = Vec::from_iter(members.voters()).join(",").parse()
+                {
+                    answer.headers_mut().insert(VOTERS_HEADER, voters);
+                }
+                Ok(answer)
             }
             _ => {
                 if witness::is_witness(caller.role, &method) && method == Method::GET {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
-use rootbook_feed::newest::seal_path;
+use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_wire::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -28,6 +28,9 @@ pub struct Rounds {
     last_number: u64,
     /// The question, which names the ledger nodes that are counted, and the first round that put it.
     question: (String, u64),
+    /// Who votes, as a ledger node last said. A majority of any list is safe to count, but only the
+    /// right one is answered without a trip to the leader.
+    voters: Vec<String>,
     /// Oldest first.
     under_way: VecDeque<Round>,
     /// For each node, the newest round that had begun when each unanswered question was asked.
@@ -48,6 +51,7 @@ struct Answer {
     node: String,
     round: u64,
     seal: Option<u64>,
+    voters: Option<Vec<String>>,
 }
 
 impl Rounds {
@@ -56,8 +60,18 @@ impl Rounds {
         held: watch::Receiver<Option<u64>>,
         timeout: Duration,
     ) -> Self {
-        let (question, under_way, asked, answers) = Default::default();
-        Self { transport, held, timeout, last_number: 0, question, under_way, asked, answers }
+        let (question, voters, under_way, asked, answers) = Default::default();
+        Self {
+            transport,
+            held,
+            timeout,
+            last_number: 0,
+            question,
+            voters,
+            under_way,
+            asked,
+            answers,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -69,18 +83,28 @@ impl Rounds {
     }
 
     pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Verdict>>) {
-        let roster = self.transport.roster();
-        let nodes = || roster.with_role(Role::Ledger).map(|node| node.name.as_str());
-        let seals = Vec::from_iter(nodes().map(|name| (name.to_owned(), None)));
+        let seals = self.recount();
         self.last_number += 1;
-        let path = seal_path(nodes());
+        let (began, number) = (Instant::now(), self.last_number);
+        self.under_way.push_back(Round { began, waiting, number, seals });
+    }
+
+    /// Settles whom to count, and gives a place for each one's answer.
+    fn recount(&mut self) -> Vec<(String, Option<u64>)> {
+        let roster = self.transport.roster();
+        let mut nodes = Vec::from_iter(roster.with_role(Role::Ledger).map(|node| &node.name));
+        if !self.voters.is_empty() && self.voters.iter().all(|voter| nodes.contains(&voter)) {
+            nodes.retain(|node| self.voters.contains(node));
+        }
+        let path = seal_path(nodes.iter().map(|name| name.as_str()));
+        let seals = Vec::from_iter(nodes.into_iter().map(|name| (name.clone(), None)));
         if path != self.question.0 {
             // An answer holds only among the nodes that its question named.
+            self.last_number += 1;
             self.question = (path, self.last_number);
             self.under_way.iter_mut().for_each(|round| round.seals.clone_from(&seals));
         }
-        let (began, number) = (Instant::now(), self.last_number);
-        self.under_way.push_back(Round { began, waiting, number, seals });
+        seals
     }
 
     /// A round ends as soon as any majority's seals are close enough to the batch that is held. So a
@@ -108,9 +132,13 @@ impl Rounds {
     }
 
     /// An answer counts for each round that had begun when it was asked for.
-    fn hear(&mut self, Answer { node, round, seal }: Answer) {
+    fn hear(&mut self, Answer { node, round, seal, voters }: Answer) {
         let (_, asked) = self.asked.get_mut(&node).expect("it was asked");
         asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
+        if let Some(voters) = voters {
+            self.voters = voters;
+            self.recount();
+        }
         let seal = seal.filter(|_| round >= self.question.1);
         let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
         for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
@@ -130,12 +158,17 @@ impl Rounds {
             asked.push(round);
             let question = peer.get(&self.question.0).timeout(QUESTION_TIMEOUT);
             self.answers.push(Box::pin(async move {
-                let bytes = question.bytes(size_of::<u64>()).await.ok();
+                let reply = question.send().await.ok();
+                let voters =
+                    reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
+                let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
+                let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
+                let bytes = bytes.and_then(Result::ok);
                 let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);
                 if seal.is_none() {
                     sleep(PAUSE_AFTER_ERROR).await;
                 }
-                Answer { node, round, seal }
+                Answer { node, round, seal, voters }
             }));
         }
     }

@@ -168,6 +168,19 @@ fn a_proof_server_that_counts_the_founders_calls_nothing_fresh_on_their_word() {
     assert!(is_stale());
 }
 
+/// Two of the five that are listed answer, and those are most of the voters.
+#[test]
+fn nodes_that_have_no_vote_yet_make_no_proof_stale() {
+    let site = Site::running(SMALL);
+    add(&site, "ledger");
+    add(&site, "ledger");
+    site.stop("ledger-3", Signal::KILL);
+    site.assert_sound();
+    eventually("proofs are fresh", || {
+        site.shell.run("prove -c c kim BTC").json(0)["stale"] == false
+    });
+}
+
 #[test]
 fn what_the_cluster_cannot_do_without_is_not_removed() {
     let site = Site::running(SMALL);
