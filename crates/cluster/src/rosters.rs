@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_host::reached;
 use rootbook_protocol::Trust;
@@ -58,6 +58,11 @@ impl Cluster {
         self.require_up_to_date(roster, trust)?;
         let (edition, authorities) =
             (self.edition_of(roster)?, self.folder(EXCHANGE).authorities()?);
+        // It is about to replace everybody's.
+        ensure!(
+            edition.is_signed_by(&authorities),
+            "{EXCHANGE}/ca.pem lacks the authority of ca-key.pem: copy it from a node's folder"
+        );
         for folder in self.other_folders(roster)? {
             folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
             folder.write_trust(trust)?;

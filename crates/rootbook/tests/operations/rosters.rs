@@ -78,3 +78,16 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
     let shown = relay.get(ROSTER_PATH).timeout(Duration::from_secs(60)).bytes(1 << 20).await;
     assert_eq!(shown.unwrap(), newest);
 }
+
+/// The simulator cut it short during a removal, and no member could make a call again.
+#[test]
+fn a_damaged_authority_file_is_handed_to_nobody() {
+    let shell = Shell::with_cluster(SMALL);
+    let (sound, cluster) =
+        (shell.read("c/relay-1/ca.pem"), Cluster::open(&shell.path("c")).unwrap());
+    for damaged in [&sound[..100], &Shell::with_cluster(SMALL).read("c/relay-1/ca.pem")] {
+        shell.write("c/exchange/ca.pem", damaged);
+        assert!(cluster.add_relay("127.0.0.1:1").unwrap_err().to_string().contains("ca.pem"));
+        assert_eq!(shell.read("c/relay-1/ca.pem"), sound);
+    }
+}
