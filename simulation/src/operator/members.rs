@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::{Operator, PATIENCE};
 use crate::machine::now;
 use crate::process::Stage;
+use crate::users::CALM;
 use crate::world::CLUSTER;
 
 /// More would only slow the run down.
@@ -104,6 +105,13 @@ impl Operator<'_> {
         self.run_what_the_roster_lists().await
     }
 
+    /// The exchange's folder may have been put back to before a node that has yet to be started.
+    pub(super) async fn catch_up(&mut self) -> Result<()> {
+        sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
+        self.cluster.change(async |_| Ok(())).await?;
+        self.run_what_the_roster_lists().await
+    }
+
     pub(super) fn add_prover(&mut self) -> Result<()> {
         let (roster, twin) = (self.cluster.roster()?, self.nodes(Role::Prover).remove(0));
         let slices = roster.named(&twin.name).context("it has just been removed")?.slices();
@@ -171,6 +179,7 @@ impl Operator<'_> {
                 sleep(POLL).await;
             }
             self.world.record.lock().forgetful.remove(&process.name);
+            self.world.record.lock().leader.take_if(|leader| *leader == process.name);
             self.world.processes.lock().retain(|other| other.name != process.name);
         }
         let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);

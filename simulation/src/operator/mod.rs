@@ -151,7 +151,7 @@ impl Operator<'_> {
                 return if self.world.shape.is_operated {
                     self.check_the_rest().await
                 } else {
-                    Ok(())
+                    self.catch_up().await
                 };
             }
             let chore = self.next_chore();
