@@ -34,9 +34,6 @@ pub struct Settings {
     /// How long after a command is sealed a head waits for its workers. Then it takes the batch from a
     /// peer, and gives no results until they are level.
     pub worker_patience_ms: u64,
-    /// The most that a worker sends of snapshot pieces, or 0 for no limit. It serves them just when
-    /// another node is out and every root needs its own, and a full link loses its answers.
-    pub worker_pieces_bytes_per_s: u64,
     /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
     pub pins: rootbook_history::PinSettings,
     pub consensus: rootbook_consensus::Settings,
@@ -59,7 +56,6 @@ impl Default for Settings {
             log_kept_bytes: 256 << 20,
             workers: Vec::new(),
             worker_patience_ms: 100,
-            worker_pieces_bytes_per_s: 100_000_000,
             pins: Default::default(),
             consensus: Default::default(),
             replica: Default::default(),

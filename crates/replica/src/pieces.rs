@@ -1,14 +1,11 @@
 //! Serving snapshot pieces, straight from the segments.
 
 use std::io;
-use std::num::NonZero;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, OptionFuture, ready};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, StreamExt, stream};
 use rootbook_feed::Chunks;
 use rootbook_host::{Host, Lane, Workers};
 use rootbook_lanes::Lanes;
@@ -16,7 +13,6 @@ use rootbook_protocol::{AssetList, BlindRecord, Encoded, Form, OpenRecord, Recor
 use rootbook_protocol::{Blinder, LedgerId, SliceHead};
 use rootbook_store::{Error, Piece};
 use rootbook_wire::Refusal;
-use tokio::time::{Instant, sleep_until};
 
 use crate::Reader;
 
@@ -50,34 +46,11 @@ pub struct Pieces {
     workers: Arc<dyn Workers>,
     reader: Reader,
     blinders: Box<dyn Blinders>,
-    pace: Option<Arc<Pace>>,
-}
-
-/// A limit on the bytes of all pieces together.
-struct Pace {
-    bytes_per_s: NonZero<u64>,
-    /// When the chunks that have been let through will have taken their time.
-    free_at: Mutex<Instant>,
-}
-
-impl Pace {
-    fn turn(&self, bytes: usize) -> Instant {
-        let mut free_at = self.free_at.lock();
-        let turn = Instant::now().max(*free_at);
-        *free_at = turn + Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_s);
-        turn
-    }
 }
 
 impl Pieces {
     pub fn new(host: &Host, reader: Reader, blinders: impl Blinders + 'static) -> Self {
-        Self { workers: host.workers.clone(), reader, blinders: Box::new(blinders), pace: None }
-    }
-
-    /// Sends no more than this in all, unless it is 0.
-    pub fn paced(self, bytes_per_s: u64) -> Self {
-        let pace = |bytes_per_s| Arc::new(Pace { bytes_per_s, free_at: Instant::now().into() });
-        Self { pace: NonZero::new(bytes_per_s).map(pace), ..self }
+        Self { workers: host.workers.clone(), reader, blinders: Box::new(blinders) }
     }
 
     async fn start(&self, form: Form, slice: usize) -> Result<Chunks, Refusal> {
@@ -108,12 +81,7 @@ impl Pieces {
             })
         });
         // One chunk is made while the one before is sent.
-        let pace = self.pace.clone();
-        let chunks = chunks.buffered(2).and_then(move |chunk| {
-            let turn = pace.as_ref().map(|pace| sleep_until(pace.turn(chunk.len())));
-            OptionFuture::from(turn).map(|_| Ok(chunk))
-        });
-        Ok(stream::once(ready(Ok(head.encode().into()))).chain(chunks).boxed())
+        Ok(stream::once(ready(Ok(head.encode().into()))).chain(chunks.buffered(2)).boxed())
     }
 }
 

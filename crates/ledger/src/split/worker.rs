@@ -79,8 +79,7 @@ pub async fn run_worker_on(
         feed,
         reader: replica.reader(),
         hurry: replica.hurry(),
-        pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head)))
-            .paced(settings.worker_pieces_bytes_per_s),
+        pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head))),
         links,
         state: Mutex::new((State::Joining, Some(format!("waiting for {head}")))),
         head,

@@ -241,24 +241,6 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn paced_pieces_share_one_rate() {
-    let chain = Chain::new(2, 200);
-    let (disk, world) = (found(&chain), World::new(chain.clone(), 1).await);
-    let node = Node::start(&world, &disk, 0).await;
-    let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET).paced(100);
-    let download = async |_| {
-        let piece = pieces.piece(Form::Open, 0).await.unwrap();
-        let chunks: Vec<_> = piece.try_collect().await.unwrap();
-        assert_eq!(chunks.concat(), chain.piece(0, Form::Open, 0));
-        chunks[1].len() as u64
-    };
-    let began = tokio::time::Instant::now();
-    let sizes = futures::future::join_all((0..5).map(download)).await;
-    // The last goes once the other four have had their time.
-    assert_eq!(began.elapsed().as_secs(), 4 * sizes[0] / 100);
-}
-
-#[tokio::test(start_paused = true)]
 async fn no_segment_is_written_for_a_batch_that_was_leapt_over() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
