@@ -37,7 +37,7 @@ folds in every way, and then cuts the power. It failed when I took out either sy
 
 A blind auditor in 16 GiB chose the finest tree that fitted: 4.5 GB of nodes and index. That left 10 GB of cache for 19 GB of segments, so
 a batch took 23,700 reads from the disk. The rule had asked only whether a coarser tree would make *everything* fit. With buckets
-of up to 39 the tree takes 1.2 GB, and a batch 16,000 reads. [The times](../docs/engine-performance.md#an-auditor-in-16-gib) fell by less than
+of up to 39 the tree takes 1.2 GB, and a batch 16,000 reads. [The times](copy-on-write-runs.md#an-auditor-in-16-gib) fell by less than
 the reads did, because each bucket is now four times as much to hash. Earlier pairs, which also reused files, had medians of 242 against 205 ms,
 187 against 167, and 207 against 164. Whole open auditors showed no gain in time, only a third of the reads. A processor without AVX-512 was not tried, and will gain less.
 

@@ -26,7 +26,24 @@ The pages are one of the index, one of the segment, and about two in each of the
 
 A step at depth 28 measured 1,050 ns a change, which would be 6.6 ms on 8 cores: 505 to fetch, resolve and hash the buckets, and 525 to save and
 rehash the tree. That is the lower quartile over slices, to leave out the neighbours' noise. On a quiet machine without AVX-512, the median was 2,250,
-and a batch took 17 to 20 ms against a floor of 5. So the engine misses the aim of twice its hashing floor, narrowly on the first and widely on the second.
+and a batch took 17 to 20 ms against a floor of 5. [A second pass](#prefetches-were-being-dropped) took a sixth off a step, and the aim of twice the floor is still missed.
+
+### Each stage beside its floor
+
+Nanoseconds a change, after that pass: the median step of 780 changes, at 75 million entries and 2.2 records a bucket, with AVX-512.
+The times are measured. The floors are worked out, at 14 ns a block and the 33 ns a page that a test of its own gave.
+
+| Stage | Blocks | Pages | Floor | Took | In a step of 16 |
+|---|---|---|---|---|---|
+| Listing the lines to fetch, and waiting for the first group's | | | | 128 | 637 |
+| Reading, checking and naming the records | 3 | | 45 | 217 | 341 |
+| Resolving | | | | 88 | 110 |
+| Hashing the buckets, while the next are fetched | 16 | 3 | 325 | 551 | 746 |
+| Saving the old hashes | | | | 104 | 148 |
+| Rehashing the tree, while the next paths are fetched | 21 | 3 | 395 | 421 | 773 |
+| The step | 40 | 6 | 765 | 1,591 | 2,897 |
+
+So half of a step is neither hashing nor page walks. A profile finds no line of it above 3%: it is decoding, copying and checking.
 
 ## Decisions
 
@@ -48,7 +65,7 @@ a change read the spill file five times, and a batch took 136 ms. Where the spil
 
 **No lock.** A read-write lock would have been shorter. But the scrub runs at the lowest priority, and on a busy machine it would be descheduled
 while it held the lock. The tree is atomic words instead, so a mistake in the protocol could give a wrong hash and never undefined behaviour.
-It is tested with threads on x86, and has no model.
+It is tested with threads on x86, and [under loom](#the-models).
 
 **Pins hold nothing.** To keep a version that has left the window, a pin would have to hold every later record, and any tree that was since resized.
 Its only user already refused such versions, and a slow reader can no longer grow the process.
@@ -84,14 +101,84 @@ Variants of the step ran in one process, on different slices, so that they share
 
 The piles stayed because they halve a fold's memory. Over half of those last times is the kernel clearing pages for a new file, which steady folding avoids.
 
+## Prefetches were being dropped
+
+At 300 million entries, 11% of a batch went to one load in the saving of old hashes, straight after the prefetches of those very lines.
+A test of its own showed why. It asked for 12 lines on 2 pages for each of 128 changes, with vector work beside them. Nanoseconds a change:
+
+| Pages are | Lines are asked for | Asking | Then reading |
+|---|---|---|---|
+| Not in the TLB | all at once | 64 | 18 |
+| In the TLB | all at once | 6 | 152 |
+| In the TLB | 32 at a time, between spells of work | about 5 | 21 |
+
+A prefetch that must walk the page tables holds the processor up, and so paces the rest. Without that, the processor drops what it has no room for.
+A cell's head and the bottom of its path share pages, so the tree's prefetches were mostly of the second kind.
+
+Pacing alone then gained nothing in the engine, because the hint was for the second cache. With the hint for the first, it did. The test above shows no
+difference between the hints, and I do not know why the engine does. One change undone at a time, batch by batch in one process, as for the stages above:
+
+| Variant | Step of 780 | Step of 16 | Kept |
+|---|---|---|---|
+| All of it | 1,591 | 2,897 | |
+| Lines asked for all at once | 1,816 | 2,929 | |
+| The hint for the second cache | 1,954 | 3,400 | |
+| Both, as it was | 1,921 | 3,438 | |
+| Buckets planned by recursion, and not level by level | 1,638 | 2,982 | |
+| Without a kernel of its own for one-block messages | 1,580 | 2,903 | that kernel was dropped |
+| Groups of 64 cells | 1,642 | 2,894 | no |
+
+In other runs, 24 and 32 lines a call were alike, and 16 or 48 worse. Real loads in place of prefetches were no better, and `prefetchw` was a fifth worse.
+
+For proofs of old roots, a bitmap of the changed nodes in each undo record, to spare searching it, gave 10.2 and 11.3 µs against 10.4 and 10.9 without. It was dropped.
+Such a proof is about seven rounds of cache misses that each wait for the last, and the bitmap made the rounds narrower but added one.
+
+## Restarting an auditor
+
+In 16 GiB the segments do not fit in the page cache, and a leap touches most pages of its slice. The leaps were short and came after all the slices had been opened,
+so each read the whole ledger again. Restoring took 75 s open and 280 s blind. Now the deltas of the whole cycle are gathered first, and each slice leaps just after it is read.
+[It now takes](../docs/engine-performance.md#restarts) 51 to 63 s, on other machines and with other traffic, so the gain is not measured by itself.
+
+## A level too many for 32 GiB
+
+A ledger node with 32 GiB took depth 27, which fitted on paper and held at two batches a second. Sent 1,500 batches back to back, its heap reached 17 to 18 GB, the benchmark's own rows included, beside 15 of segments.
+Each miss in the map then read 8 MiB, the device's read-ahead. On one machine of 8 cores and 32 GiB, once each:
+
+| Depth | Changes a second | To the header: p50, p99, worst | Heap at the end |
+|---|---|---|---|
+| 27 | 0.59 million | 25, 637, 2,374 ms | 18.0 GB |
+| 26 | 1.46 million | 25, 41, 52 ms | 14.3 GB |
+
+On another, three runs at depth 27 gave 0.29 to 0.33 million. So the depth now leaves room for the unfolded changes twice over, and that node takes 26.
+The price is a slower whole batch, by about a sixth going by [the levels' gains](#decisions). At depth 27 it took 17 to 18 ms, and a streamed one 2.5.
+
+The cliff itself remains. `MADV_RANDOM` would make a miss cost one page, but Linux then ignores the use of those pages when it chooses what to evict. It was not tried.
+
+## The models
+
+Miri was not to be had, so both are loom models. The first drafts copied the protocols into the test, which checks the copy. Now the real code takes its atomics from
+one small module, and the tests put loom's there. Two things went wrong on the way:
+
+- With the writer's fences taken out, the model still passed. Loom remembers only the last access to a word, and the writer's own load hid the reader's. So the writer now reads a plain copy.
+- It then failed with nothing taken out. Only one word of a hash was loom's, and the other three reached the reader without passing a fence.
+
+The pool's model fails if either its release or its acquire is relaxed, and the store's if the writer's fences or the reader's are left out.
+Neither covers the overlay's words or a resize, which only the tests with real threads do.
+
+Reading the code afresh found one fault. A resize kept the asset list of the batch that asked for it. If that batch was undone and the next gave the
+same index to another asset, a sound slice was reported as damaged, and repaired.
+
 ## Wrong guesses
 
+- **That about 20 ms was the floor.** It was the limit of one design. The hashes alone take 3 to 5 ms.
+- **That prefetching between calls to the kernel was worth nothing.** It had been tried with the wrong hint.
 - **That mispredicted branches were the rest of the time.** Removing several a change gained nothing.
 - **That the layout within a tile would matter.** Once a path lies on a few pages, which few does not.
 - **That old proofs would be spent searching 100 records.** As much went to waiting for the hashes that were found, one after another.
 
 ## Left
 
-- One thread folds. At 5 million changes a second it has 200 ns for each, and under load it took about 240.
-- A proof looks at every later version's record. A bitmap of prefixes for each 16 versions would skip most, for about a quarter of its time.
+- A bucket's records are copied three times between the segment and the kernel.
+- The close of a streamed batch takes about 18 ms of CPU: 6.5 for the last step of each slice, 5.3 to sort and read back the rows, 3.5 for the digests, 1.7 to encode and 1.3 for the totals.
+  A last step has some nine rows, so each level of the tree is one half-empty call. Stepping several slices together would fill the lanes.
 - The index is a page of its own, about 4% of a change. Inside the tiles it would need two copies, since a fold replaces it.

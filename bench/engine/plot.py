@@ -1,46 +1,37 @@
-"""Draws docs/images/engine-*.svg from results.jsonl, the output of `run`. Needs matplotlib."""
+"""Draws docs/images/engine.svg from results.jsonl. Needs matplotlib."""
 
 import json
 from pathlib import Path
+from statistics import median
 
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).resolve().parent
 RUNS = [json.loads(line) for line in (HERE / "results.jsonl").open()]
+GROUPS = [
+    ("64 GiB, Zen 3", "tree-64g", "Zen 3"),
+    ("32 GiB, Zen 3", "tree-32g", "Zen 3"),
+    ("32 GiB, Zen 5", "tree-32g", "Zen 5 A"),
+]
+BARS = [
+    ("0.3.0", True, "root_p50_ms"),
+    ("in place", False, "root_p50_ms"),
+    ("the hashes alone", False, "floor_ms"),
+]
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "engine"})
 
-
-def draw(
-    file: str, x_label: str, points: list[tuple[int, str, str]], limit_ms: int, limit_label: str
-) -> None:
-    """Each point is a place on the x axis, its label and the name of a run.
-
-    A line joins the newest runs, and earlier ones are hollow.
-    """
-    figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
-    places, labels, names = zip(*points)
-    for percentile in ("p99", "p50"):
-        field = f"root_{percentile}_ms"
-        times = [[run[field] for run in RUNS if run["name"] == name] for name in names]
-        (line,) = axes.plot(places, [each[-1] for each in times], marker="o", label=percentile)
-        for place, each in zip(places, times):
-            earlier = each[:-1]
-            axes.plot([place] * len(earlier), earlier, "o", color=line.get_color(), mfc="none")
-    axes.plot([], [], "o", color="grey", mfc="none", label="earlier run")
-    axes.axhline(limit_ms, color="grey", linestyle="--", label=limit_label)
-    axes.set(xscale="log", xlabel=x_label, ylabel="ms to root, 50,000 changes", ylim=(0, None))
-    axes.set_xticks(places, labels)
-    axes.minorticks_off()
-    axes.legend()
-    figure.savefig(HERE / "../../docs/images" / file, metadata={"Date": None})
-
-
-sizes = [(millions, f"{millions}M", f"size-{millions}m") for millions in (1, 10, 30, 100, 300)]
-draw("engine-size.svg", "entries", sizes, 12, "target")
-memories = [
-    (4, "4 GiB, auditor", "capped-4g-auditor"),
-    (8, "8 GiB", "capped-8g"),
-    (24, "24 GiB", "capped-24g"),
-    (64, "no limit", "cadence-300m"),
-]
-draw("engine-memory.svg", "memory cap, at 300M entries", memories, 500, "cadence")
+figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
+for offset, (label, is_released, field) in enumerate(BARS, -1):
+    runs = [run for run in RUNS if (run["engine"] == "0.3.0") == is_released]
+    times = [
+        [run[field] for run in runs if (run["name"], run["machine"]) == (name, machine)]
+        for _, name, machine in GROUPS
+    ]
+    places = [group + offset / 4 for group in range(len(GROUPS))]
+    axes.bar(places, [median(each) for each in times], width=0.23, label=label)
+    for place, each in zip(places, times):
+        axes.plot([place] * len(each), each, "k.")
+axes.set_xticks(range(len(GROUPS)), [label for label, _, _ in GROUPS])
+axes.set(ylabel="ms to root, p50 of each run", title="50,000 changes at 300 million entries")
+figure.legend(loc="outside lower center", ncols=len(BARS))
+figure.savefig(HERE / "../../docs/images/engine.svg", metadata={"Date": None})
