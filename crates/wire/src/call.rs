@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::body::{ReadError, next_chunk, read_whole};
 use crate::peer::{Connection, Pool};
+use crate::revocable::Revocable;
 use crate::{Body, Peer, Refusal};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -226,10 +227,10 @@ impl Reply {
     }
 
     pub(crate) async fn into_upgraded(mut self) -> Result<Box<dyn Stream>, CallError> {
-        let _driving = self.connection.take();
+        let driving = self.connection.take().expect("nothing has been read");
         let upgraded = timeout_at(self.deadline, hyper::upgrade::on(&mut self.response)).await;
         let stream = upgraded.map_err(|_| CallError::TimedOut)?.map_err(CallError::broken)?;
-        Ok(Box::new(TokioIo::new(stream)))
+        Ok(Box::new(Revocable::new(Box::new(TokioIo::new(stream)), driving.revoked)))
     }
 
     fn release(&mut self) {

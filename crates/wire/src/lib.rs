@@ -30,6 +30,7 @@ mod public;
 mod refusal;
 pub mod reply;
 mod request;
+mod revocable;
 mod rights;
 mod roster;
 mod roster_desk;

@@ -20,6 +20,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::UPGRADE_PROTOCOL;
+use crate::revocable::Revoked;
 use crate::{Body, Call, CallError, Transport, reply, tls};
 
 /// Well under a server's idle time-out, so that we never send into a connection as it closes.
@@ -154,15 +155,17 @@ impl Peer {
         };
         let (sender, driver) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        let revoked = revoked.shared();
+        let ended = revoked.clone();
         let driver = tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = revoked => {}
+                () = ended => {}
                 // The call under way learns of a failure through its own future.
                 _ = driver.with_upgrades() => {}
             }
         });
-        Ok(Connection { sender, _driver: AbortOnDropHandle::new(driver) })
+        Ok(Connection { sender, revoked, _driver: AbortOnDropHandle::new(driver) })
     }
 }
 
@@ -179,6 +182,7 @@ impl Site {
 /// Closes when dropped.
 pub(crate) struct Connection {
     pub(crate) sender: SendRequest<Body>,
+    pub(crate) revoked: Revoked,
     _driver: AbortOnDropHandle<()>,
 }
 

@@ -73,6 +73,24 @@ async fn revocation_ends_open_streams_and_spares_other_members() {
     assert_eq!(spared.read_u64().await.unwrap(), 2);
 }
 
+/// The server keeps its old roster, as a machine that was shut out does.
+#[tokio::test]
+async fn a_callers_stream_ends_once_its_roster_drops_the_server() {
+    let fixture = Fixture::start(Limits::default()).await;
+    let caller = transport("exchange", roster(&fixture.address, |_| {}));
+    let open = async || caller.peer("ledger-1").upgrade("/raw", PATIENCE).await.unwrap();
+    let (mut idle, mut waiting) = (open().await, open().await);
+    let waiting = tokio::spawn(async move { waiting.read_u64().await });
+    caller.set_roster(roster(&fixture.address, |members| drop(members.pop())));
+    idle.write_u64(1).await.unwrap();
+    idle.flush().await.unwrap();
+    assert_eq!(idle.read_u64().await.unwrap(), 2);
+
+    caller.set_roster(roster(&fixture.address, |members| members[0].key = key_of("new").public()));
+    assert!(idle.write_u64(1).await.is_err());
+    assert!(tokio::time::timeout(PATIENCE, waiting).await.unwrap().unwrap().is_err());
+}
+
 #[tokio::test]
 async fn a_change_of_role_reaches_a_connection_that_is_already_open() {
     let fixture = Fixture::start(Limits::default()).await;
