@@ -23,7 +23,7 @@ use crate::raft::{self, Data, Raft};
 use crate::rejoin::rejoin;
 use crate::rpc::messages::{Readiness, Standing};
 use crate::rpc::spares::Spares;
-use crate::{Command, LogId, Members, Phase, Settings, Status, steering};
+use crate::{Command, LogId, Members, Phase, Seat, Settings, Status, steering};
 
 pub struct Node {
     pub transport: Transport,
@@ -200,8 +200,11 @@ impl Node {
     }
 
     pub fn readiness(&self) -> Readiness {
-        match self.raft() {
-            Err(_) if !self.stopping.is_cancelled() => Readiness::Outside,
+        // Its roll call may have copied an entry that admits it, and that was never committed.
+        let is_stranded = matches!(self.members().seat(self.name()), None | Some(Seat::Learner))
+            && self.status.borrow().leader.is_none();
+        match self.raft().is_err() || is_stranded {
+            true if !self.stopping.is_cancelled() => Readiness::Outside,
             _ if self.may_lead() && self.orders.borrow().is_dependable => Readiness::Ready,
             _ => Readiness::CatchingUp,
         }

@@ -136,7 +136,7 @@ pub struct HowReady;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readiness {
-    /// It has not got past its roll call, as a node that has no seat never does.
+    /// It has not got past its roll call, or it has no vote and no leader sends it the log.
     Outside,
     CatchingUp,
     /// Batches can count on it.

@@ -138,3 +138,20 @@ async fn a_voter_keeps_its_vote_while_the_others_need_it() {
     cluster.add_voter().await;
     cluster.assert_nothing_lost().await;
 }
+
+/// A roll call copies the newest log, in which the entry that admits it may never be committed.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_whose_seat_was_lost_with_its_leader_is_admitted_again() {
+    let mut cluster = Cluster::new(5, 1).await;
+    cluster.commit(1).await;
+    let old = cluster.leader().await;
+    let others: [usize; 4] = cluster.after(old);
+    let new = cluster.list_new_node();
+    cluster.start(new).await;
+    others.into_iter().for_each(|node| cluster.switch.cut(old, node));
+    cluster.until("its roll call to end", || cluster.is_voting(new)).await;
+    assert_eq!(cluster.seat(new, new), Some(Seat::Learner));
+    cluster.kill(old);
+    assert!(others.iter().all(|&node| cluster.seat(node, new).is_none()));
+    cluster.until("its vote", || cluster.seat(others[0], new) == Some(Seat::Voter)).await;
+}
