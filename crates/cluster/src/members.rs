@@ -124,11 +124,14 @@ impl Cluster {
         let _alone = self.lock()?;
         let newest =
             async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
+        // Only a roster names a part. A run that was cut short has left it in none but its own.
+        let (now, own) = (self.roster()?, self.folder(&revoking.name).roster().ok());
+        let names = own.filter(|_| now.named(&revoking.name).is_none()).unwrap_or(now);
         let last_batch = match revoking.last_batch {
             Some(batch) => batch,
             None => {
                 // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
-                let (roster, trust) = self.without_auditor(revoking, newest().await?)?;
+                let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
                 self.require_up_to_date(&roster, &trust)?;
                 self.hand_out(&self.edition_of(&roster)?)?;
                 self.spread().await?;
@@ -137,11 +140,16 @@ impl Cluster {
                 newest().await?
             }
         };
-        let (roster, trust) = self.without_auditor(revoking, last_batch)?;
+        let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
         self.publish(&roster, &trust).map(|()| last_batch)
     }
 
-    fn without_auditor(&self, revoking: &Revoking, last_batch: u64) -> Result<(Roster, Trust)> {
+    fn without_auditor(
+        &self,
+        revoking: &Revoking,
+        names: &Roster,
+        last_batch: u64,
+    ) -> Result<(Roster, Trust)> {
         let Revoking { name, key, same_as, require, .. } = revoking;
         let (old, mut trust) = (self.roster()?, self.trust()?);
         if let Some(other) = same_as {
@@ -154,7 +162,7 @@ impl Cluster {
         let (mut gone, copies) = (Vec::new(), self.copies_of_trust(&old));
         for auditor in &mut trust.auditors {
             let is_named = auditor.name == *name
-                || old.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
+                || names.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
             if is_named && key.is_none_or(|key| key == auditor.key) {
                 // A run that was cut short may have handed out an earlier end.
                 let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);

@@ -111,3 +111,25 @@ fn a_revocation_does_not_pass_over_a_node_whose_volume_is_not_mounted() {
     assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("c/exchange/roster.toml"));
     assert!(!shell.read("c/relay-1/roster.toml").contains("auditor-2"));
 }
+
+/// The roster loses a part before the trust file ends its key, and only a roster names parts.
+#[test]
+fn one_part_of_an_auditor_is_revoked_by_its_own_name() {
+    let site = Site::running(&format!("{THREE} --auditor-ranges 2"));
+    let shell = &site.shell;
+    let ends = || {
+        let trust = trust(shell);
+        trust["auditors"].as_array().unwrap().iter().filter(|it| it["last_batch"].is_u64()).count()
+    };
+    site.stop("auditor-3-part-1", Signal::KILL);
+    std::fs::remove_dir_all(shell.path("c/auditor-3-part-1")).unwrap();
+    shell.run("auditor revoke -c c --name auditor-3-part-1 --require 2").succeeds();
+    assert_eq!(ends(), 1);
+
+    let revoke = "auditor revoke -c c --name auditor-3-part-2";
+    let cut_short = shell.start(revoke);
+    eventually("it is shut out", || !shell.read("c/exchange/roster.toml").contains("3-part-2"));
+    drop(cut_short);
+    shell.run(revoke).succeeds();
+    assert_eq!(ends(), 2);
+}
