@@ -2,14 +2,17 @@
 //!
 //! Both are in a comment on the first line, so that programs of 0.3.0 read the file as ever.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{PublicKey, Signature, SigningKey};
-use rootbook_wire::{NodeKey, Roster};
+use rootbook_wire::{NodeKey, Role, Roster};
 
 use crate::{chain, fields};
 
 const OPENING: &str = "# edition ";
 const MIDDLE: &str = ", signed ";
+const FORMER: &str = "# former ledger node: ";
 /// The authority also signs certificates, which begin with the byte 0x30.
 const PURPOSE: &[u8] = b"rootbook roster\0";
 
@@ -22,8 +25,16 @@ pub struct Edition {
 }
 
 impl Edition {
-    pub fn sign(roster: &Roster, number: u64, authority: &NodeKey) -> Result<Self> {
-        let body = toml::to_string(roster)?;
+    pub fn sign(
+        roster: &Roster,
+        number: u64,
+        before: Option<&Self>,
+        authority: &NodeKey,
+    ) -> Result<Self> {
+        let names = before.into_iter().flat_map(Self::ledger_nodes_ever);
+        let former = names.filter(|name| roster.named(name).is_none());
+        let body = String::from_iter(former.map(|name| format!("{FORMER}{name}\n")))
+            + &toml::to_string(roster)?;
         let signature = SigningKey::from_seed(authority.seed()).sign(&message(number, &body));
         let text = format!("{OPENING}{number}{MIDDLE}{signature}\n{body}");
         Ok(Self { number, roster: roster.clone(), text })
@@ -50,6 +61,12 @@ impl Edition {
         Self::read(text)
     }
 
+    /// The log knows a voter by its name alone, so no second machine may ever get one of these.
+    pub fn ledger_nodes_ever(&self) -> BTreeSet<&str> {
+        let listed = self.roster.with_role(Role::Ledger).map(|member| member.name.as_str());
+        self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
+    }
+
     pub fn is_signed_by(&self, authorities: &str) -> bool {
         Self::verify(self.text.as_bytes(), authorities).is_ok()
     }
@@ -67,7 +84,7 @@ fn message(number: u64, body: &str) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_wire::{Authority, Role};
+    use rootbook_wire::Authority;
 
     use super::*;
     use crate::identity::dialling_member;
@@ -78,7 +95,7 @@ mod tests {
         let roster = Roster::new(vec![dialling_member("exchange", Role::Exchange, [7; 32])]);
         let (roster, pem) = (roster.unwrap(), own.certificate_pem());
         let verify = |text: &str| Edition::verify(text.as_bytes(), &pem).map(|it| it.number).ok();
-        let text = Edition::sign(&roster, 7, own.key()).unwrap().text;
+        let text = Edition::sign(&roster, 7, None, own.key()).unwrap().text;
         assert_eq!(verify(&text), Some(7));
         assert_eq!(fields::roster(&text).unwrap(), roster);
 
@@ -90,7 +107,7 @@ mod tests {
             &text.replace("edition 7", "edition 8"),
             &text.replace("name = \"exchange", "name = \"exchanger"),
             &format!("{OPENING}7{MIDDLE}{for_no_purpose}\n{body}"),
-            &Edition::sign(&roster, 7, other.key()).unwrap().text,
+            &Edition::sign(&roster, 7, None, other.key()).unwrap().text,
         ] {
             assert_eq!(verify(false_one), None, "{false_one}");
         }

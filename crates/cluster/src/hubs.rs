@@ -14,6 +14,7 @@ use rootbook_wire::{Role, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
+use crate::cluster::EXCHANGE;
 use crate::spare::Absence;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
@@ -34,12 +35,11 @@ impl Cluster {
     /// whether it was running, since otherwise it may have the only copy of some history.
     pub async fn remove_ledger(&self, name: &str, patience: Duration) -> Result<bool> {
         let deadline = Instant::now() + patience;
-        let Some(is_running) = self.until_spare(name, Role::Ledger, deadline).await? else {
-            return self.shut_out(name).map(|()| false);
-        };
-        self.unseat(name, deadline).await?;
+        let is_running = self.until_spare(name, Role::Ledger, deadline).await?;
+        // Only the log can say that one which the roster lacks has no vote.
+        self.unseat(name, is_running.is_some(), deadline).await?;
         reached!("ledger remove: it has no seat, and is still listed");
-        self.shut_out(name).map(|()| is_running)
+        self.shut_out(name).map(|()| is_running == Some(true))
     }
 
     /// Like [`Self::remove_ledger`].
@@ -54,7 +54,9 @@ impl Cluster {
         let Some(member) = roster.named(name).filter(|member| member.role == role) else {
             let former = self.folder(name).roster().ok();
             let former = former.and_then(|roster| Some(roster.named(name)?.role));
-            ensure!(former == Some(role), "there is no {role} node named {name}");
+            let has_voted = role == Role::Ledger
+                && self.folder(EXCHANGE).edition()?.ledger_nodes_ever().contains(name);
+            ensure!(former == Some(role) || has_voted, "there is no {role} node named {name}");
             return Ok(None);
         };
         ensure!(
@@ -73,13 +75,16 @@ impl Cluster {
         Ok(Some(false))
     }
 
-    async fn unseat(&self, name: &str, deadline: Instant) -> Result<()> {
+    async fn unseat(&self, name: &str, is_listed: bool, deadline: Instant) -> Result<()> {
         let transport = self.transport()?;
         loop {
             let calls = transport.peers(Role::Ledger).into_iter().map(|peer| {
                 let call = peer.post_json(REMOVE_PATH, &name).repeatable().timeout(ANSWER_PATIENCE);
                 Box::pin(async move {
                     match call.json::<bool>().await {
+                        Err(error) if error.status() == Some(StatusCode::GONE) && !is_listed => {
+                            Ok(Ok(true))
+                        }
                         Err(error) if error.status() != Some(StatusCode::CONFLICT) => Err(error),
                         from_the_leader => Ok(from_the_leader),
                     }
@@ -90,6 +95,9 @@ impl Cluster {
                     true => return Ok(()),
                     false => anyhow!("it keeps its vote until most of the others are ready"),
                 },
+                Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
+                    anyhow!("the ledger nodes must be upgraded first")
+                }
                 Err(error) => anyhow!("no leader answers ({error})"),
             };
             ensure!(

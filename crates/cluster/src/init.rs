@@ -96,7 +96,7 @@ impl<'a> Founding<'a> {
         let auditors = members.iter().filter_map(trusted_auditor).collect();
         let authority = Authority::new(platform.new_key());
         Ok(Self {
-            edition: Edition::sign(&Roster::new(members)?, 1, authority.key())?,
+            edition: Edition::sign(&Roster::new(members)?, 1, None, authority.key())?,
             plan,
             path,
             secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),

@@ -10,6 +10,7 @@ use rootbook_wire::{Member, Part, Role, Roster};
 
 use crate::Cluster;
 use crate::addresses::{address, parse_address};
+use crate::cluster::EXCHANGE;
 use crate::files::{self, Draft};
 use crate::folder::{self, Folder};
 use crate::members::add_member;
@@ -55,6 +56,14 @@ impl Cluster {
         let is_same =
             |it: &&Member| **it == Member { name: it.name.clone(), key: it.key, ..new.clone() };
         if let Some(Member { name, .. }) = old.members().iter().find(is_same) {
+            let has = old.workers_of(name).map(|worker| worker.address.clone());
+            let wanted = workers
+                .iter()
+                .map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
+            ensure!(
+                has.eq(wanted),
+                "{name} is at {at} already, with other workers: change those with `ledger split` or `ledger unsplit`"
+            );
             return self.publish(&old, &trust).map(|()| (name.clone(), self.folder(name).0));
         }
         require_room(&old, &seat)?;
@@ -89,13 +98,15 @@ impl Cluster {
     /// The first that no member has had. A run that was cut short leaves a folder with no roster
     /// and no data, whose key nobody knows.
     fn free_name(&self, role: Role, roster: &Roster) -> Result<String> {
+        let edition = self.folder(EXCHANGE).edition()?;
+        let taken = edition.ledger_nodes_ever();
         for name in (1..).map(|number| format!("{role}-{number}")) {
             let folder = self.folder(&name);
             let is_free = !folder.is_there()?
                 || !folder.has(folder::ROSTER)?
                     && folder.has(folder::CONFIG)?
                     && files::is_free(&folder.file(folder::DATA))?;
-            if is_free && roster.named(&name).is_none() {
+            if is_free && roster.named(&name).is_none() && !taken.contains(&*name) {
                 return Ok(name);
             }
         }

@@ -96,7 +96,7 @@ impl Cluster {
         let number = newest.number.saturating_add(1).max(self.platform().clock().unix_ms());
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
-        Edition::sign(roster, number, authority.key())
+        Edition::sign(roster, number, Some(&newest), authority.key())
     }
 
     /// The newest copy in a member's folder, with that member, if it is later than `number`.

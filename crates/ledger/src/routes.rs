@@ -21,7 +21,8 @@ use crate::split::{BLINDERS_PREFIX, serve_blinder};
 use crate::status::{STATUS_PATH, status};
 use crate::{files, intake, reports, witness};
 
-/// Takes a ledger node's name, and says whether it is out of the log's members. Only a leader answers.
+/// Takes a ledger node's name, and says whether it is out of the log's members. Only a leader answers,
+/// but any node says 410 of a name that is neither in its roster nor in the log.
 pub const REMOVE_PATH: &str = "/v1/remove-ledger-node";
 const SEAL_PATH: &str = "/v1/seal";
 const MAX_JSON_BYTES: usize = 4096;
@@ -102,10 +103,14 @@ impl Routes {
             (Method::POST, REMOVE_PATH) => {
                 caller.require(&[Role::Exchange])?;
                 let name: String = read_json(request, MAX_JSON_BYTES).await?;
-                if node.transport.roster().with_role(Role::Ledger).all(|it| it.name != name) {
-                    return Err(Refusal::unavailable("this node's roster has no such ledger node"));
-                }
                 witness::require_vouched(node).await?;
+                // A roster that was signed from an old copy of the folder can lack a voter.
+                if node.transport.roster().with_role(Role::Ledger).all(|it| it.name != name) {
+                    node.log.catch_up().await.map_err(Refusal::unavailable)?;
+                    if node.log.members().borrow().seat(&name).is_none() {
+                        return Err(Refusal::gone("this node knows of no such ledger node"));
+                    }
+                }
                 Ok(reply::json(&node.log.remove(&name).await?))
             }
             (Method::GET, RESULTS_PATH) => {

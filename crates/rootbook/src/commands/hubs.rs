@@ -77,7 +77,7 @@ impl Remove {
     ) -> Result<ExitCode> {
         let (name, patience) = (&self.name, Duration::from_secs(self.timeout.into()));
         let next = match self.cluster.change(async |it| remove(it, name, patience).await).await? {
-            true => "Stop it, and destroy its folder.",
+            true => "Stop it and any workers that it has, and destroy their folders.",
             false => "It did not answer, so keep its data/: no other may have all its history.",
         };
         output.print(json!({ "name": name }), format!("Removed {name}. {next}"))

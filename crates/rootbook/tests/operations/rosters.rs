@@ -91,3 +91,55 @@ fn a_damaged_authority_file_is_handed_to_nobody() {
         assert_eq!(shell.read("c/relay-1/ca.pem"), sound);
     }
 }
+
+/// The log and a proof server's question know a voter by its name alone, so two machines with one
+/// name could be in two majorities that share no node.
+#[test]
+fn a_removed_ledger_nodes_name_is_never_given_again() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    std::fs::create_dir(shell.path("copy")).unwrap();
+    for part in ["exchange", "offline", "trust.json"] {
+        site.copy(&format!("c/{part}"), &format!("copy/{part}"));
+    }
+    let add = |cluster: &str| {
+        let line = format!("ledger add -c {cluster} --at 127.0.0.1:{} --json", own_ports());
+        shell.run(&line).json(0)["name"].as_str().unwrap().to_owned()
+    };
+    for (cluster, name) in [("c", "ledger-4"), ("c", "ledger-5"), ("copy", "ledger-6")] {
+        assert_eq!(add(cluster), name);
+        shell.run(&format!("ledger remove -c {cluster} {name}")).succeeds();
+        std::fs::remove_dir_all(shell.path(&format!("{cluster}/{name}"))).unwrap();
+    }
+}
+
+#[test]
+fn a_voter_that_the_roster_has_lost_is_not_called_removed_until_it_is() {
+    let site = Site::running(SMALL);
+    let (shell, of_three) = (&site.shell, site.shell.read(NEWEST));
+    shell.run(&format!("ledger add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    site.start("ledger-4");
+    shell.wait_for_node("ledger-4", "ready", None);
+    site.stop("ledger-4", Signal::KILL);
+    // As after a change from an old copy of the folder, made while no node answered.
+    let newest = shell.read(NEWEST);
+    let (first_line, body) = (newest.lines().next().unwrap(), of_three.split_once('\n').unwrap().1);
+    shell.write(NEWEST, format!("{first_line}\n{body}"));
+    add_prover(shell, "c");
+
+    shell.run("ledger remove -c c ledger-4").succeeds();
+    // Two of four would be no majority.
+    site.stop("ledger-3", Signal::KILL);
+    site.pay(1);
+}
+
+#[test]
+fn adding_a_node_again_with_other_workers_is_refused() {
+    let (shell, port) = (Shell::with_cluster(SMALL), own_ports());
+    let add =
+        |workers: &str| shell.run(&format!("ledger add -c c --at 127.0.0.1:{port} {workers}"));
+    let workers = format!("--workers 127.0.0.1:{}", port + 1);
+    assert_eq!(add(&workers).succeeds(), add(&workers).succeeds());
+    add("").fails_with("ledger split");
+    add(&format!("{workers},127.0.0.1:{}", port + 2)).fails_with("ledger split");
+}
