@@ -184,6 +184,8 @@ impl Faults {
         let leader = self.world.record.lock().leader.clone();
         let way = self.random.random_range(0..3);
         let mut nodes = self.world.nodes();
+        // It may have been removed since.
+        let leader = leader.filter(|leader| nodes.iter().any(|node| node.name == *leader));
         nodes.retain(|node| match (way, &leader) {
             (0, Some(leader)) => head_of(&node.name) == leader,
             (0 | 1, _) => matches!(node.role, Role::Ledger | Role::Worker),

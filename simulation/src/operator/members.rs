@@ -179,7 +179,6 @@ impl Operator<'_> {
                 sleep(POLL).await;
             }
             self.world.record.lock().forgetful.remove(&process.name);
-            self.world.record.lock().leader.take_if(|leader| *leader == process.name);
             self.world.processes.lock().retain(|other| other.name != process.name);
         }
         let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);
