@@ -86,7 +86,7 @@ The faster disks outrun the cores. The two blind auditors' disks also filled dur
 Only four relays read the ledger, and they spare its leader. The others form a tree below them. [The figures](../docs/performance.md#cosigning) show the ledger's bytes flat from 4 relays to 8, and a third of 0.3.0's at 17.
 
 The first run with 17 relays was far worse than the last: 572 at the median. Every fifth batch, the root itself was 200 ms late, and proofs, which need no relay, took 820 ms.
-It began a minute after twelve of the relays' machines were started, while other work filled the same hosts. I did not find the cause, and did not get to run those keys again.
+It began a minute after twelve of the relays' machines were started, and the hosts were shared. I did not find the cause, and did not get to run those keys again.
 
 What gives way next is that every auditor posts every cosignature to every relay, and each proof server reads all of them from every relay: 1,700 of each a batch here. That keeps a cosignature
 from depending on any one relay. Past a few hundred auditors, posting to three relays would be the thing to try.
