@@ -53,6 +53,7 @@ The old stream now stays until the new has brought a batch. A test shows it. A r
 
 **A late relay burst.** In two of six loads at full size, the auditors of the one second-level relay were 400 to 870 ms late for a few batches, together. That relay had its slices late,
 and the pace counted from the header, so all the overdue slices left at once. Now 8 ms at most are made up. I take this for the cause from the code and the pattern. No loss was traced to it, and the runs in memory were not repeated.
+In the three runs in 16 GiB that followed, no blind auditor had a batch's last byte later than 256.
 
 **Short slices were unbounded.** They are held before they are checked, so a lying relay could have had a follower hold 64 MiB for each. Review found that. They are now 1 MiB at most.
 
@@ -83,7 +84,7 @@ The faster disks outrun the cores. The two blind auditors' disks also filled dur
 
 ## A hundred auditors
 
-Only four relays read the ledger, and they spare its leader. The others form a tree below them. [The figures](../docs/performance.md#cosigning) show the ledger's bytes flat from 4 relays to 8, and a third of 0.3.0's at 17.
+Only four relays read the ledger, and they spare its leader. The others form a tree below them. [The figures](../docs/performance.md#a-hundred-auditors) show the ledger's bytes flat from 4 relays to 8, and a third of 0.3.0's at 17.
 
 The first run with 17 relays was far worse than the last: 572 at the median. Every fifth batch, the root itself was 200 ms late, and proofs, which need no relay, took 820 ms.
 It began a minute after twelve of the relays' machines were started, and the hosts were shared. I did not find the cause, and did not get to run those keys again.
