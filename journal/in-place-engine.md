@@ -150,7 +150,8 @@ Each miss in the map then read 8 MiB, the device's read-ahead. On one machine of
 | 26 | 1.46 million | 25, 41, 52 ms | 14.3 GB |
 
 On another, three runs at depth 27 gave 0.29 to 0.33 million. So the depth now leaves room for the unfolded changes twice over, and that node takes 26.
-The price is a slower whole batch, by about a sixth going by [the levels' gains](#decisions). At depth 27 it took 17 to 18 ms, and a streamed one 2.5.
+The price is a slower whole batch, by about a sixth going by [the levels' gains](#decisions). At depth 27 it took 17 to 18 ms, and a streamed one 2.5. At 26, on two other machines, they took 23 and 3.1 to 3.6.
+A node that never sees a flood would be better off at 27, and no setting gives it that but a `memory_mib` above what it has.
 
 The cliff itself remains. `MADV_RANDOM` would make a miss cost one page, but Linux then ignores the use of those pages when it chooses what to evict. It was not tried.
 
