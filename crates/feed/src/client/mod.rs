@@ -197,8 +197,9 @@ impl FeedClient {
     ) -> Result<Piece, FeedError> {
         let path = &format!("/v1/pieces/{form}/{slice}");
         let (mut order, mut skip, roster) = (self.order(), attempt, self.0.transport.roster());
-        // A worker's head could only ask it back. It draws on all the others, whose roots need their links.
-        if let Some(head) = roster.named(self.0.transport.name()).and_then(Member::head) {
+        // A worker's head may only ask it back. It draws on all the others, whose roots need their links.
+        let head = roster.named(self.0.transport.name()).and_then(Member::head);
+        if let Some(head) = head.filter(|_| order.len() > 1) {
             order.retain(|source| source.name() != head);
             skip += slice;
         }

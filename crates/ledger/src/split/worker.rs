@@ -1,12 +1,14 @@
 //! A worker's process: a replica of one key range, which does as its head says.
 //!
-//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the link, and the
-//! next link begins with a restore.
+//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the link,
+//! and the next link begins with a restore. With no link it follows its head's archive, so a node that
+//! is being split goes on computing until its new workers are level.
 
 use std::future::{pending, ready};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,16 +16,18 @@ use parking_lot::Mutex;
 use rootbook_feed::{FeedClient, LiveTrust, Pieces as _, Sources};
 use rootbook_host::{Host, Lane, reached};
 use rootbook_protocol::{Encoded, SignedHeader, SliceRange};
-use rootbook_replica::{Hurry, Pieces, Reader, Replica, RestoreError, StageError};
+use rootbook_replica::{Hurry, Pieces, Pinned, Reader, Replica, RestoreError, StageError};
 use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
-use rootbook_wire::{Transport, parse, query, reply, segments, upgrade};
+use rootbook_wire::{Peer, Transport, parse, query, reply, segments, upgrade};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::LINK_PATH;
 use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
+use crate::status::{STATUS_PATH, Status};
 use crate::{Error, Settings, bases};
 
 /// Auditors get their pieces from hubs, which limit how many each may have open.
@@ -32,10 +36,15 @@ const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::
 /// A few kB, which is all that is then left for the close. Fewer would only wake the head more often.
 const ROWS_A_TELLING: usize = 512;
 
+/// A head that has lost a link calls again sooner than this.
+const FOLLOWING_PAUSE: Duration = Duration::from_millis(250);
+
+type Links = UnboundedReceiver<Link<Reply, Order>>;
+
 struct Worker {
     host: Host,
     name: String,
-    head: String,
+    head: Peer,
     range: SliceRange,
     feed: FeedClient,
     reader: Reader,
@@ -82,7 +91,7 @@ pub async fn run_worker_on(
         pieces: Pieces::new(&host, replica.reader(), HeadsBlinders(transport.peer(&head))),
         links,
         state: Mutex::new((State::Joining, Some(format!("waiting for {head}")))),
-        head,
+        head: transport.peer(&head),
         host,
     });
     let port = transport.listen().await?;
@@ -108,89 +117,123 @@ fn place(transport: &Transport) -> io::Result<(String, SliceRange)> {
 }
 
 impl Worker {
-    async fn work(
-        &self,
-        mut replica: Box<Replica>,
-        mut links: UnboundedReceiver<Link<Reply, Order>>,
-    ) {
-        let mut next = links.recv().await;
-        while let Some(mut link) = next.take() {
-            let mut is_level = false;
-            let error = loop {
-                let order = tokio::select! {
-                    biased;
-                    // The head has given up on the old one, or has restarted.
-                    Some(newer) = links.recv() => {
-                        next = Some(newer);
-                        break io::Error::other("its head has called again");
-                    }
-                    () = self.reader.damaged(), if is_level => break io::Error::other("a slice is damaged"),
-                    order = link.next() => order,
-                };
-                let obeyed = match order {
-                    Ok(Order::Level(goal)) => {
-                        match self.level(&mut replica, *goal, &link.outbox).await {
-                            Ok(()) => {
-                                is_level = true;
-                                Ok(())
-                            }
-                            Err(error) => {
-                                drop((link, links));
-                                return self.halt(&error).await;
-                            }
-                        }
-                    }
-                    Ok(first) if is_level => {
-                        // All that has come since the last job makes one step.
-                        let waiting = std::iter::from_fn(|| link.waiting());
-                        let orders = Vec::from_iter([Ok(first)].into_iter().chain(waiting));
-                        let (outbox, range) = (link.outbox.clone(), self.range);
-                        let job = move || (obey(&mut replica, range, orders, &outbox), replica);
-                        let obeyed;
-                        (obeyed, replica) = self.host.workers.run(Lane::Compute, job).await;
-                        obeyed
-                    }
-                    other => other.and(Err(out_of_turn())),
-                };
-                if let Err(error) = obeyed {
-                    break error;
-                }
+    async fn work(&self, mut replica: Box<Replica>, mut links: Links) {
+        let mut next = None;
+        let error = loop {
+            let link = match next.take() {
+                Some(link) => link,
+                None => match self.follow_until_called(&mut replica, &mut links).await {
+                    Ok(link) => link,
+                    Err(error) => break error,
+                },
             };
-            drop(link);
-            tracing::info!(%error, "the link to the head has ended");
-            *self.state.lock() =
-                (State::Joining, Some(format!("waiting for {}: {error}", self.head)));
-            if next.is_none() {
-                next = links.recv().await;
+            match self.serve(replica, link, &mut links).await {
+                Ok(ended) => (replica, next) = ended,
+                Err(error) => break error,
+            }
+        };
+        drop(links);
+        tracing::error!("this worker has halted: {error}");
+        *self.state.lock() = (State::Halted, Some(format!("it cannot restore its tree: {error}")));
+        pending().await
+    }
+
+    async fn follow_until_called(
+        &self,
+        replica: &mut Replica,
+        links: &mut Links,
+    ) -> Result<Link<Reply, Order>, RestoreError> {
+        let mut reached = None;
+        loop {
+            let goal = tokio::select! {
+                biased;
+                Some(link) = links.recv() => return Ok(link),
+                goal = self.synced_after(reached) => goal,
+            };
+            reached!("worker: it follows its head with no link");
+            self.restore(replica, goal).await?;
+            reached = Some(goal.header.batch);
+            let detail = format!("level, and waiting for {} to call", self.head.name());
+            *self.state.lock() = (State::Joining, Some(detail));
+        }
+    }
+
+    /// Waits until the head's archive has synced another batch. No crash can take that from it.
+    async fn synced_after(&self, reached: Option<u64>) -> SignedHeader {
+        loop {
+            sleep(FOLLOWING_PAUSE).await;
+            let status = self.head.get(STATUS_PATH).json::<Status>().await;
+            if let Some(batch) =
+                status.ok().and_then(|it| it.archived).filter(|&it| Some(it) != reached)
+                && let Ok(headers) = self.feed.headers(batch, 1).await
+            {
+                return headers[0];
             }
         }
     }
 
-    async fn level(
+    /// Does as the head says until `link` ends. Gives any newer link that ended it.
+    async fn serve(
+        &self,
+        mut replica: Box<Replica>,
+        mut link: Link<Reply, Order>,
+        links: &mut Links,
+    ) -> Result<(Box<Replica>, Option<Link<Reply, Order>>), RestoreError> {
+        let (mut is_level, mut next) = (false, None);
+        let error = loop {
+            let order = tokio::select! {
+                biased;
+                // The head has given up on the old one, or has restarted.
+                Some(newer) = links.recv() => {
+                    next = Some(newer);
+                    break io::Error::other("its head has called again");
+                }
+                () = self.reader.damaged(), if is_level => break io::Error::other("a slice is damaged"),
+                order = link.next() => order,
+            };
+            match order {
+                Ok(Order::Level(goal)) => {
+                    let newest = self.restore(&mut replica, *goal).await?;
+                    reached!("worker: it is level");
+                    (is_level, *self.state.lock()) = (true, (State::Ready, None));
+                    tell_oldest_segment(&replica, &link.outbox);
+                    let (signed, assets) = (newest.published().signed, newest.assets().encode());
+                    link.outbox
+                        .send(&Reply::Level { signed: Box::new(signed), assets: assets.into() });
+                }
+                Ok(first) if is_level => {
+                    // All that has come since the last job makes one step.
+                    let waiting = std::iter::from_fn(|| link.waiting());
+                    let orders = Vec::from_iter([Ok(first)].into_iter().chain(waiting));
+                    let (outbox, range) = (link.outbox.clone(), self.range);
+                    let job = move || (obey(&mut replica, range, orders, &outbox), replica);
+                    let obeyed;
+                    (obeyed, replica) = self.host.workers.run(Lane::Compute, job).await;
+                    if let Err(error) = obeyed {
+                        break error;
+                    }
+                }
+                Ok(_) => break out_of_turn(),
+                Err(error) => break error,
+            }
+        };
+        tracing::info!(%error, "the link to the head has ended");
+        let detail = format!("waiting for {}: {error}", self.head.name());
+        *self.state.lock() = (State::Joining, Some(detail));
+        Ok((replica, next))
+    }
+
+    async fn restore(
         &self,
         replica: &mut Replica,
         goal: SignedHeader,
-        outbox: &Outbox<Reply>,
-    ) -> Result<(), RestoreError> {
+    ) -> Result<Pinned, RestoreError> {
         reached!("worker: it begins a restore");
         if self.reader.newest().is_none() && self.range.fits(goal.header.slicing) {
             bases::keep_genesis(&self.host, goal.header.slicing, self.range).await;
         }
         let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
-        let newest = replica.restore_from(&self.feed, goal, &tell).await?;
-        reached!("worker: it is level");
-        *self.state.lock() = (State::Ready, None);
-        tell_oldest_segment(replica, outbox);
-        let (signed, assets) =
-            (Box::new(newest.published().signed), newest.assets().encode().into());
-        outbox.send(&Reply::Level { signed, assets });
-        Ok(())
-    }
-
-    async fn halt(&self, error: &RestoreError) {
-        tracing::error!("this worker has halted: {error}");
-        *self.state.lock() = (State::Halted, Some(format!("it cannot restore its tree: {error}")));
-        pending().await
+        replica.restore_from(&self.feed, goal, &tell).await
     }
 
     fn status(&self) -> NodeStatus {
@@ -221,8 +264,11 @@ impl Worker {
                 Ok(reply::stream(piece.await?))
             }
             (&Method::GET, _) if uri.path() == LINK_PATH => {
-                if (caller.role, &caller.name) != (Role::Ledger, &self.head) {
-                    return Err(Refusal::forbidden(format!("this worker works for {}", self.head)));
+                if (caller.role, &*caller.name) != (Role::Ledger, self.head.name()) {
+                    return Err(Refusal::forbidden(format!(
+                        "this worker works for {}",
+                        self.head.name()
+                    )));
                 } else if query(&uri, "slices")? != Some(self.range) {
                     return Err(Refusal::unavailable(format!("it holds slices {}", self.range)));
                 }

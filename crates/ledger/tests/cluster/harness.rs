@@ -164,7 +164,7 @@ impl Cluster {
         cluster
     }
 
-    /// Gives a node that is not running `count` new workers, with empty disks.
+    /// Gives a node `count` new workers, with empty disks. It uses them from its next start.
     pub fn split(&mut self, node: usize, count: usize) {
         let machine = &mut self.machines[node];
         let worker = |range: SliceRange| WorkerMachine {

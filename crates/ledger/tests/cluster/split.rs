@@ -276,6 +276,32 @@ async fn a_running_ledger_is_split_split_further_and_made_whole_one_node_at_a_ti
     }
 }
 
+/// With three nodes, every root once needed both others for as long as the copy took.
+#[tokio::test(start_paused = true)]
+async fn new_workers_get_level_while_their_node_still_computes_by_itself() {
+    for voters in [1, 3] {
+        let mut cluster = start(&vec![0; voters]).await;
+        cluster.split(0, 2);
+        (0..2).for_each(|worker| cluster.boot_worker(0, worker));
+        let names = [0, 1].map(|worker| cluster.machines[0].workers[worker].name.clone());
+        for _ in 0..2 {
+            expect_results_from(&mut cluster, 0).await;
+            for name in &names {
+                let worker = cluster.transport("exchange").peer(name);
+                let is_level = async || {
+                    let status: NodeStatus = worker.get("/v1/status").json().await.ok()?;
+                    let says_so = status.detail?.starts_with("level, and waiting for ledger-0");
+                    (says_so && status.batch == Some(cluster.batch)).then_some(())
+                };
+                assert!(eventually(is_level).await.is_some());
+            }
+        }
+        cluster.kill_head(0);
+        cluster.boot_head(0);
+        expect_results_from(&mut cluster, 0).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_worker_that_computes_wrongly_halts_its_node_until_that_is_restarted() {
     let mut cluster = start(&[2, 2, 2]).await;
