@@ -51,9 +51,16 @@ impl Books {
         self.lasting + self.queue.end - self.queue.start
     }
 
-    /// Some entry that is in every batch.
+    /// Some entry that is in every batch. Users ask most about those that change most.
     pub fn lasting_entry(&self, draw: u64) -> u64 {
-        scramble(draw) % self.lasting
+        let draw = scramble(draw);
+        match self.mix {
+            // Zipf's law.
+            Mix::Skewed => {
+                (self.lasting as f64).powf(draw as f64 / u64::MAX as f64) as u64 % self.lasting
+            }
+            _ => draw % self.lasting,
+        }
     }
 
     /// Each entry as it is when it is made.
@@ -137,16 +144,12 @@ impl Books {
             (0, nth) if nth < turnover => (self.queue.end + nth, Sign::Plus, OPENING_BALANCE),
             (1, nth) if nth < turnover => (self.queue.start + nth, Sign::Minus, OPENING_BALANCE),
             _ => {
-                let entry = match self.mix {
-                    // Zipf's law.
-                    Mix::Skewed => {
-                        let rank = (self.lasting as f64).powf(draw(0) as f64 / u64::MAX as f64);
-                        rank as u64 % self.lasting
-                    }
-                    _ => draw(0) % self.lasting,
-                };
                 let sign = if draw(1) % 2 == 0 { Sign::Plus } else { Sign::Minus };
-                (entry, sign, u128::from(draw(1) >> 24) + 1)
+                (
+                    self.lasting_entry(2 * (self.rows_drawn + row)),
+                    sign,
+                    u128::from(draw(1) >> 24) + 1,
+                )
             }
         }
     }
