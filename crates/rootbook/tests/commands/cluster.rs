@@ -141,7 +141,9 @@ fn each_machine_makes_the_same_genesis_from_its_own_copy_of_the_books() {
     shell.pipe(reordered, "genesis c/ledger-1 -").succeeds();
     shell.run("genesis c/ledger-2 books.csv").succeeds();
     shell.run("genesis c/ledger-3 books.csv").succeeds();
-    shell.run("genesis c/ledger-3 books.csv").fails_with("not a ledger node that is waiting");
+    shell
+        .run("genesis c/ledger-3 books.csv")
+        .fails_with("not a ledger node or a worker that is waiting");
 
     let _up = shell.up();
     shell.submit(1, "kim,BTC,1").json(0);
