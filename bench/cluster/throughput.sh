@@ -11,6 +11,10 @@ cores=$(taskset -cp $$ | sed 's/.*: //')
 nodes=(ledger-1 ledger-2 ledger-3 prover-1 auditor-1)
 found --max-rows "$rows" --ledgers 3 --provers 1 --relays 0 --auditors 1 \
     --compute-threads "${THREADS:-8}"
+# Three archives would fill any one disk within minutes.
+for node in ledger-{1,2,3}; do
+    printf '\n[settings.feed.archive]\nkeep_bytes = %d\n' $((4 << 30)) >>"$cluster/$node/node.toml"
+done
 for node in "${nodes[@]}"; do
     start_sharing "$node" "$cores"
 done
