@@ -28,7 +28,15 @@ the next free block in mimalloc (4.2% of the server), the next link of a cell's 
 
 The last two are the price of [the in-place engine](in-place-engine.md). A proof under a root 50 batches old looks in 50 undo records. A busy key
 changes in every batch, so its reader also follows 50 links, each found only by reading the one before. 0.3.0 kept each version's nodes and did neither.
-Keeping a cell's old head in the undo record would make the second one step. That is not built.
+So the undo record now keeps each cell's old head, which the writer already held for undoing, and the second is one step. That came after the figures below.
+By itself, in `bench-engine --entries 20000000 --layer ledger --serves-proofs --threads 4 --warm-up 110 --runs proofs:100`, in turn on a busy Zen 5:
+
+| `--mix` | CPU a proof before, µs | After |
+|---|---|---|
+| `skewed` | 22.2, 22.0, 18.7 | 13.7, 12.7, 11.6 |
+| `uniform` | 8.1, 6.5, 11.2 | 7.2, 9.9, 10.2 |
+
+It costs 1% more memory. The benchmark had drawn its proofs uniformly whatever the changes were, which is why the engine's own figures never showed this.
 
 At 20,000 a second a proof costs about twice as much as flat out, and so does the bare server's answer. Eight loops then have 2.5 requests each in a millisecond.
 Of a server's 2.1 cores, the loops took 1.55, rounds 0.24 and replay 0.25.

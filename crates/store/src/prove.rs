@@ -68,7 +68,7 @@ fn lone_leaf<R: Hashable>(
 fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<Walk<R>, Error> {
     let (grid, lanes) = (view.grid, view.lanes);
     let cell = grid.cell_of(path);
-    let mut siblings = view.siblings(cell)?;
+    let (mut siblings, old_head) = view.siblings(cell)?;
     let above = |level: u32| cell >> (grid.levels - level);
     let mut level = siblings.len() as u32;
     while !is_read_whole(view, level, above(level)) {
@@ -85,7 +85,10 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
             end: end.transpose()?,
         });
     }
-    let Entries { paths, records } = view.entries(grid.cells(level, above(level)))?.0;
+    let Entries { paths, records } = match old_head.filter(|_| level == grid.levels) {
+        Some(head) => view.entries_from(cell..cell + 1, &[head])?,
+        None => view.entries(grid.cells(level, above(level)))?,
+    };
     let value_hashes = R::value_hashes(lanes, &records, assets)?;
     let mut left = 0..paths.len();
     if paths.len() > 1 {
@@ -130,7 +133,7 @@ fn subtree<R: Hashable>(
     if let Some(crowd) = view.crowds.under(prefix) {
         return Ok(crowd.subtree(prefix.depth));
     }
-    let Entries { paths, records } = view.entries(view.grid.cells(level, node))?.0;
+    let Entries { paths, records } = view.entries(view.grid.cells(level, node))?;
     let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?);
     Ok(hash_all(lanes, &paths, &leaves, prefix.depth))
 }

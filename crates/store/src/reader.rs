@@ -99,7 +99,7 @@ impl<R: Hashable> Pinned<R> {
         self.shared.require_inside(path)?;
         self.read(|view| {
             let cell = view.grid.cell_of(path);
-            let (fetched, _) = view.fetch(cell..cell + 1)?;
+            let fetched = view.fetch(cell..cell + 1, &view.heads(cell..cell + 1))?;
             let held = (0..fetched.len()).map(|at| fetched.entry(at)).find(|it| it.0 == path);
             Ok(held.map(|(_, record)| *record).or_else(|| view.crowds.get(path)))
         })
@@ -138,7 +138,7 @@ impl<R: Hashable> Pinned<R> {
             let from = cursor.take()?;
             let stretch = pinned.read(|view| {
                 let (level, node, next) = view.stretch_at(&from);
-                let entries = view.entries(view.grid.cells(level, node))?.0;
+                let entries = view.entries(view.grid.cells(level, node))?;
                 // A stretch begins before the cursor if the tree has just been made shallower.
                 let done = entries.paths.partition_point(|path| *path < from);
                 Ok((entries.records[done..].to_vec(), next))

@@ -100,7 +100,8 @@ fn check_nodes<R: Hashable>(
     let rows = view.rows((0..grid.levels).map(children))?;
 
     let cells = grid.cells(level, node);
-    let (entries, heads) = view.entries(cells.clone())?;
+    let heads = view.heads(cells.clone());
+    let entries = view.entries_from(cells.clone(), &heads)?;
     let mut ends = vec![0];
     for cell in cells.clone() {
         let start = ends[ends.len() - 1];

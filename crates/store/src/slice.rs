@@ -13,7 +13,7 @@ use crate::merge::last_changes;
 use crate::prefix::Rising;
 use crate::shelf::Shelf;
 use crate::state::{Retained, Shared, Version};
-use crate::step::{Replaced, Updates, step};
+use crate::step::{Updates, step};
 use crate::undo::Undo;
 use crate::{Applied, ApplyError, Change, Error, Reader};
 
@@ -33,14 +33,14 @@ pub struct Slice<R> {
 pub struct Staged<R> {
     /// As it will be published.
     pub retained: Retained<R>,
-    steps: Vec<Replaced>,
+    steps: Vec<Arc<Undo>>,
     /// How many more bytes of old hashes it may keep once it is published.
     room: u64,
 }
 
 impl<R> Staged<R> {
-    fn add(&mut self, step: Replaced) {
-        let (Retained { undos, undo_levels, .. }, undo) = (&mut self.retained, &step.undo);
+    fn add(&mut self, undo: Arc<Undo>) {
+        let Retained { undos, undo_levels, .. } = &mut self.retained;
         let kept = match self.room {
             0 => None,
             room if undo.bytes() <= room => Some(undo.clone()),
@@ -54,7 +54,7 @@ impl<R> Staged<R> {
                 undos.push(kept);
             }
         }
-        self.steps.push(step);
+        self.steps.push(undo);
     }
 }
 
@@ -245,7 +245,7 @@ impl<R: Hashable> Slice<R> {
     }
 
     fn staged_undos(&self) -> Shelf<Arc<Undo>> {
-        self.staged.iter().flat_map(|it| &it.steps).map(|step| step.undo.clone()).collect()
+        self.staged.iter().flat_map(|it| &it.steps).cloned().collect()
     }
 
     /// Shows readers every staged version up to `batch`, and lets the oldest leave the window.

@@ -67,25 +67,8 @@ impl<'a> Updates<'a> {
     }
 }
 
-/// All that a step overwrote.
-pub struct Replaced {
-    pub undo: Arc<Undo>,
-    heads: Vec<Head>,
-}
-
-impl Replaced {
-    pub fn restore(&self, tree: &Tree) {
-        self.undo.restore(tree);
-        self.undo
-            .nodes()
-            .iter()
-            .zip(&self.heads)
-            .for_each(|(&cell, &old)| tree.set_head(cell, old));
-    }
-}
-
 /// What a step changed, and what it overwrote if it changed anything.
-type Stepped<R> = (Vec<Change<R>>, Option<Replaced>);
+type Stepped<R> = (Vec<Change<R>>, Option<Arc<Undo>>);
 
 /// Applies updates, whose paths rise, to the newest version, `tip`. Cells with more than `crowd`
 /// entries become crowds.
@@ -330,7 +313,7 @@ impl<'a, R: Hashable> Step<'a, R> {
         if self.cells.is_empty() {
             return (self.changes, None);
         }
-        let undo = Arc::new(Undo::new(tree.grid.levels, self.cells));
+        let undo = Arc::new(Undo::new(tree.grid.levels, self.cells, self.old_heads));
         self.shared.update(|state| state.staged.push(undo.clone()));
         let subtree = &mut tip.version.subtree;
         for group in undo.groups() {
@@ -346,6 +329,6 @@ impl<'a, R: Hashable> Step<'a, R> {
         subtree.count += self.changes.iter().filter(|change| change.old.is_none()).count() as u64;
         subtree.count -= self.changes.iter().filter(|change| change.new.is_delete()).count() as u64;
         (tip.version.changes, tip.crowds) = (self.written, self.crowds);
-        (self.changes, Some(Replaced { undo, heads: self.old_heads }))
+        (self.changes, Some(undo))
     }
 }

@@ -1,4 +1,4 @@
-//! The hashes that one step replaced, from which it is undone and older roots are proved.
+//! The hashes and heads that one step replaced, from which it is undone and older roots are proved.
 //!
 //! For each changed cell in turn, a record holds the old hashes on the way down to it, without those
 //! that the cell before has too. So the first cell under a node has that node's hash.
@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Release;
 use rootbook_lanes::Digest;
 
 use crate::sync::{OnceLock, fence};
-use crate::tree::Tree;
+use crate::tree::{Head, Tree};
 use crate::words::prefetch;
 
 /// Cells that are saved and then rehashed together: enough to fill the lanes, few enough that
@@ -24,6 +24,8 @@ pub struct Undo {
     pub levels: u32,
     /// The changed nodes at that level, rising.
     nodes: Vec<u32>,
+    /// Each one's old head if they are cells, or else empty.
+    heads: Vec<Head>,
     /// Where each one's hashes end within its group.
     ends: Vec<u16>,
     /// A group is set before any of its nodes is overwritten.
@@ -61,9 +63,9 @@ fn shared_levels(levels: u32, left: u32, right: u32) -> u32 {
 
 impl Undo {
     /// A record with no hash yet.
-    pub fn new(levels: u32, nodes: Vec<u32>) -> Self {
+    pub fn new(levels: u32, nodes: Vec<u32>, heads: Vec<Head>) -> Self {
         let groups = Vec::from_iter(nodes.chunks(GROUP).map(|_| OnceLock::new()));
-        let mut undo = Self { levels, ends: Vec::with_capacity(nodes.len()), nodes, groups };
+        let mut undo = Self { levels, ends: Vec::with_capacity(nodes.len()), nodes, heads, groups };
         let mut end = 0;
         for at in 0..undo.nodes.len() {
             end = if at % GROUP == 0 { 0 } else { end } + (levels + 1 - undo.top(at)) as u16;
@@ -113,13 +115,20 @@ impl Undo {
         group.map_or(&[], |hashes| &hashes[start.into()..self.ends[at].into()])
     }
 
-    /// Puts every hash back.
+    /// The old head of a cell that the step changes.
+    #[inline]
+    pub fn head(&self, cell: u32) -> Head {
+        self.heads[self.place_of(cell)]
+    }
+
+    /// Puts every hash and head back.
     pub fn restore(&self, tree: &Tree) {
         for (at, cell) in self.nodes.iter().enumerate() {
             for (level, hash) in (self.top(at)..).zip(self.hashes(at)) {
                 tree.set_hash(level, cell >> (self.levels - level), hash);
             }
         }
+        self.nodes.iter().zip(&self.heads).for_each(|(&cell, &old)| tree.set_head(cell, old));
     }
 
     /// Where the old hash of a node is, if the step changes that node.
@@ -186,7 +195,7 @@ impl Undo {
     }
 
     pub fn size(nodes: u64, hashes: u64) -> u64 {
-        size_of::<Self>() as u64 + 6 * nodes + size_of::<Digest>() as u64 * hashes
+        size_of::<Self>() as u64 + 14 * nodes + size_of::<Digest>() as u64 * hashes
     }
 
     /// As many of the upper levels as fit in `bytes`, if any do.
@@ -202,7 +211,9 @@ impl Undo {
         let levels = (1..=self.levels).take_while(fits).last()?;
         let places = Vec::from_iter((0..self.nodes.len()).filter(|&at| self.top(at) <= levels));
         let below = self.levels - levels;
-        let upper = Self::new(levels, places.iter().map(|&at| self.nodes[at] >> below).collect());
+        let nodes = places.iter().map(|&at| self.nodes[at] >> below).collect();
+        let heads = if below == 0 { self.heads.clone() } else { Vec::new() };
+        let upper = Self::new(levels, nodes, heads);
         for group in upper.groups() {
             upper.fill(group, |at, hashes| {
                 let all = self.hashes(places[at]);

@@ -94,7 +94,9 @@ impl<R: Hashable> View<'_, R> {
     }
 
     /// The siblings on the way to `cell`, from the top, as far down as the version's are still known.
-    pub fn siblings(&self, cell: u32) -> Result<Vec<Hash>, Error> {
+    /// With them comes the cell's head before a later step changed it, if a record has that. A busy
+    /// cell's newest head is a link further away for every later batch, and each is a cache miss.
+    pub fn siblings(&self, cell: u32) -> Result<(Vec<Hash>, Option<Head>), Error> {
         let (tree, bottom) = (&self.start.tree, self.grid.levels);
         let above = |level: u32| cell >> (bottom - level);
         let mut ahead = Ahead::with_capacity(64);
@@ -115,8 +117,13 @@ impl<R: Hashable> View<'_, R> {
         // A bit for each level whose sibling no step so far has replaced.
         let mut unfound = (2u64 << levels) - 2;
         let mut found = Vec::with_capacity(if undos.is_empty() { 0 } else { siblings.len() });
+        let mut head = None;
         for undo in undos {
-            let mut likely = unfound & ((4 << undo.reach(above(undo.levels))) - 1);
+            let reach = undo.reach(above(undo.levels));
+            if reach == bottom && head.is_none() {
+                head = Some(undo.head(cell));
+            }
+            let mut likely = unfound & ((4 << reach) - 1);
             while likely != 0 {
                 let level = likely.trailing_zeros();
                 likely &= likely - 1;
@@ -131,7 +138,7 @@ impl<R: Hashable> View<'_, R> {
         let found =
             Vec::from_iter(found.into_iter().filter_map(|(level, old)| Some((level, old.get()?))));
         found.into_iter().for_each(|(level, old)| siblings[level as usize - 1] = Hash(*old));
-        Ok(siblings)
+        Ok((siblings, head))
     }
 
     /// The hashes of some nodes of each level, from level 1 to the cells. It is refused if a later
@@ -158,22 +165,29 @@ impl<R: Hashable> View<'_, R> {
         Ok(rows)
     }
 
-    /// The buckets of `cells`, and their heads, which may be those of a later version.
-    pub fn fetch(&self, cells: Range<u32>) -> Result<(Fetched<R>, Vec<Head>), Error> {
-        let cells = Vec::from_iter(cells);
-        let heads = Vec::from_iter(cells.iter().map(|&cell| self.start.tree.head(cell)));
-        let (state, _) = self.now()?;
+    /// The heads of `cells`, which may be those of a later version.
+    pub fn heads(&self, cells: Range<u32>) -> Vec<Head> {
+        cells.map(|cell| self.start.tree.head(cell)).collect()
+    }
+
+    /// The buckets of `cells`, from their heads in this version or a later one.
+    pub fn fetch(&self, cells: Range<u32>, heads: &[Head]) -> Result<Fetched<R>, Error> {
+        let (cells, (state, _)) = (Vec::from_iter(cells), self.now()?);
         if cells.len() > 1 {
             let mut ahead = Ahead::default();
             heads.iter().for_each(|head| state.overlay.want(head.newest_change(), &mut ahead));
             ahead.flush();
         }
-        Ok((fetch(self.lanes, &state, (self.changes, self.crowds), &cells, &heads)?, heads))
+        Ok(fetch(self.lanes, &state, (self.changes, self.crowds), &cells, heads)?)
     }
 
-    /// All the entries of `cells`, crowded or not, and the cells' heads.
-    pub fn entries(&self, cells: Range<u32>) -> Result<(Entries<R>, Vec<Head>), Error> {
-        let (fetched, heads) = self.fetch(cells.clone())?;
+    /// All the entries of `cells`, crowded or not.
+    pub fn entries(&self, cells: Range<u32>) -> Result<Entries<R>, Error> {
+        self.entries_from(cells.clone(), &self.heads(cells))
+    }
+
+    pub fn entries_from(&self, cells: Range<u32>, heads: &[Head]) -> Result<Entries<R>, Error> {
+        let fetched = self.fetch(cells.clone(), heads)?;
         let mut entries = Entries::with_capacity(fetched.len());
         for (cell, found) in cells.zip(&fetched.buckets) {
             fetched.copy_to(found.entries.clone(), &mut entries);
@@ -183,7 +197,7 @@ impl<R: Hashable> View<'_, R> {
                 entries.paths.extend(R::paths(self.lanes, &entries.records[first..]));
             }
         }
-        Ok((entries, heads))
+        Ok(entries)
     }
 
     /// The level whose nodes a scan takes one at a time.
