@@ -67,6 +67,19 @@ impl Edition {
         self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
     }
 
+    /// Fails if this undoes a change of ledger nodes that `earlier` has. Its number does not show
+    /// that, since an old copy of the cluster folder also signs by the clock.
+    pub fn require_follows(&self, earlier: &Self) -> Result<()> {
+        let known = self.ledger_nodes_ever();
+        for name in earlier.ledger_nodes_ever() {
+            let is_back = earlier.roster.named(name).is_none()
+                && self.roster.with_role(Role::Ledger).any(|member| member.name == name);
+            ensure!(known.contains(name), "it does not know that {name} was added");
+            ensure!(!is_back, "it does not know that {name} was removed");
+        }
+        Ok(())
+    }
+
     pub fn is_signed_by(&self, authorities: &str) -> bool {
         Self::verify(self.text.as_bytes(), authorities).is_ok()
     }

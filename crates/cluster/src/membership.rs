@@ -97,9 +97,13 @@ impl Membership {
     }
 
     fn take(&mut self, text: &[u8]) -> Result<()> {
-        let offered = Edition::verify(text, &self.folder.authorities()?)?;
+        let authorities = self.folder.authorities()?;
+        let offered = Edition::verify(text, &authorities)?;
         if offered.number < self.number() {
             return Ok(());
+        }
+        if let Some(held) = self.edition.as_ref().filter(|held| held.is_signed_by(&authorities)) {
+            offered.require_follows(held).context("the roster is from an old copy")?;
         }
         require_whole(&offered.roster, self.transport.name())?;
         // With a folder that cannot be written, it is fetched again after a restart.

@@ -28,7 +28,12 @@ impl Cluster {
         &self,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
-        self.catch_up(EXCHANGE).await?;
+        let (held, own) = (self.catch_up().await?, self.folder(EXCHANGE).edition()?);
+        for earlier in held.iter().filter(|it| it.number < own.number) {
+            own.require_follows(earlier).context(
+                "this is an old copy of the cluster folder, changed while no node answered: use the newest copy",
+            )?;
+        }
         let before = self.roster()?;
         let changed = change(self).await?;
         let mut unreached = self.spread().await?;
@@ -36,15 +41,19 @@ impl Cluster {
         Ok((changed, unreached))
     }
 
-    /// Gives the folder of the member `name` the newest roster that any server has.
-    pub(crate) async fn catch_up(&self, name: &str) -> Result<()> {
-        let folder = self.folder(name);
-        let (own, transport) = (folder.edition()?, folder.transport(&**self.platform(), name)?);
+    /// Gives the exchange's folder the newest roster that any server has, and returns all of theirs.
+    pub(crate) async fn catch_up(&self) -> Result<Vec<Edition>> {
+        let folder = self.folder(EXCHANGE);
+        let (own, transport) = (folder.edition()?, folder.transport(&**self.platform(), EXCHANGE)?);
         let (authorities, servers) = (folder.authorities()?, servers(&transport));
-        let answers = join_all(servers.iter().map(|peer| ask_for_later(peer, own.number))).await;
-        let later = answers.into_iter().flatten().flatten();
-        let later = later.filter_map(|text| Edition::verify(&text, &authorities).ok());
-        later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(&newest))
+        let answers = join_all(servers.iter().map(|peer| ask_for_later(peer, 0))).await;
+        let texts = answers.into_iter().flatten().flatten();
+        let held =
+            Vec::from_iter(texts.filter_map(|text| Edition::verify(&text, &authorities).ok()));
+        let later =
+            held.iter().filter(|it| it.number > own.number && it.require_follows(&own).is_ok());
+        later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(newest))?;
+        Ok(held)
     }
 
     /// Pushes the exchange's roster to every server, and gives those that have not taken it.

@@ -26,7 +26,6 @@ use super::mirror::Mirror;
 use super::old_disks::OldLogs;
 use super::witnesses::Testimony;
 use super::{Backup, verify_backup};
-use crate::cluster::EXCHANGE;
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
 use crate::{Cluster, Platform};
@@ -66,7 +65,7 @@ pub struct Restored {
 impl Cluster {
     /// After a failure, mend what it names and call it again.
     pub async fn restore(&self, restoring: Restoring) -> Result<Restored> {
-        self.catch_up(EXCHANGE).await?;
+        self.catch_up().await?;
         let _alone = self.lock()?;
         let roster = self.roster()?;
         let trust = self.trust()?;

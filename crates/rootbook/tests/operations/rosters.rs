@@ -121,10 +121,10 @@ fn a_voter_that_the_roster_has_lost_is_not_called_removed_until_it_is() {
     site.start("ledger-4");
     shell.wait_for_node("ledger-4", "ready", None);
     site.stop("ledger-4", Signal::KILL);
-    // As after a change from an old copy of the folder, made while no node answered.
+    // An operator takes it off by hand.
     let newest = shell.read(NEWEST);
     let (first_line, body) = (newest.lines().next().unwrap(), of_three.split_once('\n').unwrap().1);
-    shell.write(NEWEST, format!("{first_line}\n{body}"));
+    shell.write(NEWEST, format!("{first_line}\n# former ledger node: ledger-4\n{body}"));
     add_prover(shell, "c");
 
     shell.run("ledger remove -c c ledger-4").succeeds();
@@ -142,4 +142,27 @@ fn adding_a_node_again_with_other_workers_is_refused() {
     assert_eq!(add(&workers).succeeds(), add(&workers).succeeds());
     add("").fails_with("ledger split");
     add(&format!("{workers},127.0.0.1:{}", port + 2)).fails_with("ledger split");
+}
+
+/// It has the higher number. Taken up, it would shut out voters, and no command could list them again.
+#[tokio::test]
+async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of_ledger_nodes() {
+    for (change, undone) in
+        [("add --at 127.0.0.1:PORT", "ledger-4"), ("remove ledger-3", "ledger-3")]
+    {
+        let site = Site::running(SMALL);
+        let shell = &site.shell;
+        std::fs::create_dir(shell.path("copy")).unwrap();
+        site.copy("c/exchange", "copy/exchange");
+        site.copy("c/trust.json", "copy/trust.json");
+        let change = change.replace("PORT", &own_ports().to_string());
+        shell.run(&format!("ledger {change} -c c")).succeeds();
+        let (newest, copy) = (shell.read(NEWEST), Cluster::open(&shell.path("copy")).unwrap());
+        let at = format!("127.0.0.1:{}", own_ports());
+        copy.add_relay(&at).unwrap();
+
+        shell.run(&format!("relay add -c copy --at {at}")).fails_with(undone);
+        assert!(copy.spread().await.unwrap().contains(&"relay-1".to_owned()));
+        assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
+    }
 }
