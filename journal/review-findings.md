@@ -88,6 +88,32 @@ by a second reading, and one by the test of the three implementations together.
 
 The readings since 0.3.0 have [a page each](readings/README.md).
 
+## Changing members, split nodes and short slices
+
+These were read together just after they were built, and then tried on real processes from the docs. Each fault had a failing test, or a failing run
+of the command, before its fix. No wrong root, lost batch or falsely fresh proof was seen.
+
+| Fault | Why no test saw it | Fix |
+|---|---|---|
+| A raw stream outlived the removal of the member that it had dialled. After `ledger unsplit` the head stayed `ready`, and went on dealing rows to workers "which no node now admits". Raft's streams are of the same kind, so by the code a leader still counted the old machine of a voter that was moved; 0.3.0 too. | Only the server's side watched the roster, and a machine that is shut out never takes that roster. Tests stop it at once. | The caller's side fails its reads and writes too. |
+| `auditor revoke --name PART` took the part off the roster, then said that there was no such auditor, and left its key good in `trust.json`. A repeat failed alike. | The exchange's roster used to be written last. Only a refusal was tested by a part's name. | The name is looked up once, or in the part's own folder after a crash. |
+| An old copy of the cluster folder, changed while no node answered, got the highest edition. Running the command again pushed it to everybody. That drops added voters, which no command can list again, and admits removed ones. | The test of an old copy had every node up. Silence was taken for "no later roster". | Rosters carry their former ledger nodes. Receivers and commands refuse one that undoes such a change. |
+| `ledger add` gave out a removed node's name once its folder was destroyed, as `remove` advises. The log and the question of freshness know voters by name alone, so the old machine and the new could stand in two majorities. That breach is argued, and was not staged. | Tests keep every folder. | The same list. |
+| A newcomer's roll call can copy the entry that admits it before it is committed. If that was lost with its leader, the node was never admitted until it restarted. So was one added while the ledger ran 0.3.0, and it said "finish `ledger remove`". | The random test ends by restarting every node. | With no vote and no leader, it counts as outside again. |
+| `ledger remove` said "Removed" of a node that the roster lacked and that still voted. Two of three nodes were then no majority. | It took "not listed" for "an earlier run has finished". | It always asks the log. |
+| `ledger add` with a known address ignored other `--workers`. | | It refuses. |
+
+One fault is left. An old copy that is changed out of touch can still undo a change of relays, proof servers or auditors. A chain of editions would stop that,
+but `restore` from an off-site copy must be able to outrank what it never heard of.
+
+These worked on real processes: a split node added to a split ledger and removed; a node added in the middle of a change of authority; a change of
+signing key, a backup and `restore` after adding, removing, splitting anew and unsplitting; `dismiss` of a node that never ran; and a 0.3.0 folder whose
+proof server and auditors stayed on 0.3.0 while a ledger node and its only relay were removed.
+
+Short slices, hedging and the rounds of freshness were only read. A short slice that fails is fetched plain before anybody is blamed, and an answer counts only for
+the question that it was asked. No changed test had lost an assertion or a limit. The simulator sets `backlog_rows` to 2, which keeps its old interleavings, so only a test of whole nodes
+has a batch of some size wait behind a seal.
+
 ## Suspicions that did not hold
 
 One run on real processes, with 20,000 entries and after the fixes, tried three. A bit flipped in the
