@@ -90,7 +90,7 @@ to 42, 51 and 42. The engine changed in between too, and the drift is as large, 
 
 - **Against 0.3.0, whole batches gained least**: 70 to 88% of its time. Those runs began at genesis on other machines, where today's took 52 to 59. A first run of today's, beside one in which 0.3.0 refused a setting, gave 56.
 - **The floor for a CSV of long names is 41 to 47 ms** on those machines, of the 74 to 80 that the target allows. Starting, connecting and ending take about 29 more, before any hashing.
-- **The probe's streamed p99 is not to be trusted.** It was mostly 40 to 140 ms beside a resting ledger whose own was 15 to 25. It was 10 in the one run with no ledger node up, so their background writes are my guess.
+- **The probe's streamed p99 is not to be trusted.** It was mostly 40 to 140 ms beside a resting ledger whose own was 15 to 25. Four short runs had 8 to 11. The nodes' background writes are my guess.
 - **Failover held on separate machines.** A pause or cut cost about 195 ms at 300M entries, and 145 to 168 in six faults at 20M.
 - **At 400 ms, a whole batch took nearly ten round trips,** and the slowest streamed one eleven. I suspect TCP's slow start, and did not trace it. The run of kills there never began, since its generator was not ready in time.
 - **On one machine the p99 was 2.5 times the median.** It was not traced. The run of whole batches there was stopped by its time limit before it reported.
