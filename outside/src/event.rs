@@ -34,9 +34,19 @@ pub struct Setup {
     pub no_copies: bool,
     pub secret: [u8; 32],
     pub trust: String,
-    /// The ledger nodes, then the relays.
-    pub hubs: Vec<String>,
-    pub ledger_count: usize,
+}
+
+/// The exchange's roster, at the start and whenever it changed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listing {
+    pub at: Time,
+    pub text: String,
+    /// The keys in the exchange's `ca.pem`.
+    pub authorities: Vec<[u8; 32]>,
+    /// Every node that has a port.
+    pub nodes: Vec<String>,
+    pub ledgers: Vec<String>,
+    pub relays: Vec<String>,
     pub provers: Vec<String>,
 }
 
@@ -52,6 +62,15 @@ pub enum Event {
     Garbled(Garbled),
     Abandoned(Abandoned),
     Poll(Poll),
+    /// As a proof server would ask that had missed every change of members.
+    PollOfFirstRoster(Poll),
+    Listing(Listing),
+    /// The roster that a node passes on, when it changed.
+    Roster {
+        node: String,
+        span: Span,
+        text: String,
+    },
     /// A hub's newest signed header, when it changed.
     Head {
         hub: String,
@@ -179,15 +198,18 @@ pub struct Garbled {
     pub body: Vec<u8>,
 }
 
-/// What every ledger node said of itself, when all were asked at once.
+/// What every ledger node of a roster said of itself, when all were asked at once.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Poll {
     pub span: Span,
     pub nodes: Vec<Standing>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Standing {
+    pub name: String,
+    /// Its term, if it said that it led.
+    pub leads_in: Option<u64>,
     /// Its term, if it said that it was `ready`.
     pub ready_in: Option<u64>,
     pub seal: Option<u64>,
@@ -249,7 +271,7 @@ pub enum Purpose {
 /// One request for a proof.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ask {
-    pub prover: u8,
+    pub prover: String,
     pub entries: Vec<Entry>,
     pub batch: Option<u64>,
     pub catch_up: bool,

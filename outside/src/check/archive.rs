@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::{Facts, Report, Rule};
 use crate::{
-    event::{Event, Kept},
+    event::{Event, Kept, Listing},
     spec::{COSIGNATURE_BYTES, Cosignature},
 };
 
@@ -20,8 +20,13 @@ pub fn check(story: &[Event], facts: &Facts, report: &mut Report) {
         .collect();
     check_signatures(kept.values().copied(), facts, report);
 
-    let (setup, newest) = (facts.setup, facts.chain.newest());
-    for (place, hub) in setup.hubs.iter().enumerate() {
+    let (Listing { ledgers, relays, .. }, newest) = (facts.members(), facts.chain.newest());
+    // A relay can pass on what a ledger node has, so only these show that it holds them itself.
+    let gave =
+        |hub: &String, batch| kept.get(&(hub.as_str(), batch)).is_some_and(|it| it.has_delta);
+    let dropped = (1..=newest).filter(|&batch| !ledgers.iter().any(|hub| gave(hub, batch)));
+    report.count("batches that no ledger node kept", dropped.count() as u64);
+    for hub in ledgers.iter().chain(relays) {
         let held = |batch| kept.get(&(hub.as_str(), batch)).filter(|kept| kept.has_delta);
         // An auditor that lost its disk forgot its earlier replay, so only the latest stretch binds it.
         let latest = held(newest).map_or(&[][..], |kept| &kept.cosignatures);
@@ -29,7 +34,7 @@ pub fn check(story: &[Event], facts: &Facts, report: &mut Report) {
         if signers.len() < facts.chain.trust.auditors.len() {
             report.breach(Rule::CosignatureMissing, format!("{hub}, the last batch"));
         }
-        let must_keep_all = place >= setup.ledger_count && !setup.no_copies;
+        let must_keep_all = relays.contains(hub) && !facts.setup.no_copies;
         for batch in 1..=newest {
             match held(batch) {
                 Some(kept) => {

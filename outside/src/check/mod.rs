@@ -9,16 +9,17 @@ mod model;
 mod polls;
 mod proofs;
 mod recovery;
+mod rosters;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::Value;
 
 use self::{batches::Replayed, chain::Chain};
-use crate::event::{Answer, Ask, Command, Event, Garbled, Purpose, Setup, Time};
+use crate::event::{Answer, Ask, Command, Event, Garbled, Listing, Purpose, Setup, Time};
 
 const EXAMPLES: usize = 5;
 /// The target for the next root after a leader is killed: a period and a second.
@@ -56,6 +57,10 @@ pub enum Rule {
     GoodRequestRefused,
     OldAnswerCalledFresh,
     SealBehind,
+    FalseRoster,
+    RosterWentBack,
+    RosterNotSpread,
+    RemovedNodeLeads,
     NoRecovery,
     WrongReceipt,
     SpoolBroken,
@@ -88,6 +93,14 @@ struct Facts<'a> {
     /// Each pinned batch, and when it was promised.
     pins: Vec<(u64, Time)>,
     closing: Time,
+    listings: Vec<&'a Listing>,
+}
+
+impl Facts<'_> {
+    /// Those that are left at the end.
+    fn members(&self) -> &Listing {
+        self.listings.last().expect("a record with no roster is refused")
+    }
 }
 
 pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<Report> {
@@ -97,13 +110,19 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
         _ => None,
     });
     let closing = closing.context("the record has no end")?;
+    let listings = story.iter().filter_map(|event| match event {
+        Event::Listing(listing) => Some(listing),
+        _ => None,
+    });
+    let listings: Vec<_> = listings.collect();
+    ensure!(!listings.is_empty(), "the record has no roster");
 
     let mut report = Report::default();
     let chain = Chain::assemble(story, &setup.trust, &mut report)?;
     let replayed = batches::check(story, setup, &chain, &mut report);
     let seen_under_load = chain.seen_at.partition_point(|&seen| seen < Time::MAX);
     report.note_gaps("roots", &chain.seen_at[..seen_under_load]);
-    let facts = Facts { setup, chain, replayed, pins: pins(story, setup), closing };
+    let facts = Facts { setup, chain, replayed, pins: pins(story, setup), closing, listings };
 
     note_waits(story, setup, &mut report);
     check_times(&facts, &mut report);
@@ -112,10 +131,14 @@ pub fn run(story: &[Event], asks: impl Iterator<Item = Result<Ask>>) -> Result<R
         match event {
             Event::Command(command) => commands::check(command, &facts, &mut report),
             Event::Garbled(garbled) => check_garbled(garbled, &mut report),
-            Event::Poll(poll) => polls::check_seals(poll, &facts.chain, &mut report),
+            Event::Poll(poll) => polls::check_seals(poll, "the", &facts.chain, &mut report),
+            Event::PollOfFirstRoster(poll) => {
+                polls::check_seals(poll, "the first", &facts.chain, &mut report)
+            }
             _ => {}
         }
     }
+    rosters::check(story, &facts, &mut report);
     abandoned::check(story, &mut report);
     let cosigned = check_cosignatures(story, &facts.chain, &mut report);
     archive::check(story, &facts, &mut report);

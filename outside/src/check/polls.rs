@@ -7,28 +7,31 @@ use crate::event::{Poll, Span, Time};
 const SETTLING_US: Time = 1_000_000;
 
 /// Freshness rests on this: every majority has a seal for every published batch, old disks or not.
-pub fn check_seals(poll: &Poll, chain: &Chain, report: &mut Report) {
+pub fn check_seals(poll: &Poll, roster: &str, chain: &Chain, report: &mut Report) {
     let mut seals: Vec<_> = poll.nodes.iter().filter_map(|node| node.seal).collect();
     seals.sort_unstable();
     let Some(&best_of_worst_majority) = seals.get(poll.nodes.len() / 2) else { return };
-    report.count("polls of a majority", 1);
+    report.count(&format!("polls of a majority of {roster} roster"), 1);
     let known = chain.known_at(poll.span.began);
     if best_of_worst_majority < known {
-        report.breach(Rule::SealBehind, format!("{seals:?} after {known}, at {:?}", poll.span));
+        let example = format!("{seals:?} of {roster} roster after {known}, at {:?}", poll.span);
+        report.breach(Rule::SealBehind, example);
     }
 }
 
-/// Whether most ledger nodes were `ready` all through `span`, and came to hear of `term`.
+/// Whether most ledger nodes of each roster were `ready` all through `span`, and came to hear of `term`.
 pub fn most_stayed(polls: &[&Poll], span: Span, term: u64) -> bool {
     let first = polls.partition_point(|poll| poll.span.ended < span.began);
     let end = polls.partition_point(|poll| poll.span.began < span.ended + SETTLING_US);
     let polls = &polls[first..end];
     let Some(last) = polls.last() else { return false };
-    let stayed = (0..last.nodes.len()).filter(|&node| {
-        polls.iter().all(|poll| poll.nodes[node].ready_in.is_some())
-            && last.nodes[node].ready_in >= Some(term)
+    let is_ready =
+        |poll: &Poll, name| poll.nodes.iter().any(|it| it.name == name && it.ready_in.is_some());
+    let stayed = last.nodes.iter().filter(|node| {
+        node.ready_in >= Some(term) && polls.iter().all(|poll| is_ready(poll, node.name.as_str()))
     });
-    stayed.count() > last.nodes.len() / 2
+    let stayed = stayed.count();
+    polls.iter().all(|poll| stayed > poll.nodes.len() / 2)
 }
 
 /// Whether every ledger node was `ready` all through `span`, and all in one term.

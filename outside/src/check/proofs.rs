@@ -40,7 +40,7 @@ pub fn check(
             if ask.span.began < facts.closing {
                 answered_at.push(ask.span.ended);
             } else if let Ok(Proved { stale: false, batch, .. }) = Proved::read(&ask.body) {
-                fresh_at_the_end.insert((usize::from(ask.prover), batch));
+                fresh_at_the_end.insert((ask.prover.clone(), batch));
             }
         }
     }
@@ -48,10 +48,10 @@ pub fn check(
     report.note_gaps("proofs", &answered_at);
 
     let newest = facts.chain.newest();
-    for (number, prover) in facts.setup.provers.iter().enumerate() {
+    for prover in &facts.members().provers {
         let window = newest.saturating_sub(WINDOW - 1)..=newest;
         for batch in window.chain(facts.pins.iter().map(|pin| pin.0)) {
-            if !fresh_at_the_end.contains(&(number, batch)) {
+            if !fresh_at_the_end.contains(&(prover.clone(), batch)) {
                 report.breach(Rule::NoRecovery, format!("{prover} does not prove batch {batch}"));
             }
         }
@@ -60,10 +60,7 @@ pub fn check(
 }
 
 fn check_ask(ask: &Ask, facts: &Facts, report: &mut Report) {
-    let what = || {
-        let prover = &facts.setup.provers[usize::from(ask.prover)];
-        format!("{prover}, asked for batch {:?} at {:?}", ask.batch, ask.span)
-    };
+    let what = || format!("{}, asked for batch {:?} at {:?}", ask.prover, ask.batch, ask.span);
     let refusal = || format!("{}: {}", what(), String::from_utf8_lossy(&ask.body));
     match (ask.status, ask.batch) {
         (Some(200), _) => {

@@ -21,7 +21,8 @@ pub fn check(story: &[Event], cosigned: &BTreeSet<&str>, facts: &Facts, report: 
     if !story.iter().any(is_saved_late) {
         lacks("the last batch was not saved".into());
     }
-    for name in &facts.setup.hubs {
+    let members = facts.members();
+    for name in members.ledgers.iter().chain(&members.relays) {
         let is_whole = |event: &Event| {
             matches!(event, Event::History { hub, headers }
                 if hub == name && (headers.len() / SIGNED_HEADER_BYTES) as u64 > newest)
@@ -30,7 +31,7 @@ pub fn check(story: &[Event], cosigned: &BTreeSet<&str>, facts: &Facts, report: 
             lacks(format!("{name} lacks headers"));
         }
     }
-    for prover in facts.setup.provers.iter().filter(|name| !cosigned.contains(name.as_str())) {
+    for prover in members.provers.iter().filter(|name| !cosigned.contains(name.as_str())) {
         lacks(format!("{prover} lacks cosignatures for the last batch"));
     }
     if !facts.setup.no_copies && facts.pins.len() < 2 {
@@ -53,10 +54,18 @@ fn whole_at(story: &[Event], facts: &Facts) -> Result<Time, Value> {
         {
             let lags =
                 |node: &&Value| node["state"] != "ready" || node["batch"] != facts.chain.newest();
-            if !nodes.iter().any(|node| lags(&node)) {
+            let is_shown = |name: &&String| nodes.iter().any(|node| node["name"] == **name);
+            let unshown = facts.members().nodes.iter().filter(|name| !is_shown(name));
+            let behind: Vec<_> = nodes
+                .iter()
+                .filter(lags)
+                .cloned()
+                .chain(unshown.map(|name| name.as_str().into()))
+                .collect();
+            if behind.is_empty() {
                 return Ok(span.ended);
             }
-            laggards = nodes.iter().filter(lags).cloned().collect();
+            laggards = behind.into();
         }
     }
     Err(laggards)

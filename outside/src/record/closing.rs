@@ -30,12 +30,14 @@ pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
         nodes.iter().all(|node| node["state"] == "ready" && node["batch"] == newest)
     })
     .await;
-    for hub in &run.hubs {
+    let members = run.members();
+    until(run, async || members.have_spread(run).await).await;
+    for hub in members.hubs() {
         until(run, async || history(run, hub, newest).await).await;
     }
     let archives: JoinSet<_> =
-        (0..run.hubs.len()).map(|hub| archive(run.clone(), hub, auditor_count)).collect();
-    for (number, prover) in run.provers.iter().enumerate() {
+        members.hubs().map(|hub| archive(run.clone(), hub.clone(), auditor_count)).collect();
+    for prover in &members.provers {
         let is_whole = |attested: Value| {
             attested["cosignatures"].as_array().is_some_and(|all| all.len() >= auditor_count)
         };
@@ -44,7 +46,7 @@ pub async fn inspect(run: &Arc<Run>, exchange: Exchange) -> Result<()> {
             until(run, async || {
                 let entries = (0..64).map(|_| Entry(fastrand::u32(..run.entry_count))).collect();
                 let question = Question { entries, batch: Some(batch), catch_up: false };
-                users::ask(run, number, question).await.1
+                users::ask(run, prover, question).await.1
             })
             .await;
         }
@@ -74,13 +76,14 @@ async fn history(run: &Run, hub: &Server, newest: u64) -> bool {
 }
 
 /// Asks one hub for a slice and the cosignatures of every batch, newest first.
-async fn archive(run: Arc<Run>, place: usize, auditor_count: usize) {
-    let (hub, newest) = (&run.hubs[place], run.newest());
-    let must_keep_all = place >= run.ledger_count && !run.options.no_copies;
+async fn archive(run: Arc<Run>, hub: Arc<Server>, auditor_count: usize) {
+    let newest = run.newest();
+    let is_relay = run.members().relays.iter().any(|relay| relay.name == hub.name);
+    let must_keep_all = is_relay && !run.options.no_copies;
     let mut latest = Vec::new();
     for batch in (1..=newest).rev() {
         let kept = loop {
-            let kept = kept(hub, batch).await;
+            let kept = kept(&hub, batch).await;
             let is_whole = if batch == newest {
                 latest.clone_from(&kept.cosignatures);
                 let signers: BTreeSet<_> = Cosignature::all_in(&latest).map(|it| it.key).collect();

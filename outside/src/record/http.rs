@@ -26,7 +26,7 @@ use tokio_rustls::{
     },
 };
 
-use super::roster::Roster;
+use super::roster;
 
 pub const JSON: &str = "application/json";
 pub const BINARY: &str = "application/octet-stream";
@@ -49,7 +49,8 @@ enum Route {
     Plain(String),
     Public(String, ServerName<'static>, Arc<ClientConfig>),
     /// The folder is read for each new connection, since nodes move and certificates change.
-    Member(ServerName<'static>, PathBuf),
+    /// A removed node is called at the address that it first had.
+    Member(String, ServerName<'static>, PathBuf),
 }
 
 pub struct Reply {
@@ -58,8 +59,8 @@ pub struct Reply {
 }
 
 impl Server {
-    pub fn member(name: &str, keys: &Path) -> Result<Self> {
-        Ok(Self::new(name, Route::Member(name.to_owned().try_into()?, keys.into())))
+    pub fn member(name: &str, address: String, keys: &Path) -> Result<Self> {
+        Ok(Self::new(name, Route::Member(address, name.to_owned().try_into()?, keys.into())))
     }
 
     pub fn public(name: &str, url: &str, keys: &Path) -> Result<Self> {
@@ -116,8 +117,9 @@ impl Server {
         let (stream, name, config) = match &self.route {
             Route::Plain(address) => return speak_http(dial(address).await?).await,
             Route::Public(address, name, config) => (dial(address).await?, name, config.clone()),
-            Route::Member(name, keys) => {
-                let stream = dial(&Roster::read(keys)?.address_of(&self.name)?).await?;
+            Route::Member(first, name, keys) => {
+                let listed = roster::address_of(&self.name, keys)?;
+                let stream = dial(listed.as_ref().unwrap_or(first)).await?;
                 let config = trusting_the_authority(keys)?.with_client_auth_cert(
                     vec![CertificateDer::from_pem_file(keys.join("cert.pem"))?],
                     PrivateKeyDer::from_pem_file(keys.join("key.pem"))?,

@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Run,
-    http::{BINARY, Body, JSON, Reply, whole},
+    http::{BINARY, Body, JSON, Reply, Server, whole},
     pause, wall_clock_ms,
     wire::{self, Frames},
 };
@@ -55,7 +55,7 @@ pub struct Batch {
 
 /// A ticket, and who gave it when.
 pub struct Leader {
-    pub node: usize,
+    node: Arc<Server>,
     pub ticket: Ticket,
     asked: Instant,
     answered: Instant,
@@ -306,7 +306,7 @@ impl Ledger {
             self.find_leader(id, leader.ticket.term + 1).await
         };
         tokio::select! {
-            reply = self.call(leader.node, request, body, SILENCE_MS) => reply.ok(),
+            reply = self.call(&leader.node, request, body, SILENCE_MS) => reply.ok(),
             _ = successor => None,
         }
     }
@@ -316,12 +316,12 @@ impl Ledger {
         let (found, mut leaders) = mpsc::unbounded_channel();
         loop {
             let term = self.newest_term.load(Ordering::Relaxed);
-            for node in 0..self.run.ledger_count {
+            for node in self.run.members().ledgers.clone() {
                 let (ledger, found) = (self.clone(), found.clone());
                 tokio::spawn(async move {
                     let body = json!({ "id": id, "term": (term > 0).then_some(term) }).to_string();
                     let asked = Instant::now();
-                    let reply = ledger.call(node, post("/v1/ticket", JSON), whole(body), 2000);
+                    let reply = ledger.call(&node, post("/v1/ticket", JSON), whole(body), 2000);
                     let ticket: Ticket = serde_json::from_slice(&reply.await.ok()?.body).ok()?;
                     let newest = ledger.newest_term.fetch_max(ticket.term, Ordering::Relaxed);
                     (ticket.term >= newest.max(least_term)).then(|| {
@@ -337,7 +337,7 @@ impl Ledger {
 
     async fn call(
         &self,
-        node: usize,
+        node: &Server,
         mut request: Builder,
         body: Body,
         limit_ms: u64,
@@ -345,7 +345,7 @@ impl Ledger {
         if let (1.., header) = &*self.seen.lock().expect("no holder panics") {
             request = request.header("rootbook-seen", header);
         }
-        self.run.hubs[node].call(request, body, limit_ms).await
+        node.call(request, body, limit_ms).await
     }
 }
 

@@ -28,7 +28,7 @@ use anyhow::{Context, Result};
 use hex::FromHex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
-use self::{exchange::Exchange, http::Server, ledger::Ledger, roster::Roster};
+use self::{exchange::Exchange, ledger::Ledger, roster::Members};
 use crate::{
     books::{self, Entry},
     event::{self, Ask, Event, Setup, Span, Time},
@@ -86,9 +86,8 @@ pub fn run(options: Options) -> Result<()> {
 
 async fn play(run: Arc<Run>, balances: Vec<u128>) -> Result<()> {
     let mut watchers = JoinSet::new();
-    for hub in 0..run.hubs.len() {
-        watchers.spawn(watch::heads(run.clone(), hub));
-    }
+    watchers.spawn(watch::polls_of_first_roster(run.clone(), run.members()));
+    watchers.spawn(roster::follow(run.clone()));
     watchers.spawn(watch::polls(run.clone()));
     watchers.spawn(watch::samples(run.clone()));
     watchers.spawn(watch::cosignatures(run.clone()));
@@ -122,10 +121,7 @@ struct Run {
     options: Options,
     secret: Hash,
     entry_count: u32,
-    /// The ledger nodes, then the relays.
-    hubs: Vec<Server>,
-    ledger_count: usize,
-    provers: Vec<Server>,
+    members: Mutex<Arc<Members>>,
     began: Instant,
     newest_batch: AtomicU64,
     /// The id of the batch that the exchange drew last.
@@ -147,19 +143,10 @@ impl Run {
         asks: mpsc::Sender<Ask>,
     ) -> Result<Self> {
         let keys = options.cluster.join("exchange");
-        let roster = Roster::read(&keys)?;
-        let in_role = |role| roster.members.iter().filter(move |member| member.role == role);
-        let hubs =
-            in_role("ledger").chain(in_role("relay")).map(|hub| Server::member(&hub.name, &keys));
-        let provers = in_role("prover").map(|prover| {
-            Server::public(&prover.name, prover.public_url.as_deref().context("no URL")?, &keys)
-        });
         let run = Self {
             secret: Hash::from_hex(fs::read_to_string(keys.join("secret"))?.trim())?,
             entry_count,
-            hubs: hubs.collect::<Result<_>>()?,
-            ledger_count: in_role("ledger").count(),
-            provers: provers.collect::<Result<_>>()?,
+            members: Mutex::new(Members::read(&keys, &Members::default())?.into()),
             began: Instant::now(),
             newest_batch: AtomicU64::new(0),
             drawn_id: AtomicU64::new(1),
@@ -170,18 +157,22 @@ impl Run {
             asks,
             options,
         };
-        let names = |servers: &[Server]| servers.iter().map(|server| server.name.clone()).collect();
         run.tell(Event::Setup(Setup {
             began_ms: wall_clock_ms(),
             entries: run.options.entries,
             no_copies: run.options.no_copies,
             secret: run.secret,
             trust: fs::read_to_string(run.options.cluster.join("trust.json"))?,
-            hubs: names(&run.hubs),
-            ledger_count: run.ledger_count,
-            provers: names(&run.provers),
         }));
         Ok(run)
+    }
+
+    fn keys(&self) -> PathBuf {
+        self.options.cluster.join("exchange")
+    }
+
+    fn members(&self) -> Arc<Members> {
+        self.members.lock().expect("no holder panics").clone()
     }
 
     fn tell(&self, event: Event) {

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     Run,
-    http::{BINARY, whole},
+    http::{BINARY, Server, whole},
 };
 use crate::{
     books::Entry,
@@ -34,22 +34,30 @@ pub struct Question {
 }
 
 struct Backend {
+    server: Arc<Server>,
     connections: Arc<Semaphore>,
     resting_until: AtomicU64,
 }
 
 /// A request for which no server has room is not sent, and so is missing from the counts.
 pub async fn load(run: Arc<Run>) {
-    let backend = |_| Backend {
-        connections: Semaphore::new(CONNECTIONS_TO_A_SERVER as usize).into(),
-        resting_until: AtomicU64::new(0),
-    };
-    let backends: Arc<[Backend]> = run.provers.iter().map(backend).collect();
+    let mut backends: Vec<Arc<Backend>> = Vec::new();
     let mut random = Rng::with_seed(run.options.seed);
     let mut ticks = tokio::time::interval(Duration::from_millis(2));
     let mut offered = 0;
     while run.is_loading() {
         ticks.tick().await;
+        let backend = |server: &Arc<Server>| {
+            let known = backends.iter().find(|it| it.server.name == server.name).cloned();
+            known.unwrap_or_else(|| {
+                Arc::new(Backend {
+                    server: server.clone(),
+                    connections: Semaphore::new(CONNECTIONS_TO_A_SERVER as usize).into(),
+                    resting_until: AtomicU64::new(0),
+                })
+            })
+        };
+        backends = run.members().provers.iter().map(backend).collect();
         let now = run.now();
         let due = now * run.options.proofs / 1_000_000;
         for turn in offered..due {
@@ -60,21 +68,21 @@ pub async fn load(run: Arc<Run>) {
                     Some((prover, backends[prover].connections.clone().try_acquire_owned().ok()?))
                 });
             let Some((prover, connection)) = free else { break };
-            let (run, backends, question) =
-                (run.clone(), backends.clone(), draw(&run, &mut random));
+            let (run, backend, question) =
+                (run.clone(), backends[prover].clone(), draw(&run, &mut random));
             tokio::spawn(async move {
                 // A server can be well and yet lack a pinned batch.
                 let is_about_the_newest = question.batch.is_none();
-                let (status, _) = ask(&run, prover, question).await;
+                let (status, _) = ask(&run, &backend.server, question).await;
                 if status.is_none() || (status == Some(503) && is_about_the_newest) {
-                    backends[prover].resting_until.store(run.now() + REST_US, Ordering::Relaxed);
+                    backend.resting_until.store(run.now() + REST_US, Ordering::Relaxed);
                 }
                 drop(connection);
             });
         }
         offered = due;
     }
-    for backend in backends.iter() {
+    for backend in backends {
         drop(backend.connections.acquire_many(CONNECTIONS_TO_A_SERVER).await);
     }
 }
@@ -101,7 +109,7 @@ fn draw(run: &Run, random: &mut Rng) -> Question {
 }
 
 /// Gives the status, and whether the answer was a fresh proof.
-pub async fn ask(run: &Run, prover: usize, question: Question) -> (Option<u16>, bool) {
+pub async fn ask(run: &Run, prover: &Server, question: Question) -> (Option<u16>, bool) {
     let Question { entries, batch, catch_up } = question;
     let mut body = b"RBQ\x01".to_vec();
     body.push(batch.is_some().into());
@@ -112,14 +120,21 @@ pub async fn ask(run: &Run, prover: usize, question: Question) -> (Option<u16>, 
     let request = Request::post(path).header("content-type", BINARY);
 
     let began = run.now();
-    let reply = run.provers[prover].call(request, whole(body), LIMIT_MS).await.ok();
+    let reply = prover.call(request, whole(body), LIMIT_MS).await.ok();
     let span = run.since(began);
 
     let status = reply.as_ref().map(|reply| reply.status);
     let body = reply.map_or_else(Vec::new, |reply| reply.body.to_vec());
     let is_fresh = Proved::read(&body).is_ok_and(|proved| !proved.stale);
     // Only a writer that has failed hangs up, and its error ends the run.
-    let _ =
-        run.asks.send(Ask { prover: prover as u8, entries, batch, catch_up, span, status, body });
+    let _ = run.asks.send(Ask {
+        prover: prover.name.clone(),
+        entries,
+        batch,
+        catch_up,
+        span,
+        status,
+        body,
+    });
     (status, is_fresh)
 }

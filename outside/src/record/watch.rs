@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 use tokio::task::JoinSet;
 
-use super::{Run, http::Server, pause};
+use super::{Run, http::Server, pause, roster::Members};
 use crate::{
     event::{Event, Poll, Sample, Standing},
     spec::{Header, Reader},
@@ -16,8 +16,7 @@ const LIMIT_MS: u64 = 2000;
 const POLL_LIMIT_MS: u64 = 500;
 
 /// Keeps each header that one hub calls its newest, so that a second one for a batch would show.
-pub async fn heads(run: Arc<Run>, hub: usize) {
-    let hub = &run.hubs[hub];
+pub async fn heads(run: Arc<Run>, hub: Arc<Server>) {
     let mut last = Vec::new();
     loop {
         let head = hub.get("/v1/head", LIMIT_MS).await.and_then(|bytes| Header::read(&bytes));
@@ -34,26 +33,42 @@ pub async fn heads(run: Arc<Run>, hub: usize) {
 
 pub async fn polls(run: Arc<Run>) {
     loop {
-        let began = run.now();
-        let asking: JoinSet<_> = (0..run.ledger_count)
-            .map(|node| {
-                let run = run.clone();
-                async move { (node, standing(&run.hubs[node]).await) }
-            })
-            .collect();
-        let mut answers = asking.join_all().await;
-        answers.sort_by_key(|(node, _)| *node);
-        let nodes = answers.into_iter().map(|(_, standing)| standing).collect();
-        run.tell(Event::Poll(Poll { span: run.since(began), nodes }));
+        run.tell(Event::Poll(poll(&run, &run.members()).await));
         pause(100).await;
     }
 }
 
-async fn standing(node: &Server) -> Standing {
+pub async fn polls_of_first_roster(run: Arc<Run>, first: Arc<Members>) {
+    loop {
+        if among(&first) != among(&run.members()) {
+            run.tell(Event::PollOfFirstRoster(poll(&run, &first).await));
+        }
+        pause(100).await;
+    }
+}
+
+fn among(members: &Members) -> String {
+    let mut names: Vec<_> = members.ledgers.iter().map(|node| node.name.as_str()).collect();
+    names.sort_unstable();
+    names.join(",")
+}
+
+async fn poll(run: &Run, members: &Members) -> Poll {
+    let began = run.now();
+    let asking: JoinSet<_> =
+        members.ledgers.iter().map(|node| standing(node.clone(), among(members))).collect();
+    let nodes = asking.join_all().await;
+    Poll { span: run.since(began), nodes }
+}
+
+async fn standing(node: Arc<Server>, among: String) -> Standing {
+    let seal = format!("/v1/seal?among={among}");
     let (status, seal) =
-        tokio::join!(node.get("/v1/status", POLL_LIMIT_MS), node.get("/v1/seal", POLL_LIMIT_MS));
+        tokio::join!(node.get("/v1/status", POLL_LIMIT_MS), node.get(&seal, POLL_LIMIT_MS));
     let status: Value = serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default();
     Standing {
+        name: node.name.clone(),
+        leads_in: status["term"].as_u64().filter(|_| status["leader"] == true),
         ready_in: status["term"].as_u64().filter(|_| status["state"] == "ready"),
         seal: seal.and_then(|bytes| Reader(&bytes).u64()).ok(),
     }
@@ -63,7 +78,8 @@ async fn standing(node: &Server) -> Standing {
 pub async fn samples(run: Arc<Run>) {
     let mut batch = 1;
     loop {
-        let hub = &run.hubs[fastrand::usize(..run.hubs.len())];
+        let hubs: Vec<_> = run.members().hubs().cloned().collect();
+        let hub = &hubs[fastrand::usize(..hubs.len())];
         if batch <= run.newest()
             && let Ok(sample) = sample(hub, batch).await
         {
@@ -92,7 +108,8 @@ async fn sample(hub: &Server, batch: u64) -> Result<Sample> {
 
 pub async fn cosignatures(run: Arc<Run>) {
     loop {
-        let prover = &run.provers[fastrand::usize(..run.provers.len())];
+        let provers = &run.members().provers;
+        let prover = &provers[fastrand::usize(..provers.len())];
         attested(&run, prover, run.newest().saturating_sub(fastrand::u64(..8))).await;
         pause(250).await;
     }

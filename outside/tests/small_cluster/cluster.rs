@@ -5,6 +5,7 @@ use std::{
     env,
     fs::File,
     io::Write,
+    net::TcpListener,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
@@ -20,6 +21,10 @@ const ROLES: [(&str, u32); 4] = [("ledger", 3), ("prover", 2), ("relay", 1), ("a
 pub fn rootbook() -> PathBuf {
     let built = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/debug/rootbook");
     env::var_os("ROOTBOOK").unwrap_or(built.into()).into()
+}
+
+fn free_address() -> Result<String> {
+    Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
 }
 
 pub struct Cluster {
@@ -66,11 +71,35 @@ impl Cluster {
         }
     }
 
-    pub fn kill_and_start(&mut self, name: &str) -> Result<()> {
+    /// Replaces a ledger node and the relay, and splits another ledger node.
+    pub fn change_members(&mut self) -> Result<()> {
+        for (role, new, old) in
+            [("ledger", "ledger-4", "ledger-2"), ("relay", "relay-2", "relay-1")]
+        {
+            self.operate(&format!("{role} add --at {}", free_address()?))?;
+            self.kill_and_start(new)?;
+            self.operate(&format!("{role} remove {old}"))?;
+            self.kill(old)?;
+        }
+        self.operate(&format!(
+            "ledger split ledger-1 --at {},{}",
+            free_address()?,
+            free_address()?
+        ))?;
+        let split = ["ledger-1-worker-1", "ledger-1-worker-2", "ledger-1"];
+        split.into_iter().try_for_each(|name| self.kill_and_start(name))
+    }
+
+    fn kill(&mut self, name: &str) -> Result<()> {
         if let Some(mut node) = self.nodes.remove(name) {
             node.kill()?;
             node.wait()?;
         }
+        Ok(())
+    }
+
+    pub fn kill_and_start(&mut self, name: &str) -> Result<()> {
+        self.kill(name)?;
         let mut node = Command::new(rootbook());
         node.arg("node").arg(self.folder.join(name)).stderr(Stdio::null());
         self.nodes.insert(name.into(), node.spawn()?);

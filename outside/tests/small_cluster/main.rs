@@ -1,4 +1,4 @@
-//! Records a small real cluster through kills and changes of key. The record must pass as it is,
+//! Records a small real cluster through kills, and changes of key and of members. The record must pass as it is,
 //! and fail once it has been tampered with.
 
 mod cluster;
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use crate::cluster::Cluster;
 
 const ENTRIES: u32 = 5000;
-const SECONDS: u64 = 12;
+const SECONDS: u64 = 30;
 
 #[test]
 fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
@@ -44,7 +44,8 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
     for step in ["signing-key use"].into_iter().chain(certificates).chain(["signing-key retire"]) {
         cluster.operate(step)?;
     }
-    for name in ["ledger-1", "prover-1", "ledger-2", "relay-1", "auditor-1", "ledger-3"] {
+    cluster.change_members()?;
+    for name in ["ledger-1", "prover-1", "ledger-4", "relay-2", "auditor-1", "ledger-3"] {
         if Instant::now() > load_ends {
             break;
         }
@@ -60,6 +61,7 @@ fn a_true_record_passes_and_no_false_one_does() -> Result<()> {
     println!("{report:#?}");
     assert!(report.violations.is_empty());
     assert_eq!(report.figures["handovers"], 1);
+    assert_eq!(report.figures["ledger nodes removed"], 1);
     assert!(report.figures["early receipts that still hold"] > 0);
 
     tampering::all().into_par_iter().try_for_each(|(rule, tamper)| {

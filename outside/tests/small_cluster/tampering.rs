@@ -130,7 +130,10 @@ pub fn all() -> Vec<(Rule, Tamper)> {
             // Only the leader is lost.
             record.polls().for_each(|poll| {
                 poll.nodes.iter_mut().for_each(|node| node.ready_in = Some(term));
-                poll.nodes[0].ready_in = None;
+                poll.nodes
+                    .iter_mut()
+                    .filter(|it| it.name == "ledger-1")
+                    .for_each(|it| it.ready_in = None);
             });
             Some(())
         }),
@@ -141,6 +144,49 @@ pub fn all() -> Vec<(Rule, Tamper)> {
                 .polls()
                 .last()
                 .map(|poll| poll.nodes[1..].iter_mut().for_each(|node| node.seal = Some(1)))
+        }),
+        (SealBehind, |record| {
+            record
+                .last_poll_of_first_roster()
+                .map(|poll| poll.nodes[1..].iter_mut().for_each(|node| node.seal = Some(1)))
+        }),
+        (RemovedNodeLeads, |record| {
+            let nodes = &mut record.last_poll_of_first_roster()?.nodes;
+            nodes
+                .iter_mut()
+                .find(|node| node.name == "ledger-2")
+                .map(|it| it.leads_in = Some(1 << 40))
+        }),
+        (FalseRoster, |record| record.rosters().next().map(|text| text.push('#'))),
+        (RosterWentBack, |record| {
+            let first = record.rosters().next()?.clone();
+            record.rosters().last().map(|text| *text = first)
+        }),
+        (RosterNotSpread, |record| {
+            let first = record.rosters().next()?.clone();
+            for event in &mut record.story {
+                if let Event::Roster { node, text, .. } = event
+                    && node == "ledger-1-worker-2"
+                {
+                    text.clone_from(&first);
+                }
+            }
+            Some(())
+        }),
+        (NoRecovery, |record| {
+            // `status` leaves out a worker.
+            for event in &mut record.story {
+                if let Event::Command(it) = event {
+                    it.output = it.output.replace("ledger-1-worker-2", "another");
+                }
+            }
+            Some(())
+        }),
+        (NoRecovery, |record| {
+            record
+                .story
+                .retain(|it| !matches!(it, Event::History { hub, .. } if hub == "ledger-4"));
+            Some(())
         }),
         (WrongRoot, |record| record.saved().map(|submit| submit.rows.rows[0].1 += 1)),
         (SecondHeader, |record| record.history().map(|headers| headers[HEADER_BYTES + 59] ^= 1)),
@@ -183,9 +229,9 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (BadCosignature, |record| {
             record.kept("ledger-1")?.cosignatures.last_mut().map(|it| *it ^= 1)
         }),
-        (CosignatureMissing, |record| record.kept("relay-1").map(|it| it.cosignatures.clear())),
+        (CosignatureMissing, |record| record.kept("relay-2").map(|it| it.cosignatures.clear())),
         (CosignatureMissing, |record| record.kept("ledger-1").map(|it| it.cosignatures.clear())),
-        (HistoryLost, |record| record.kept("relay-1").map(|kept| kept.has_delta = false)),
+        (HistoryLost, |record| record.kept("relay-2").map(|kept| kept.has_delta = false)),
         (NodeHalted, |record| record.print(is_status, "/nodes/0/state", json!("halted"))),
         (NodeHoldsAnotherRoot, |record| record.print(is_status, "/nodes/0/batch", json!(1))),
         (WrongProof, |record| record.fresh().map(|ask| ask.body[FIRST_BALANCE_END] ^= 1)),
@@ -205,9 +251,10 @@ pub fn all() -> Vec<(Rule, Tamper)> {
         (GoodRequestRefused, |record| record.fresh().map(|ask| ask.status = Some(500))),
         (NoRecovery, |record| {
             // A pinned batch that is still in the window is asked for twice.
-            let &Ask { prover, batch, .. } = record.asks.last()?;
-            let proved =
-                |ask: &&mut Ask| (ask.prover, ask.batch, ask.status) == (prover, batch, Some(200));
+            let Ask { prover, batch, .. } = record.asks.last()?.clone();
+            let proved = |ask: &&mut Ask| {
+                (&ask.prover, ask.batch, ask.status) == (&prover, batch, Some(200))
+            };
             record.asks.iter_mut().filter(proved).for_each(|ask| ask.body[STALE] = 1);
             Some(())
         }),
@@ -325,6 +372,21 @@ impl Record {
     fn polls(&mut self) -> impl Iterator<Item = &mut Poll> {
         self.story.iter_mut().filter_map(|event| match event {
             Event::Poll(poll) => Some(poll),
+            _ => None,
+        })
+    }
+
+    fn last_poll_of_first_roster(&mut self) -> Option<&mut Poll> {
+        self.story.iter_mut().rev().find_map(|event| match event {
+            Event::PollOfFirstRoster(poll) => Some(poll),
+            _ => None,
+        })
+    }
+
+    /// Those that nodes passed on.
+    fn rosters(&mut self) -> impl Iterator<Item = &mut String> {
+        self.story.iter_mut().filter_map(|event| match event {
+            Event::Roster { text, .. } => Some(text),
             _ => None,
         })
     }
