@@ -335,13 +335,7 @@ impl Users {
             Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
             Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
                 let oldest = oldest_provable(match load.proofs_only {
-                    true => {
-                        Box::pin(route.server.root(None, 0, Duration::ZERO))
-                            .await?
-                            .header
-                            .header
-                            .batch
-                    }
+                    true => Box::pin(self.newest_anywhere()).await?,
                     false => schedule.closed_by(Instant::now()),
                 });
                 Ok(match question.batch {
@@ -370,6 +364,13 @@ impl Users {
             Box::pin(self.fetch_cosignatures(caller, answer.batch)).await?;
         }
         judge.check(&route.server, &asked, &answer).await
+    }
+
+    /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
+    async fn newest_anywhere(&self) -> Result<u64, FetchError> {
+        let asking = self.shared.servers.iter().map(|server| server.root(None, 0, Duration::ZERO));
+        let newest = futures::future::try_join_all(asking).await?;
+        Ok(newest.iter().map(|attested| attested.header.header.batch).max().unwrap_or(0))
     }
 
     async fn fetch_cosignatures(&self, caller: &mut Caller, batch: u64) -> Result<(), Failure> {
