@@ -51,8 +51,8 @@ impl Part {
                     return Ok(Self::Worker(settings));
                 }
                 let roster = folder.roster()?;
-                settings.workers =
-                    roster.workers_of(&config.name).map(|it| it.name.clone()).collect();
+                let newest = roster.worker_sets(&config.name).pop().unwrap_or_default();
+                settings.workers = newest.iter().map(|worker| worker.name.clone()).collect();
                 let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
                 Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
             }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_client::status::status;
 use rootbook_protocol::SliceRange;
-use rootbook_wire::{Member, Part, Role, State};
+use rootbook_wire::{Member, NodeStatus, Part, Role, Roster, State};
 use serde::Serialize;
 
 use crate::Cluster;
@@ -19,8 +19,10 @@ use crate::seat::Seat;
 #[derive(Debug, Serialize)]
 pub struct Split {
     pub workers: Vec<NewWorker>,
-    /// The workers that the node had, which are now shut out.
+    /// Workers that the node had, which are now shut out.
     pub replaced: Vec<String>,
+    /// Whether it keeps workers that it is using, until [`Cluster::finish_split`].
+    pub in_use: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -31,31 +33,48 @@ pub struct NewWorker {
 }
 
 impl Cluster {
-    /// Gives the ledger node `head` a new worker at each address, in place of any that it has. With
-    /// none, it holds its tree itself again. It takes them up at its next start, and gives no result
-    /// until they have copied their slices, so this is refused unless the others can do without it.
+    /// Gives the ledger node `head` a new worker at each address. They copy their slices while it
+    /// goes on as it is, and it takes them up at its next start. So workers that it is using stay,
+    /// until [`Self::finish_split`]. With no address they go, and it will hold its tree itself.
     pub async fn split(&self, head: &str, at: &[String]) -> Result<Split> {
         let is_ledger = self.roster()?.named(head).is_some_and(|it| it.role == Role::Ledger);
         ensure!(is_ledger, "{head} is not a ledger node");
         let spare = self.can_stop(head).await?;
         spare.with_context(|| format!("the ledger cannot do without {head} now"))?;
         // A node that has yet to be restarted onto its new workers still looks ready.
-        for node in status(&self.transport()?).await.nodes {
-            let of = node.part.and_then(|part| part.of).filter(|_| node.role == Role::Worker);
-            if let Some(other) = of.filter(|of| of != head && node.state != State::Ready) {
+        let nodes = status(&self.transport()?).await.nodes;
+        for node in nodes.iter().filter(|node| node.role == Role::Worker) {
+            let of = node.part.as_ref().and_then(|part| part.of.as_ref());
+            if let Some(other) = of.filter(|of| *of != head && node.state != State::Ready) {
                 bail!("{} is {}: finish with {other} first", node.name, node.state);
             }
         }
 
         let _alone = self.lock_if_up_to_date()?;
         let old = self.roster()?;
-        let (replaced, mut members): (Vec<_>, Vec<_>) =
-            old.members().iter().cloned().partition(|member| member.head() == Some(head));
-        ensure!(at.len() + replaced.len() > 0, "{head} is not split");
+        let sets = old.worker_sets(head);
+        ensure!(at.len() + sets.len() > 0, "{head} is not split");
+        let in_use = sets.iter().find(|set| !at.is_empty() && are_ready(set, &nodes));
+        let (replaced, mut members) = without_other_workers(&old, head, in_use);
         let seats = self.worker_seats(head, at, &members)?;
         let workers = self.write_workers(seats, &mut members)?;
         self.publish(&old.with_members(members)?, &self.trust()?)?;
-        Ok(Split { workers, replaced: replaced.into_iter().map(|member| member.name).collect() })
+        Ok(Split { workers, replaced, in_use: in_use.is_some() })
+    }
+
+    /// Shuts out the old workers of `head` once it works with its new ones, and names them.
+    pub async fn finish_split(&self, head: &str) -> Result<Vec<String>> {
+        let nodes = status(&self.transport()?).await.nodes;
+        let _alone = self.lock_if_up_to_date()?;
+        let old = self.roster()?;
+        let newest = old.worker_sets(head).pop();
+        let newest = newest.with_context(|| format!("{head} has no workers"))?;
+        ensure!(
+            are_ready(&newest, &nodes),
+            "{head} is not yet working with its new workers: start them, restart it, and wait"
+        );
+        let (replaced, members) = without_other_workers(&old, head, Some(&newest));
+        self.publish(&old.with_members(members)?, &self.trust()?).map(|()| replaced)
     }
 
     /// Writes their folders, and adds them to `members`.
@@ -128,4 +147,21 @@ impl Cluster {
         }
         Ok(seats)
     }
+}
+
+/// A worker is ready only while its head works with it.
+fn are_ready(workers: &[&Member], nodes: &[NodeStatus]) -> bool {
+    let is_ready = |name| nodes.iter().any(|it| it.name == name && it.state == State::Ready);
+    workers.iter().all(|worker| is_ready(&*worker.name))
+}
+
+/// The names of the workers of `head` that are not `kept`, and all other members.
+fn without_other_workers(
+    roster: &Roster,
+    head: &str,
+    kept: Option<&Vec<&Member>>,
+) -> (Vec<String>, Vec<Member>) {
+    let goes = |it: &Member| it.head() == Some(head) && !kept.is_some_and(|set| set.contains(&it));
+    let (gone, left): (Vec<_>, _) = roster.members().iter().cloned().partition(goes);
+    (gone.into_iter().map(|member| member.name).collect(), left)
 }

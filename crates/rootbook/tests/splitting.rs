@@ -11,7 +11,7 @@ use rootbook_books::Loading;
 use rootbook_client::status::status;
 use rootbook_cluster::{Cluster, Plan, Supervisor};
 use rootbook_load::{Exchange, Load, Run, Traffic, found};
-use rootbook_wire::State;
+use rootbook_wire::{NodeStatus, State};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -29,17 +29,33 @@ async fn split(cluster: &Cluster, nodes: &mut Supervisor, head: &str, workers: u
         sleep(POLL).await;
     }
     let split = cluster.split(head, &free_addresses(workers)).await.unwrap();
-    split.replaced.iter().for_each(|old| nodes.kill(old).unwrap());
     split.workers.iter().for_each(|new| nodes.restart(&new.name).unwrap());
-    nodes.restart(head).unwrap();
     let transport = cluster.transport().unwrap();
-    while status(&transport).await.nodes.iter().any(|node| node.state != State::Ready) {
-        sleep(POLL).await;
-    }
-    let unused = match split.replaced.is_empty() {
-        true => vec![format!("{head}/data/segments")],
-        false => split.replaced,
+    let until_all = async |names: &[&str], holds: &dyn Fn(&NodeStatus) -> bool| {
+        let all_hold = |nodes: Vec<NodeStatus>| {
+            nodes.iter().filter(|node| names.contains(&&*node.name)).all(holds)
+        };
+        while !all_hold(status(&transport).await.nodes) {
+            sleep(POLL).await;
+        }
     };
+    let new = Vec::from_iter(split.workers.iter().map(|new| &*new.name));
+    let newest = status(&transport).await.batch;
+    until_all(&new, &|worker| worker.batch >= newest).await;
+    if workers > 0 {
+        // It still gives results, so the ledger has had its spare all along.
+        until_all(&[head], &|head| head.state == State::Ready).await;
+        assert!(cluster.finish_split(head).await.is_err());
+    }
+
+    nodes.restart(head).unwrap();
+    until_all(&[&new[..], &[head]].concat(), &|node| node.state == State::Ready).await;
+    let mut old = split.replaced;
+    while split.in_use && old.is_empty() {
+        old = cluster.finish_split(head).await.unwrap_or_default();
+    }
+    old.iter().for_each(|old| nodes.kill(old).unwrap());
+    let unused = if old.is_empty() { vec![format!("{head}/data/segments")] } else { old };
     unused.iter().for_each(|it| std::fs::remove_dir_all(cluster.path().join(it)).unwrap());
 }
 

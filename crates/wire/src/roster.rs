@@ -231,6 +231,16 @@ impl Roster {
         self.members.iter().filter(move |member| member.head() == Some(head))
     }
 
+    /// Those of [`Self::workers_of`] that cover the slices together, oldest set first. A node has two
+    /// sets while it is being split anew, and takes up the newer when it starts.
+    pub fn worker_sets(&self, head: &str) -> Vec<Vec<&Member>> {
+        let workers = Vec::from_iter(self.workers_of(head));
+        let goes_on = |one: &&Member, next: &&Member| {
+            one.slices().zip(next.slices()).is_some_and(|(one, next)| one.last() < next.first())
+        };
+        workers.chunk_by(goes_on).map(<[_]>::to_vec).collect()
+    }
+
     /// The worker of `head` that holds `slice`.
     pub fn worker_holding(&self, head: &str, slice: usize) -> Option<&Member> {
         let holds = |member: &&Member| member.slices().is_some_and(|range| range.contains(slice));

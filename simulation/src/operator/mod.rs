@@ -143,7 +143,7 @@ impl Operator<'_> {
         loop {
             self.restore_if_lost().await?;
             self.run_what_the_roster_lists().await?;
-            self.finish_splitting().await;
+            self.finish_splitting().await?;
             self.finish_revoking().await?;
             self.finish_removing().await?;
             self.pause(0..600).await;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::Rng;
 use rootbook_wire::Role;
 
@@ -25,13 +25,20 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// The new workers are running by now, and the old ones are gone.
-    pub(super) async fn finish_splitting(&mut self) {
-        let Some(head) = self.notebook().splitting.clone() else { return };
-        for node in self.nodes(Role::Ledger).iter().filter(|node| node.name == head) {
-            node.stop().await;
-            node.start();
+    /// The new workers are running by now, but may not be level.
+    pub(super) async fn finish_splitting(&mut self) -> Result<()> {
+        let (restarting, roster) = (self.notebook().splitting.clone(), self.cluster.roster()?);
+        let heads = self.world.nodes();
+        for head in heads.iter().filter(|node| Some(&node.name) == restarting.as_ref()) {
+            head.stop().await;
+            head.start();
         }
         self.notebook().splitting = None;
+        for head in heads.iter().filter(|node| roster.worker_sets(&node.name).len() > 1) {
+            let finished = self.cluster.finish_split(&head.name).await;
+            self.in_the_end(finished.context("a split cannot be finished"))?;
+            self.run_what_the_roster_lists().await?;
+        }
+        Ok(())
     }
 }

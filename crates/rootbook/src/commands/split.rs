@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Args;
 use rootbook_cluster::NewWorker;
+use serde_json::json;
 
 use super::ClusterFlag;
 use crate::output::Output;
@@ -14,8 +15,16 @@ pub struct Split {
     #[command(flatten)]
     node: Unsplit,
     /// An address for each worker. They get even key ranges, in this order
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        required_unless_present = "finish"
+    )]
     at: Vec<String>,
+    /// Shut its old workers out, once it has been restarted onto the new ones
+    #[arg(long, conflicts_with = "at")]
+    finish: bool,
 }
 
 #[derive(Args)]
@@ -28,7 +37,16 @@ pub struct Unsplit {
 
 impl Split {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        self.node.give_workers(&self.at, output).await
+        if !self.finish {
+            return self.node.give_workers(&self.at, output).await;
+        }
+        let Unsplit { cluster, name } = &self.node;
+        let replaced = cluster.change(async |it| it.finish_split(name).await).await?;
+        let text = match replaced.is_empty() {
+            true => format!("{name} has no old workers."),
+            false => shut_out(&replaced),
+        };
+        output.print(json!({ "replaced": replaced }), text)
     }
 }
 
@@ -42,16 +60,24 @@ impl Unsplit {
         let split = self.cluster.change(async |it| it.split(name, at).await).await?;
         let mut steps = Vec::new();
         if !split.replaced.is_empty() {
-            steps.push(format!("Stop {}, which no node now admits.", split.replaced.join(", ")));
+            steps.push(shut_out(&split.replaced));
         }
         steps.extend(split.workers.iter().zip(at).map(|(NewWorker { slices, folder, .. }, at)| {
             format!("At {at}, for slices {slices}, run: rootbook node {}", folder.display())
         }));
-        steps.push(format!("Restart {name}, and wait until `status` shows it as ready."));
-        steps.push(match split.replaced.is_empty() {
-            true => format!("Then delete the data/segments of {name}."),
-            false => "Then delete the folders of the old workers.".to_owned(),
-        });
+        if !at.is_empty() {
+            steps.push("Wait until `status` shows them at the newest batch.".to_owned());
+        }
+        steps.push(format!("Restart {name}, and wait until it is ready."));
+        if split.in_use {
+            steps.push(format!("Then run `ledger split {name} --finish`."));
+        } else if !at.is_empty() {
+            steps.push(format!("Then delete any data/segments and data/pins of {name}."));
+        }
         output.print(&split, steps.join("\n"))
     }
+}
+
+fn shut_out(workers: &[String]) -> String {
+    format!("No node now admits {}. Stop them, and delete their folders.", workers.join(", "))
 }

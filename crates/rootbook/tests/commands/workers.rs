@@ -147,6 +147,7 @@ fn a_split_that_would_stop_the_ledger_or_clash_is_refused() {
         shell.run(&format!("ledger {arguments}")).fails_with(refusal);
     }
     shell.run(&format!("ledger split -c c ledger-1 --at {}", at(2))).succeeds();
+    shell.run("ledger split -c c ledger-1 --finish").fails_with("restart it");
     let next = format!("ledger split -c c ledger-2 --at 127.0.0.1:{}", port + 2);
     shell.run(&next).fails_with("finish with ledger-1 first");
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::damage;
 use super::stage::Stage;
@@ -229,7 +229,7 @@ impl Fault<'_> {
         Ok(side)
     }
 
-    /// The next faults do not wait for the new workers to be level.
+    /// The head restarts whether or not its new workers are level.
     async fn resplit(&mut self) -> Result<Option<Vec<String>>> {
         let (stage, ledgers) = (self.stage, self.ledgers());
         let head = &ledgers[if self.random.bool() { 0 } else { ledgers.len() - 1 }];
@@ -246,6 +246,13 @@ impl Fault<'_> {
         self.linger().await;
         stage.terminate(head).await?;
         stage.revive(head)?;
+        let finishing = async {
+            while wanted > 0 && stage.cluster.finish_split(head).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let _shows_as_no_recovery = timeout(Duration::from_secs(60), finishing).await;
+        stage.follow_roster()?;
         Ok(Some(vec![head.clone()]))
     }
 
