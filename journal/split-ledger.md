@@ -44,17 +44,40 @@ alone decide. The head sees all rows. The code for that already ran before any s
 The head keeps the archive, so 2.5 MB must reach it between a close and its publication. Links between small machines carry [1 to 3 Gbit/s](row-bytes.md), so that
 is 7 to 20 ms by arithmetic, on a root of about 12.
 
-| Option | Bytes at the close | |
+| Option | Bytes after a close of 50,000 rows | |
 |---|---|---|
 | Deltas with the summaries | 2.5 MB, before the result | Not built. |
-| Deltas after the summaries, while the nodes agree | 2.5 MB, of which two trips and a sync are hidden | The first version. |
-| **A row's number in place of the tag and asset, and no leading zeros** | 0.68 MB | Measured as all that one of four workers sent over 46 batches of 50,000 rows, times four. |
-| Amounts sent at each step, and only their order at the close | about 0.15 MB | Not built: more state on both sides, for bytes that are hidden already. |
+| 1. Deltas after the summaries, while the nodes agree | 2.5 MB | Built first. |
+| 2. A row's number in place of the tag and asset, and no leading zeros | 0.68 MB | Counted as all that one of four workers sent over 46 batches, times four. |
+| **3. Amounts told at each step, and the head sorts them into the delta** | 22 kB at the median, 87 at most. For a batch sent whole at its close, 378 and 647 kB. | Counted for each of two workers over 20 batches, times two, in a debug build on a busy machine. |
 | Answer the exchange before the deltas are in | | Not built. It would move the number and not the feed, and the exchange could show a header that the archive lacks. |
 | An archive on each worker | none | Not built. Relays would dial every worker, and 0.3.0's cannot. |
 
-The first version was run on separate machines, at 300 million entries with two workers a node, and rows sent as they happen. Its median to root was 35.1 ms, against 11.1 to 19.4 in three runs
-unsplit. The leader had its result at 5.8 ms and a majority at 9.7, and published at 26.7.
+On separate machines, at 300 million entries with two workers a node, one run each. Times are medians in ms, and the last three are the leader's, for streamed rows.
+
+| | To root, streamed | To root, whole | Own result | Majority | Sealed, with the deltas in |
+|---|---|---|---|---|---|
+| Not split | 11.1 to 19.4, in three runs | 41 to 46 | 3.3 | 5.6 | 8.4 |
+| Version 1 | 35.1 | 71.4 | 5.8 | 9.7 | 26.7 |
+| Version 2 | 19.4 | 56.8 | 5.2 | 10.1 | 14.5 |
+
+The guess had been that version 2's bytes would hide behind the seal. But the majority and the seal each came later than the extra round trip explains, and the likely cause
+is that the followers' answers queue behind the deltas on the leader's link. That led to version 3.
+
+Versions 2 and 3 were then run in turn on one machine, with 2 million entries, each head's incoming link held to 1 Gbit/s and no added delay. The load average was 40 to 110 on 32 cores, so this shows
+the direction and not the size.
+
+| Three runs of 80 batches, in ms | To root, p50 | The worst |
+|---|---|---|
+| Version 2 | 31.9, 28.1, 28.5 | 149, 77, 65 |
+| Version 3 | 30.7, 22.3, 25.0 | 95, 39, 82 |
+
+## A worker does follow by itself, when it has no link
+
+At first a worker did nothing until its head called. So a node that was being split gave no results for the 80 to 150 s that its new workers took to copy their slices. A ledger of three then had no
+spare, and every root waited on the very machines that were serving the pieces. One root was late in one such run, and 11 in another. Pacing the pieces gained nothing.
+
+Now a worker with no link restores to its head's newest synced batch, again and again. That keeps both objections to the second option above away: it stops when a link comes, and it is never ahead of an archive.
 
 ## What it costs a node that is not split
 
