@@ -93,10 +93,11 @@ The scrub runs on the clock, so 2% is noise.
 
 ## What the tests found
 
-Running every older test of whole nodes on split ones was the cheapest check, and found the first of these.
+Running every older test of whole nodes on split ones was the cheapest check, and found the second of these. The simulator found the first.
 
 | Fault | Cause | Now |
 |---|---|---|
+| **A second header for a batch**, in 2 of 1,050 simulated runs. Every ledger disk, the relay and the exchange were rolled back, and every auditor was wiped. | A node that is not vouched for gives followers nothing, but relays had been sent straight to its workers for pieces. The auditors joined the old history, and then counted as witnesses to it. | A worker asks its head first. A short cut around a node is also one around its checks. |
 | A head with no inodes left never started. | Its log waited for pruning, pruning for the workers' oldest segments, and the call to the workers for the log. | It calls them before its log starts. |
 | A head that had halted on a wrong result halted again after each restart. | The flipped bit was in a worker's memory, which a head's restart does not touch. | The message says to restart the workers. An order to rebuild would have to outlive the halt that closes the links. |
 

@@ -28,6 +28,7 @@ use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
 use crate::status::{STATUS_PATH, Status};
+use crate::witness::is_witness;
 use crate::{Error, Settings, bases};
 
 /// Auditors get their pieces from hubs, which limit how many each may have open.
@@ -249,6 +250,16 @@ impl Worker {
         }
     }
 
+    /// Emptied followers that learnt an old disk's history from here would then vouch for it. So they
+    /// get nothing that the head would refuse them.
+    async fn require_vouched_head(&self) -> Result<(), Refusal> {
+        let status = self.head.get(STATUS_PATH).json::<Status>().await;
+        match status {
+            Ok(status) if status.witnessed && status.node.state != State::Halted => Ok(()),
+            _ => Err(Refusal::unavailable(format!("{} is not vouched for", self.head.name()))),
+        }
+    }
+
     async fn answer(
         self: Arc<Self>,
         caller: Caller,
@@ -260,6 +271,9 @@ impl Worker {
             _ if status.state == State::Halted => status.readiness(),
             (&Method::GET, ["v1", "pieces", form, slice]) => {
                 caller.require(PIECE_READERS)?;
+                if is_witness(caller.role, &Method::GET) {
+                    self.require_vouched_head().await?;
+                }
                 let piece = self.pieces.piece(parse(form, "the form")?, parse(slice, "the slice")?);
                 Ok(reply::stream(piece.await?))
             }

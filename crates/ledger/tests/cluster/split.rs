@@ -260,6 +260,29 @@ async fn a_worker_takes_orders_from_its_own_head_alone_and_shows_an_auditor_noth
     assert_eq!(unpublished, Some(StatusCode::NOT_FOUND));
 }
 
+/// Wiped auditors once joined a rolled-back ledger through its workers' pieces, and were then taken
+/// for witnesses that nothing later had been signed.
+#[tokio::test(start_paused = true)]
+async fn a_worker_gives_a_relay_no_piece_until_its_head_is_vouched_for() {
+    let mut cluster = start(&[1, 1, 1]).await;
+    let worker = cluster.machines[0].workers[0].name.clone();
+    let piece = async |cluster: &Cluster, caller: &str, form: &str| {
+        let call = cluster.transport(caller).peer(&worker).get(&format!("/v1/pieces/{form}/0"));
+        call.bytes(1 << 20).await.is_ok()
+    };
+    cluster.nodes().for_each(|node| cluster.kill_head(node));
+    assert!(!piece(&cluster, "relay", "blind").await);
+    cluster.boot_head(0);
+    sleep(Duration::from_secs(2)).await;
+    for form in ["open", "blind"] {
+        assert!(!piece(&cluster, "relay", form).await);
+        assert!(piece(&cluster, "ledger-1", form).await);
+    }
+    [1, 2].into_iter().for_each(|node| cluster.boot_head(node));
+    cluster.expect_all_level().await;
+    assert!(piece(&cluster, "relay", "open").await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_running_ledger_is_split_split_further_and_made_whole_one_node_at_a_time() {
     let mut cluster = start(&[0; 5]).await;
