@@ -38,7 +38,7 @@ class Cluster:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         (scratch / "books.csv").write_text("account,asset,balance\n1,BTC,1\n")
         flags = f"--ledgers {voters} --provers 0 --relays 0 --auditors 0 --base-port {FIRST_PORT}"
-        init = [rootbook, "init", self.folder, "--genesis", scratch / "books.csv", *flags.split()]
+        init = [str(rootbook), "init", str(self.folder), "--genesis", str(scratch / "books.csv"), *flags.split()]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
         for roster in self.folder.rglob("roster.toml"):
             own = re.fullmatch(r"ledger-(\d)", roster.parent.name)
@@ -60,7 +60,7 @@ class Cluster:
         deadline = time.monotonic() + 120
         while time.monotonic() < deadline:
             command = [self.rootbook, "status", "-c", str(self.folder), "--json"]
-            nodes = json.loads(subprocess.run(command, capture_output=True).stdout)["nodes"]
+            nodes = json.loads(subprocess.run(command, check=False, capture_output=True).stdout)["nodes"]
             leaders = [node["name"] for node in nodes if node["leader"]]
             if len(leaders) == 1 and all(node["state"] == "ready" for node in nodes):
                 return int(leaders[0][-1])
@@ -135,7 +135,7 @@ def main() -> None:
     parser.add_argument("--faults", default="none,kill,pause,cut")
     arguments = parser.parse_args()
     ip(["link set lo up"])
-    far_link = [sys.executable, Path(__file__).with_name("far_link.py"), str(arguments.round_trip_ms), "1000"]
+    far_link = [sys.executable, str(Path(__file__).with_name("far_link.py")), str(arguments.round_trip_ms), "1000"]
     with tempfile.TemporaryDirectory() as scratch, subprocess.Popen(far_link) as link:
         cluster = Cluster(arguments.rootbook, Path(scratch), arguments.voters)
         try:

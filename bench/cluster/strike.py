@@ -41,7 +41,7 @@ class Node:
     def leads_a_whole_ledger(self) -> bool:
         """A second fault before the last is mended would leave no majority."""
         command = [self.options.rootbook, "status", "--json", "-c", self.options.cluster]
-        nodes = json.loads(subprocess.run(command, capture_output=True).stdout)["nodes"]
+        nodes = json.loads(subprocess.run(command, check=False, capture_output=True).stdout)["nodes"]
         ledger = [node for node in nodes if node["role"] == "ledger"]
         leaders = [node["name"] for node in ledger if node["leader"]]
         return leaders == [self.options.name] and all(node["state"] == "ready" for node in ledger)

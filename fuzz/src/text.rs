@@ -109,6 +109,13 @@ pub const BOOKS: Target = Target {
     },
 };
 
+fn roster() -> String {
+    let (name, address) = ("a".into(), Some("a:1".into()));
+    let member =
+        Member { name, role: Role::Ledger, key: [1; 32], address, public_url: None, part: None };
+    toml::to_string(&Roster::new(vec![member]).unwrap()).unwrap()
+}
+
 /// The settings that a `node.toml` gives. No node is started.
 fn settings_of(text: &str) -> Option<toml::Table> {
     // These name files, and a mutated name could be any on the machine.
@@ -119,7 +126,8 @@ fn settings_of(text: &str) -> Option<toml::Table> {
     let folder = tempfile::tempdir().unwrap();
     let key = NodeKey::from_seed([1; 32]).to_pem();
     let files = [("node.toml", text), ("key.pem", &key), ("signing-key-1.pem", &key)];
-    for (name, contents) in files.into_iter().chain([("secret", &*Secret::ZERO.to_hex())]) {
+    let others = [("secret", &*Secret::ZERO.to_hex()), ("roster.toml", &roster())];
+    for (name, contents) in files.into_iter().chain(others) {
         fs::write(folder.path().join(name), contents).unwrap();
     }
     Node::open(folder.path()).ok()?.settings().ok()
@@ -135,18 +143,8 @@ pub const CONFIGURATION: Target = Target {
             let settings = settings_of(&text).expect("the seed is a sound configuration");
             format!("{text}[machine]\nshare = 0.5\n{settings}")
         };
-        let (name, address) = ("ledger-1".into(), Some("a:1".into()));
-        let member = Member {
-            name,
-            role: Role::Ledger,
-            key: [1; 32],
-            address,
-            public_url: None,
-            part: None,
-        };
-        let roster = toml::to_string(&Roster::new(vec![member]).unwrap()).unwrap();
         let nodes = ["ledger", "relay", "prover", "blind-auditor"].map(node);
-        nodes.into_iter().chain([roster]).map(String::into_bytes).collect()
+        nodes.into_iter().chain([roster()]).map(String::into_bytes).collect()
     },
     check: |input| {
         let Ok(text) = str::from_utf8(input) else { return false };
