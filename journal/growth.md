@@ -1,48 +1,53 @@
-# Two billion entries
+# Two billion entries, and beyond
 
-Nothing here was run at that size. The largest disk at hand held 900 million, and [those runs](earlier-runs.md#the-largest-ledger)
-give the curve: 20.8, 24.0 and 28.4 ms to root at 100, 300 and 900 million. That is about 4 ms for each factor of three.
+Two billion entries have been run, on three ledger nodes of a head and eight workers each. [The figures](../docs/performance.md#a-split-ledger) are in the docs, and
+[the design](split-ledger.md) has its own entry. Everything here about larger sizes is arithmetic.
 
-| | 900 million | 2 billion, estimated |
+## What the runs showed
+
+| The leader's median, streamed, in ms | 300 million, not split | 2 billion, eight workers |
 |---|---|---|
-| To root, with the finest tree and segments cached | 28 ms | 32 ms on 8 cores |
+| Its own result | 4.1 | 5.7 |
+| A majority's | 5.3 | 8.5 |
+| Sealed | 8.5 | 12.1 |
+
+A split costs about 4 ms, and size then costs little: two, four and eight workers differed by no more than their hosts did. The changes a batch are fixed, so more workers each do less.
+At eight a worker used 0.2 cores. It is there for its memory.
+
+A worker's restart (22 to 26 s) and refill (1 to 3 minutes) depend on its own 250 million entries, and not on the ledger's.
+
+| Surprise | Cause | Outcome |
+|---|---|---|
+| Whole batches took 77 / 231 ms at 2 billion, and 46 / 83 once proofs were asked for from elsewhere. | The upload took 43 to 50 ms, not 15. It shared the generator's machine with 20,000 proofs a second, though so it did at 300 million. | Both are reported. |
+| Splitting a running ledger made 1 root late, and then 11. | The node gave no results while its workers copied, so three nodes had no spare. Pacing the copy did not help. | Workers copy first. No root was late in the one run since. |
+| With streamed rows, a ledger node's `write_bytes` in `/proc` rises by about 240 MB a second, split or not. With whole batches it is 20 to 40. | Not known. The disk fills by only about 5 MB a second, so it may be large pages that are counted again at each small sync. | Open. The device's own counters would tell. |
+
+## What gives way next
+
+| At about | What | Why | The way out |
+|---|---|---|---|
+| 2 billion, now | Backup and restore | They hold the whole tree on one machine: 100 GB. They were not run at this size. | One of each for every range. |
+| 2 billion, now | Genesis | One machine sorts all the books to find the root, with 56 bytes a row of scratch space. Each worker then reads them all again. | Sum each range where it is built, and join the summaries. |
+| 3.5 billion | The generator | Its limit on `--entries`. The model takes 4.3 bytes for each, and the final root took 10 minutes at 2 billion. | A model for each range. |
+| 4 to 8 billion | The number of machines | A node gives no result while any worker is away. With 32 workers that are each away 0.1% of the time, three nodes stop for 0.3% of it, and five for 0.03%. | Five nodes, and larger workers. |
+| 19 billion | 64 slices | They allow 64 workers, of 300 million entries in 32 GiB. | Larger workers. More slices would change the header's table. |
+| Any size | The rate of change | The head tags every row, sends it to its peers and workers, and archives every delta. It used 0.7 cores at 100,000 changes a second. | Tagging on the workers would give them the secret. |
+
+Proof servers and auditors divide in the same way, and meet the same 64 slices. A proof is three levels deeper at 2 billion than at 250 million.
+
+## Without a split
+
+The largest whole node held 900 million, and [those runs](earlier-runs.md#the-largest-ledger) gave 20.8, 24.0 and 28.4 ms to root at 100, 300 and 900 million.
+
+| One machine | 900 million | 2 billion, estimated |
+|---|---|---|
 | Segments, open and blind | 45 GB, and 58 by arithmetic | 100 and 128 GB |
-| Memory for that tree, with 100 versions | 40 GB | 80 GB |
-| Memory for a coarse tree and cached segments, which costs about 13 ms more | about 55 GB | 120 GB |
-| Folding, at one cycle in 600 batches | 78 MB a batch, taking 148 ms | 170 MB a batch, or 340 MB/s, taking 330 ms |
-| Building the tree at a restart | 41 s, or 27 for the coarse one | 90 s, or 60 |
+| Memory for the finest tree, with 100 versions | 40 GB | 80 GB |
+| Folding, at one cycle in 600 batches | 78 MB a batch | 340 MB a second |
+| Building the tree at a restart | 41 s | 90 s |
 | A new follower's download at 1 Gbit/s | 6 min, by arithmetic | 13 min open, 17 blind |
 
-An earlier estimate, from 30 to 300 million on Zen 3, had 18 ms for each factor of ten and so 55 ms. The slope is half that on today's engine and Zen 5. Its figures for
-folding and restarts, which are linear, held.
+So a machine of 256 GiB with a local SSD should hold 2 billion, with fewer parts to fail. It would miss 60 s for a restart and 10 minutes for a refill, which a split meets.
+With less memory the page cache is a cliff: with nothing cached, a root took 441 ms and not 40.
 
-## What gives way first
-
-1. **The page cache.** With nothing cached a root took 441 ms, not 40. A ledger node of 32 GiB gets there well
-   before a billion entries. The rest of the curve is gentle, and this is a cliff.
-2. **Folding.** 340 MB/s for ever is all that a small cloud disk gives, and the log syncs on the same one. A cycle six
-   times as long brings it back to today's rate, for 11.5 GB of unfolded changes at most and a longer replay at a restart.
-3. **Restart and joining** pass their 60 s and 10 minutes. Both are linear, and both divide by key range.
-
-Followers already split. Eight ranges make each as large as a node of 250 million entries, with an eighth of the changes.
-
-## Ledger nodes need not be split
-
-Three machines of 32 cores, 256 GiB and a local SSD hold it, and 64 slices give 32 cores work. That is ordinary hardware, and
-a split puts more machines in the tail of every root. It would pay at about 10 billion entries, where the segments pass
-500 GB.
-
-## If they must be
-
-Keep one log and one seal, and split only the tree.
-
-- A ledger node becomes a head, with the log, the secret and the signing key, and a worker for each range of slices.
-- The head tags the rows and sends each worker those of its slices. An entry lies in one slice, so netting and overdrafts
-  need no other worker.
-- A worker stages its slices, and returns their summaries and refusals. The head joins them as `Replica::join` does
-  now, and tells every worker to publish or discard.
-- New assets are listed before staging, from the rows alone, so the head does that too.
-- A worker keeps nothing that a restore cannot rebuild. A node that lacks one gives no verdict, as with a damaged slice.
-
-Roots, headers and the agreement of a majority stay as they are. The cost is one more round trip and one more copy of the rows.
 A log for each range was set aside: one bad row rejects the whole batch, so every batch would need a commit across logs.

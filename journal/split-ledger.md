@@ -1,6 +1,6 @@
 # Splitting a ledger node
 
-Every ledger node had to hold the whole tree, so [growth.md](growth.md) could only estimate 2 billion entries. This entry is about the design, which
+Every ledger node had to hold the whole tree, so 2 billion entries could only be estimated. [growth.md](growth.md) has the runs at that size. This entry is about the design, which
 [docs/split.md](../docs/split.md) describes.
 
 ## What a head does without a worker

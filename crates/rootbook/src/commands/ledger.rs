@@ -22,7 +22,7 @@ pub enum Ledger {
     },
     /// Take a ledger node's vote away and shut it out, once the others can do without it
     Remove(Remove),
-    /// Split a ledger node's tree over new workers, in place of any that it has
+    /// Split a ledger node's tree over new workers, which it uses from its next start
     Split(Split),
     /// Have a split ledger node hold its tree itself again
     Unsplit(Unsplit),
