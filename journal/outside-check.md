@@ -392,3 +392,60 @@ The long gaps in proofs came when both servers were down or starting. Late in a 
 **A distant auditor is slow to restart,** since it fetches again every delta since its segments were written. Late in the first run that took 47 to 72 s. In the second it took at most 34 s, with short slices and more relays, which were not measured apart.
 
 **Not reached.** No key or certificate changed on these machines, no node was short of memory, most disks were never old, and the whole cluster never lost power at once. Only 10 batches carried on under a new leader through the recorder's own client.
+
+## Sixth round: split nodes and changes of members
+
+Ledger nodes could now be split into a head and workers, and members could change under load. Neither had been checked from outside, and the recorder read the roster only once.
+
+| Promise | Rule |
+|---|---|
+| Nodes are added, removed and split under load | The recorder follows the exchange's roster. The closing rules go by the last one, and `status` must show every node in it. |
+| A proof server with any roster is right or says `stale` | `SealBehind` also polls as the first roster would. Its question now names the voters, as a proof server's does. Otherwise it would get no answer while there is no leader, which is when it matters. |
+| Rosters are signed, never go back, and spread by themselves | `FalseRoster`, `RosterWentBack`, `RosterNotSpread`, from asking every port four times a second |
+| A removed node is not elected | `RemovedNodeLeads` |
+| A relay holds the history, and does not just pass it on | No new rule. What a hub holds is told only to other hubs, so the ledger nodes were given `archive.keep_bytes` of 500 MB, and had nothing old to pass on. The report counts those batches. |
+
+### The rehearsal
+
+It ran `8c011bf` on one machine, with 100,000 entries, for 150 s, under the timetable below without its network faults, power cuts, clocks and full disks. It failed, in two ways.
+
+**An archive stopped for good.** A head was given an old disk. Two seconds after its start its archive wrote no more, every thread was idle, and its workers waited for batches that it never synced (`NoRecovery`).
+The backfill fetches several deltas at once, and each fetch takes the lock on the retention's clock. The loop that consumes them takes the same lock, and does not poll them meanwhile.
+A fetch that is handed the lock then never gives it back, and the writer needs it to prune. That was read from the code. Any hub that copies history could meet it, and no earlier run had.
+
+**A ledger node gave deltas that it had pruned.** It had fetched 120 old batches for a new worker and then pruned them with their cosignatures, but still served them from its cache. That made 867 of `CosignatureMissing`, of which only the first were looked into. Nothing false was served.
+
+### The runs
+
+Each was made once, with seed 4: 20 million entries and 420 s at the full rates, on 17 virtual machines with 60 cores. As before, the timetable is not in this repository.
+A split node had two workers, one on its head's machine and one on a 2-core machine of its own. The ledger began with three nodes, two of them split.
+
+| From | Change | Struck meanwhile |
+|---|---|---|
+| 60 s | A sixth relay is added | It is killed and paused while it copies the history |
+| 90 s | A fourth ledger node is added | It is killed and wiped as a learner, and then cut off with one other |
+| 128 s | A fifth, split from the start | Its worker and its head are killed, and the ledger is partitioned |
+| 190 s | The first is split | A new worker is killed, and another head gets a disk from when there were three |
+| 235 s | The first relay is removed | It is cut off from the ledger |
+| 270 s | The second ledger node is removed | It is cut off with one other. Later a head gets the disk from when there were three |
+
+Each command but the split was killed once and run again. A leader and a worker were each struck about every 10 s throughout. Only one ledger node had a bad disk at any time.
+
+| | `8c011bf` |
+|---|---|
+| Faults | 176 |
+| Batches, changes | 1,813, 48,111,012 |
+| Proofs, and those that said `stale` | 7,830,757, 195,956 |
+| Requests refused with 503, and unanswered | 67,795, 9,855 |
+| Receipts, backups | 1,115, 15 |
+| Batches that only relays had at the end | 1,074 |
+| Longest gap in roots, in proofs | 14.7 s, 0.5 s |
+| Closes that waited over 250 ms | 34 |
+| Violations | **1**, `StreamBroken` |
+
+**`stream` stopped on a sound batch, and gave a false reason.** It printed that id 1032 was saved, and then that 1033 "must follow id 1032, which was rejected". An earlier `stream` had been killed just after closing 1032.
+The next one sent it again, cut into other chunks, just as the leader's disk filled. A full leader answers a repeat without logging it, so the ledger never learned the digest of that cut. The client still named that digest in the close of 1033,
+and the ledger took it for another writer's rows. That was read from the record and the code. The spool sends such a batch again, which hides it.
+
+**The long gaps.** The longest followed the power cut of every worker's own machine. In the others of over 2.5 s, most polls found no majority `ready`, except one, where a partition had cut two of three heads from a worker each.
+Four voters need three, so after the removal any two overlapping faults stopped roots. The very first batch waited 1.3 s, and 1.0 s in the rehearsal. Nine fresh clusters did not do so, and it is not explained.
