@@ -212,7 +212,7 @@ impl Submit {
         let ticket = self.place.ticket().await;
         let (after, after_rows) = match self.place.before() {
             Some((id, its)) => {
-                (Some(After { id, ticket: its.ticket.unwrap_or(ticket) }), its.digest)
+                (Some(After { id, ticket: its.ticket.unwrap_or(ticket) }), its.rows_to_follow())
             }
             None => (self.after.map(|id| After { id, ticket }), None),
         };

@@ -79,6 +79,14 @@ impl Pipeline {
     }
 }
 
+impl Progress {
+    /// What the next submit must find saved, unless that is known. The ledger may not have the digest
+    /// of a repeat that it has called saved, since a full leader answers without logging it.
+    pub fn rows_to_follow(&self) -> Option<[u8; 32]> {
+        self.digest.filter(|_| !matches!(self.ending, Ending::AllSaved))
+    }
+}
+
 impl Place {
     /// Waits until this submit has its ticket.
     pub async fn ticket(&self) -> u64 {

@@ -393,6 +393,24 @@ async fn a_leader_that_is_short_of_room_hands_over_and_nothing_is_refused() {
     assert_ne!(cluster.leader().await, leader);
 }
 
+/// A full leader answers a repeat without logging it, so the ledger never learns its digest. The next
+/// batch named that digest, and was told that it followed a rejected one.
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_saved_behind_a_repeat_that_a_full_leader_answered() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = [vec![(2, "BTC", 1)], vec![(1, "BTC", 1); 20_000]].concat();
+    let saved = cluster.save(1, &lines).await;
+    let disk = &cluster.machines[cluster.leader().await].disk;
+    disk.set_capacity(Some(disk.used_bytes() + (512 << 10)));
+    sleep(Duration::from_secs(2)).await;
+
+    lines.reverse();
+    let repeat = cluster.submitter.submit(Batch { id: 1, after: None, rows: changes(&lines) });
+    let next = cluster.submitter.submit(Batch { id: 2, after: Some(1), rows: changes(&lines) });
+    assert_eq!(repeat.await, saved);
+    assert_eq!(next.await, cluster.book(2, &lines));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_disk_fills_up_drops_out_and_comes_back() {
     let mut cluster = Cluster::start(3).await;
