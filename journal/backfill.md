@@ -47,3 +47,25 @@ Hubs of 0.3.0 have no inventory. They count as before, or no upgrade could begin
   One header in 4,096 is now read first.
 
 `cargo test -p rootbook --test operations replacing` replaces five hubs, pins an old batch and restores an old backup.
+
+## A deadlock, found by the outside check
+
+A ledger node that was given an old disk under load stopped writing its archive for good, with every thread idle. The backfill
+fetches four deltas at once in a buffered stream, and does not poll it while it stores one. Tokio's locks are fair: they go to
+the next in line, polled or not. So a fetch was handed the lock on the retention's clock, and the loop and the writer waited behind it.
+
+Two tests with fixed disk delays passed on the faulty code, since the four fetches stayed in step. With a random delay of up to 1 s
+on every job, the fifth seed stopped at batch 62 of 100.
+
+| Option | Outcome |
+|---|---|
+| Read the clock outside the stream | Mends this loop only, and leaves a rule for every later caller. |
+| Only the writer reads the clock, and publishes the time | Not built. A backfill would have to wait for the writer to take up a time learned from peers. |
+| No async lock in the clock | Chosen. It moves under a plain mutex, and the job that saves it writes whatever it says by then. |
+
+Reading every other such loop found one more shared queue, `Turns`. Three unpolled fetches could be handed all the archive's turns
+to read the disk, and a proof server's answers could keep turns while their connection was blocked. Neither was seen in a run. A caller
+that has to queue now does so in a task of its own.
+
+The same check saw pruned batches served from the cache, without their cosignatures. Pruning now drops them. That alone made a relay
+fetch a batch that it will not keep again for each request, so it holds the last four apart from the archive.

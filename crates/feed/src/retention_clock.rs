@@ -9,19 +9,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rootbook_host::{Disk, Host, Lane, Workers, reached};
-use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 /// A restart loses this much progress at most, which only keeps history longer.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 
+/// No lock is held across an await, so a caller that is no longer polled holds up nobody.
 pub struct RetentionClock {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     file: &'static str,
     period_ms: u64,
-    running: Mutex<Option<Running>>,
+    running: Arc<Mutex<Option<Running>>>,
+    /// Held by the job that is writing the file.
+    saving: Arc<Mutex<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,30 +75,35 @@ impl RetentionClock {
     /// It is kept in `file` of the node's data folder.
     pub fn new(host: &Host, file: &'static str, period_ms: u64) -> Self {
         let (disk, workers) = (host.disk.clone(), host.workers.clone());
-        Self { disk, workers, file, period_ms, running: Mutex::default() }
+        Self { disk, workers, file, period_ms, running: Arc::default(), saving: Arc::default() }
     }
 
     /// Never later than `reading_ms`. After an error the time is not known, and nothing may expire.
     pub async fn now_ms(&self, reading_ms: u64) -> io::Result<u64> {
-        let mut running = self.running.lock().await;
-        let Running { hands, moved, saved } = match *running {
-            Some(running) => running,
-            None => {
-                Running { hands: self.load(reading_ms).await?, moved: Instant::now(), saved: None }
-            }
-        };
-        let elapsed_ms = moved.elapsed().as_millis() as u64;
-        let hands = hands.after(elapsed_ms, reading_ms, self.period_ms);
-        let is_due = saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
-        *running = Some(Running {
-            hands,
-            moved: moved + Duration::from_millis(elapsed_ms),
-            saved: if is_due { Some(Instant::now()) } else { saved },
-        });
-        if is_due {
-            self.save(hands).await;
+        if self.running.lock().is_none() {
+            let hands = self.load(reading_ms).await?;
+            self.running.lock().get_or_insert(Running {
+                hands,
+                moved: Instant::now(),
+                saved: None,
+            });
         }
-        Ok(hands.now_ms)
+        let (now_ms, is_due) = {
+            let mut running = self.running.lock();
+            let Running { hands, moved, saved } = running.as_mut().expect("it is loaded");
+            let elapsed_ms = moved.elapsed().as_millis() as u64;
+            *hands = hands.after(elapsed_ms, reading_ms, self.period_ms);
+            *moved += Duration::from_millis(elapsed_ms);
+            let is_due = saved.is_none_or(|saved| saved.elapsed() >= SAVE_EVERY);
+            if is_due {
+                *saved = Some(Instant::now());
+            }
+            (hands.now_ms, is_due)
+        };
+        if is_due {
+            self.save().await;
+        }
+        Ok(now_ms)
     }
 
     /// Whether it has yet to be read for the first time on this disk.
@@ -103,11 +111,12 @@ impl RetentionClock {
         Ok(self.saved().await?.is_none())
     }
 
-    /// For a new clock that takes its time from another node's.
-    pub async fn set(&self, now_ms: u64) {
+    /// For a new clock that takes its time from another node's. It is set at once, and the future
+    /// waits for the disk.
+    pub fn set(&self, now_ms: u64) -> impl Future<Output = ()> + Send + use<> {
         let (hands, now) = (Hands::at(now_ms), Instant::now());
-        *self.running.lock().await = Some(Running { hands, moved: now, saved: Some(now) });
-        self.save(hands).await;
+        *self.running.lock() = Some(Running { hands, moved: now, saved: Some(now) });
+        self.save()
     }
 
     async fn saved(&self) -> io::Result<Option<Vec<u8>>> {
@@ -127,12 +136,17 @@ impl RetentionClock {
     }
 
     /// A full disk must not stop the deleting that would empty it.
-    async fn save(&self, hands: Hands) {
+    fn save(&self) -> impl Future<Output = ()> + Send + use<> {
         let (disk, file) = (self.disk.clone(), self.file);
-        let save = move || disk.replace(file, hands.encode().as_bytes());
-        if let Err(error) = self.workers.run(Lane::Disk, save).await {
-            tracing::debug!(file, %error, "cannot save the retention's clock yet");
-        }
+        let (running, saving) = (self.running.clone(), self.saving.clone());
+        self.workers.run(Lane::Disk, move || {
+            // Jobs run in any order, so each writes what the clock says when its turn comes.
+            let _turn = saving.lock();
+            let hands = running.lock().expect("only a running clock is saved").hands;
+            if let Err(error) = disk.replace(file, hands.encode().as_bytes()) {
+                tracing::debug!(file, %error, "cannot save the retention's clock yet");
+            }
+        })
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
 
 use crate::{Lane, Workers};
 
@@ -22,12 +23,26 @@ impl Turns {
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let turn = self.free.clone().acquire_owned().await.expect("it is never closed");
-        let in_turn = move || {
-            let _turn = turn;
-            job()
+        let (workers, lane, free) = (self.workers.clone(), self.lane, self.free.clone());
+        let start = move |turn: OwnedSemaphorePermit| {
+            workers.run(lane, move || {
+                let _turn = turn;
+                job()
+            })
         };
-        self.workers.run(self.lane, in_turn).await
+        if let Ok(turn) = free.clone().try_acquire_owned() {
+            return start(turn).await;
+        }
+        // A turn goes to the next in line even if nobody is polling it, as in a buffered stream
+        // whose reader is busy. So a task does the waiting. Dropping the set ends it.
+        let mut waiting = JoinSet::new();
+        waiting
+            .spawn(async { start(free.acquire_owned().await.expect("it is never closed")).await });
+        match waiting.join_next().await.expect("it has a task") {
+            Ok(done) => done,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_the_runtime_is_stopping) => std::future::pending().await,
+        }
     }
 }
 
@@ -57,15 +72,31 @@ mod tests {
     }
 
     /// A limit that was given back when its caller hung up once let users queue proofs without end.
-    #[test]
-    fn callers_that_hang_up_queue_no_more_than_the_limit() {
+    #[tokio::test]
+    async fn callers_that_hang_up_queue_no_more_than_the_limit() {
         let lane = Arc::new(Stalled::default());
         let turns = Turns::new(lane.clone(), Lane::Disk, 3);
         for _round in 0..2 {
             (0..100).for_each(|_| assert_eq!(turns.run(|| ()).now_or_never(), None));
+            tokio::task::yield_now().await;
             let queued = std::mem::take(&mut *lane.0.lock());
             assert_eq!(queued.len(), 3);
             queued.into_iter().for_each(|job| job());
         }
+    }
+
+    /// As in a buffered stream whose reader is waiting for a turn of its own.
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_is_no_longer_polled_keeps_no_turn() {
+        let lane = Arc::new(Stalled::default());
+        let turns = Turns::new(lane.clone(), Lane::Disk, 1);
+        let mut callers = [1, 2, 3].map(|number| turns.run(move || number).boxed());
+        callers.iter_mut().for_each(|caller| assert_eq!(caller.now_or_never(), None));
+        for _turn in 0..3 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            let job = lane.0.lock().pop().expect("the next job has its turn");
+            job();
+        }
+        assert_eq!(futures::future::join_all(callers).await, [1, 2, 3]);
     }
 }

@@ -68,7 +68,7 @@ struct Shared {
     workers: Arc<dyn Workers>,
     settings: ArchiveSettings,
     state: Mutex<State>,
-    clock: tokio::sync::Mutex<RetentionClock>,
+    clock: RetentionClock,
     /// Wakes readers when a batch appears, and appenders when the backlog shrinks.
     changed: Notify,
     to_write: Notify,
@@ -108,7 +108,7 @@ impl Archive {
             workers: host.workers.clone(),
             settings,
             state: Mutex::new(state),
-            clock: RetentionClock::new(host, "archive.clock", settings.keep_ms).into(),
+            clock: RetentionClock::new(host, "archive.clock", settings.keep_ms),
             changed: Notify::new(),
             to_write: Notify::new(),
             to_mend: Notify::new(),

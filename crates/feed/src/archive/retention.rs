@@ -2,6 +2,7 @@
 
 use std::io;
 
+use futures::future::OptionFuture;
 use rootbook_host::{Disk, reached};
 
 use super::Archive;
@@ -62,15 +63,17 @@ pub(super) enum Start {
 impl Archive {
     /// The time that ages are counted back from, once there is a head and a floor.
     async fn retention_ms(&self) -> Option<u64> {
-        let clock = self.0.clock.lock().await;
-        if self.0.state.lock().start == Start::Joined {
-            clock.set(0).await;
-            self.0.state.lock().start = Start::AwaitsPeers;
-        }
-        let floor = self.0.state.lock().floor;
-        let reading_ms = floor.and(self.head())?.header().time_ms;
+        let (saved, reading_ms) = {
+            let mut state = self.0.state.lock();
+            let saved = (state.start == Start::Joined).then(|| {
+                state.start = Start::AwaitsPeers;
+                self.0.clock.set(0)
+            });
+            (saved, state.floor.and(state.head.as_ref()).map(|head| head.header().time_ms))
+        };
+        OptionFuture::from(saved).await;
         let unread = |error: &_| tracing::debug!(%error, "no delta expires by age for now");
-        clock.now_ms(reading_ms).await.inspect_err(unread).ok()
+        self.0.clock.now_ms(reading_ms?).await.inspect_err(unread).ok()
     }
 
     /// The time of the oldest batch that is not too old to keep.
@@ -86,11 +89,14 @@ impl Archive {
 
     /// Changes nothing unless the archive joined late, and has yet to learn the time.
     pub(crate) async fn learn_time(&self, now_ms: u64) {
-        let clock = self.0.clock.lock().await;
-        if self.0.state.lock().start != Start::Known {
+        let saved = {
+            let mut state = self.0.state.lock();
+            if std::mem::replace(&mut state.start, Start::Known) == Start::Known {
+                return;
+            }
             reached!("archive: took the retention's time from other hubs");
-            clock.set(now_ms).await;
-            self.0.state.lock().start = Start::Known;
-        }
+            self.0.clock.set(now_ms)
+        };
+        saved.await;
     }
 }

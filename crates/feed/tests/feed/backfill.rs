@@ -1,12 +1,16 @@
 //! Relays that copy from the other hubs what they lack.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rootbook_feed::hub::{Backfilled, backfilled, cosignatures_of};
 use rootbook_feed::hub::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
-use rootbook_host::{Disk, MemoryDisk};
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Form};
+use rootbook_host::{Disk, Host, Job, Lane, MemoryDisk, Workers};
+use rootbook_protocol::{Cosignature, Digest, Encoded, Evidence, Form};
+use tokio::time::sleep;
 
 use crate::support::*;
 
@@ -182,6 +186,42 @@ async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
         let rests = Backfilled { outlasted_by: vec!["ledger-1".into()], ..Backfilled::default() };
         assert_eq!(outcome(&cluster, "relay-1").await, rests);
         assert_eq!((deltas(&disk), ledger.calls_to("/v1/deltas")), (kept, calls));
+    }
+}
+
+/// Each job takes up to a second, so that fetches drift apart.
+struct Sluggish(AtomicU64);
+
+impl Workers for Sluggish {
+    fn spawn(&self, _lane: Lane, job: Job) {
+        let draw = Digest::of(&self.0.fetch_add(1, Ordering::Relaxed).to_le_bytes()).0[0];
+        let delay = sleep(Duration::from_millis(4 * u64::from(draw)));
+        tokio::spawn(async move {
+            delay.await;
+            job();
+        });
+    }
+
+    fn for_each(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(task);
+    }
+
+    fn compute_threads(&self) -> usize {
+        1
+    }
+}
+
+/// A fetch that was left unpolled was once handed the lock on the retention's clock, for ever.
+#[tokio::test(start_paused = true)]
+async fn a_backfill_on_a_slow_machine_never_waits_for_its_own_fetches() {
+    let chain = Chain::new(100);
+    for seed in 0..12 {
+        let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
+        let _ledger = cluster.hub("ledger-1", &chain, 0..=100).await;
+        let workers = Arc::new(Sluggish(AtomicU64::new(seed << 32)));
+        let _relay = cluster.relay_on("relay-1", Host { workers, ..Host::inline(disk.clone()) });
+        pass_seconds(600).await;
+        assert_eq!(deltas(&disk), Vec::from_iter(0..=100), "seed {seed}");
     }
 }
 

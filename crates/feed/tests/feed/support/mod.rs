@@ -163,7 +163,11 @@ impl Cluster {
 
     /// A real relay.
     pub fn relay(&self, name: &str, disk: &MemoryDisk) -> Relay {
-        let (host, stop) = (Host::inline(disk.clone()), CancellationToken::new());
+        self.relay_on(name, Host::inline(disk.clone()))
+    }
+
+    pub fn relay_on(&self, name: &str, host: Host) -> Relay {
+        let stop = CancellationToken::new();
         let (transport, trust) = (self.transport(name), self.trust.subscribe());
         let task = tokio::spawn(relay::run(host, transport, trust, self.settings, stop.clone()));
         Relay { task, stop }
