@@ -56,7 +56,12 @@ impl Archive {
         }
         let read = self.read_file(Lane::Disk, batch, wanted).await?;
         let inserts = self.0.state.lock().inserts.of(batch);
-        Ok(Held::new(&Batch { inserts, ..read }, self.0.workers.clone()))
+        Ok(self.hold_apart(&Batch { inserts, ..read }))
+    }
+
+    /// A copy in memory that outlasts any pruning.
+    pub(crate) fn hold_apart(&self, batch: &Batch) -> Arc<Held> {
+        Held::new(batch, self.0.workers.clone())
     }
 
     /// Tells the mender of any damage.

@@ -186,6 +186,14 @@ impl State {
         self.stored_bytes -= self.stored.remove(&batch).unwrap_or(0);
         self.suspects.remove(&batch);
         self.unmended.remove(&batch);
+        // A repair that is queued is read from memory until it is written, and is pruned then.
+        if !self.is_unwritten(batch) && self.held.remove(&batch).is_some() {
+            let is_it = |&(cached, _): &(u64, u64)| cached == batch;
+            // The oldest are at the front, so the search is short.
+            if let Some(place) = self.cached.iter().position(is_it) {
+                self.cached_bytes -= self.cached.remove(place).map_or(0, |(_, bytes)| bytes);
+            }
+        }
     }
 
     fn cache(&mut self, batch: &Batch) {

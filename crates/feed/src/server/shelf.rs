@@ -1,10 +1,10 @@
 //! Where a server finds batches: its archive and, on a relay, the ledger nodes behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
 use rootbook_protocol::{Form, Published, SignedHeader};
 use rootbook_wire::Refusal;
@@ -26,6 +26,8 @@ pub(super) struct Shelf {
     pub(super) archive: Archive,
     upstream: Option<FeedClient>,
     backfills: Arc<Mutex<BTreeMap<u64, Backfill>>>,
+    /// The last few. The archive may prune one at once, while its slices are still being asked for.
+    fetched: Arc<Mutex<VecDeque<Arc<Held>>>>,
     turns: Arc<Semaphore>,
 }
 
@@ -35,6 +37,7 @@ impl Shelf {
             archive,
             upstream,
             backfills: Arc::default(),
+            fetched: Arc::default(),
             turns: Arc::new(Semaphore::new(FETCHING)),
         }
     }
@@ -87,19 +90,27 @@ impl Shelf {
         let mut backfills = self.backfills.lock();
         if let Some(backfill) = backfills.get(&batch) {
             return Ok(backfill.clone());
+        } else if let Some(held) =
+            self.fetched.lock().iter().find(|it| it.published.batch() == batch)
+        {
+            return Ok(ready(Ok(held.clone())).boxed().shared());
         } else if backfills.len() >= BACKFILLS {
             return Err(Refusal::unavailable("too many old batches are being fetched"));
         }
         let (archive, upstream) = (self.archive.clone(), upstream.clone());
-        let turn = self.turns.clone().acquire_owned();
+        let (turn, fetched) = (self.turns.clone().acquire_owned(), self.fetched.clone());
         let fetch = async move {
             let _turn = turn.await;
             let whole = upstream.batch(batch, Form::Open, None).await?;
             if archive.is_full() {
                 return Err(Refusal::unavailable("the archive's backlog is full"));
             }
+            let held = archive.hold_apart(&whole);
             archive.append(whole).await.map_err(Refusal::unavailable)?;
-            Ok(archive.held(batch, Wanted::Whole).await?)
+            let mut fetched = fetched.lock();
+            fetched.truncate(FETCHING - 1);
+            fetched.push_front(held.clone());
+            Ok(held)
         };
         let all = self.backfills.clone();
         let task = tokio::spawn(fetch.inspect(move |_| _ = all.lock().remove(&batch)));

@@ -62,6 +62,20 @@ async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pruned_batch_is_not_served_from_the_cache() {
+    let chain = Chain::new(9);
+    let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
+    let kept = Kept::open(&MemoryDisk::new(), settings).await.unwrap();
+    kept.add(&chain, 0..=9).await;
+    kept.archive.set_floor(5);
+    pass_seconds(1).await;
+    for batch in 0..5 {
+        assert_eq!(kept.archive.published(batch).await, Err(ReadError::Gone(batch)));
+    }
+    chain.assert_has(5, &kept.archive.batch(5, Form::Open, None).await.unwrap());
+}
+
+#[tokio::test(start_paused = true)]
 async fn headers_are_found_by_id_and_a_gap_is_never_taken_for_absence() {
     let chain = Chain::new(40);
     let whole = Kept::uncached(&MemoryDisk::new()).await;

@@ -225,3 +225,20 @@ async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slic
     assert_eq!(plain.source().unwrap(), "relay-13");
     assert_eq!(ledger.calls_to("stream"), 0, "the first four were reading already");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_a_relay_will_not_keep_is_fetched_once_for_all_its_slices() {
+    let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
+    let ledger = cluster.hub("ledger-1", &chain, 0..=9).await;
+    cluster.settings.archive.keep_bytes = 1;
+    let _relay = cluster.relay("relay-1", &MemoryDisk::new());
+    pass_seconds(3).await;
+    let client = cluster.client("auditor-1", Sources::Hubs);
+    let calls = ledger.calls_to("/3");
+    chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
+    pass_seconds(1).await;
+    let fetched = ledger.calls_to("/3");
+    assert!(fetched > calls);
+    chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
+    assert_eq!(ledger.calls_to("/3"), fetched);
+}
