@@ -58,7 +58,9 @@ pub async fn run(
     let has_halted = server.has_evidence_from(transport.name()).await.map_err(io::Error::other)?;
     let standing = Mutex::new(if has_halted { Standing::Halted } else { Standing::OutOfTouch });
     let name = transport.name().into();
-    let relay = Arc::new(Relay { name, archive, ledgers, server, settings, standing });
+    let stale_source = Mutex::default();
+    let relay =
+        Arc::new(Relay { name, archive, ledgers, server, settings, standing, stale_source });
     let port = transport.listen().await?;
     reached!("start: the relay listens");
 
@@ -72,6 +74,7 @@ pub async fn run(
         relay.archive.run(stop.clone()).inspect(|_| stop.cancel()),
         stop.run_until_cancelled(relay.follow()),
         stop.run_until_cancelled(relay.spare_the_leader(&transport)),
+        stop.run_until_cancelled(relay.watch_source(&transport)),
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
         board.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
@@ -87,6 +90,8 @@ struct Relay {
     server: FeedServer,
     settings: Settings,
     standing: Mutex<Standing>,
+    /// The relay that feeds this one, if it calls itself stale.
+    stale_source: Mutex<Option<String>>,
 }
 
 #[derive(Clone)]
@@ -187,6 +192,23 @@ impl Relay {
         }
     }
 
+    /// A relay goes on sending heartbeats when it has lost the ledger, so only its status tells.
+    async fn watch_source(&self, transport: &Transport) {
+        let period = Duration::from_millis(self.settings.client.probe_ms.max(1)) * 2;
+        loop {
+            let (standing, mut stale) = (self.standing.lock().clone(), None);
+            if let Standing::Following(source) = standing
+                && transport.roster().named(&source).is_some_and(|it| it.role == Role::Relay)
+                && let Ok(NodeStatus { state: State::Stale, .. }) =
+                    transport.peer(&source).get("/v1/status").timeout(period).json().await
+            {
+                stale = Some(source);
+            }
+            *self.stale_source.lock() = stale;
+            sleep(period).await;
+        }
+    }
+
     async fn answer(
         self: Arc<Self>,
         caller: Caller,
@@ -228,6 +250,11 @@ impl Relay {
             (Standing::OutOfTouch, _) => (State::Stale, "no ledger node answers".into()),
             (Standing::Following(_), Some(head)) if heard > head.batch + FRESH_BATCHES => {
                 (State::Stale, format!("catching up to batch {heard}"))
+            }
+            (Standing::Following(source), _)
+                if self.stale_source.lock().as_ref() == Some(&source) =>
+            {
+                (State::Stale, format!("following {source}, which is stale"))
             }
             (Standing::Following(source), _) => match self.server.backfill_progress() {
                 Some(work) => (State::Ready, format!("following {source}, and {work}")),

@@ -242,3 +242,21 @@ async fn a_batch_that_a_relay_will_not_keep_is_fetched_once_for_all_its_slices()
     chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
     assert_eq!(ledger.calls_to("/3"), fetched);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
+    let (cluster, chain) = (Cluster::new(1, 5), Chain::new(3));
+    let ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
+    let _relays = [1, 2, 3, 4, 5].map(start);
+    let fifth = async || {
+        pass_seconds(20).await;
+        let relay = cluster.peer("exchange-1", "relay-5");
+        relay.get("/v1/status").json::<NodeStatus>().await.unwrap().state
+    };
+    assert_eq!(fifth().await, State::Ready);
+    ledger.stop.cancel();
+    assert_eq!(fifth().await, State::Stale);
+    let _ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    assert_eq!(fifth().await, State::Ready);
+}
