@@ -48,3 +48,11 @@ Loading is in no ratio. Rootbook's 3 s is a bulk path that writes segments direc
 ## Not tried
 
 Firewood 0.8, QMDB's staged interface, and NOMT with more I/O workers. Each might narrow a ratio.
+
+## With the in-place engine
+
+QMDB's staged interface was the thing not tried, and it did narrow the ratio: 73 ms to root against 103 through the plain one, on one machine. Our own gain, from 19-24 ms to 14-15,
+about paid for that, so the lead over QMDB is where it was. The form that we had left out, `any`, takes 30 ms. It cannot do this job, since a user could be shown last week's
+balance with a sound proof, but the target says "of any kind", so it is in the table.
+
+The prototype's 7 ms would have given 10 times against `current`. We are at twice that, and [the engine's journal](in-place-engine.md) says where it goes.

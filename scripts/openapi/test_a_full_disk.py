@@ -11,6 +11,8 @@ from servers import LEDGERS, Cluster, eventually
 
 ROWS: list[Row] = [("kim", "BTC", 1)]
 
+CSV = b"account,asset,change\nkim,BTC,1\n"
+
 
 @pytest.fixture
 def full(tmp_path: Path) -> Iterator[Cluster]:
@@ -33,7 +35,7 @@ def test_every_way_in_is_refused_and_outcome_is_still_answered(full: Cluster) ->
         return [
             call(leader, "submit", request(1, ticket, term, ROWS)).finish()[0],
             call(leader, "sendBatch", frames + closing(ticket, 1, [rows], 0)).finish()[0],
-            call(leader, "putFile", b"account,asset,change\nkim,BTC,1\n", id=1, after=0).finish()[0],
+            call(leader, "putFile", CSV, id=1, after=0).finish()[0],
         ]
 
     # Each node first offers the lead to the others.
