@@ -111,9 +111,30 @@ proof server counts those. A test shows that it does. **The run has not been rep
 |---|---|---|
 | Where the signature goes | A comment on the first line. One file stays one atomic write, and 0.3.0 reads it. | A field, which 0.3.0 refuses. A second file, which can be out of step. |
 | Who signs | The authority, under a prefix that no certificate has. Every folder of 0.3.0 has `ca.pem` already. | A new key, which would have to be copied by hand once. The ledger's key, which is on five machines. The exchange's, which `restore` replaces. The price is that `ca-key.pem` is worth more to a thief. |
-| Editions | The clock, and at least one more than the last. | A plain count: a restore from an older copy of the folder would sign a lower one, and a relay that came back would spread the old ledger's keys again. |
+| Which roster wins | One that names the receiver's among its ancestors: [see below](#old-copies). | The highest number. |
+| Numbers | The clock, and at least one more than the last. They only serve to ask for a later edition. | A plain count, by which two copies of the folder give two editions one number. |
 | How it travels | A push to those who listen, and a question a second from everybody. | In the log: followers do not read it, and a restore has no log. |
 | Who may offer one | Members only. `restore` keeps the exchange's old key to do so. | Strangers too, which would let any node catch up, and open a port to anybody. |
 
 Two faults came up in the tests. Signed by the old authority, the roster of `certificates add --authority` reached machines that lacked the new `ca.pem`, so `use` no
 longer noticed them; the newest authority now signs. And a file that was advanced by a push and put back within half a second looked unchanged.
+
+### Old copies
+
+At first the highest number won, so that a restore from an off-site copy would outrank what it had never heard of. That was the fault: any old copy, changed while
+no node answered, outranked everything too. A first mend refused only rosters that undid a change of ledger nodes. A test then staged the rest: a relay that had been away
+came back with an old copy's roster, and the newest copy took it up and lost a proof server.
+
+| Option | Verdict |
+|---|---|
+| Each edition names all its ancestors, and a receiver takes only a descendant of its own | Chosen. One comparison serves pushes, fetches, files and commands, and replaces the rule for ledger nodes. It costs 17 bytes an edition. |
+| Name only the parent | A member that was away would need every edition between, so somebody must keep and serve them. |
+| Ancestors by number | Two copies whose clocks are behind the last edition both sign the next number. |
+| List every former member | It needs a further rule for each of keys, addresses and ranges. The list of former ledger nodes stays, but only so that no name is given twice. |
+| Sign nothing unless a node answers | Members are changed before the first start, and the node that answers may be behind too. |
+| Merge two lines of editions | Nothing says whether a member that only one lists was added there or removed here. |
+
+**The wrong guess** was that `restore` must outrank what it never heard of. It waits for every follower anyway, so it can take their roster. It asks again once all have answered.
+
+What is left: a member that has seen neither line takes whichever comes first, as does one with an unsigned roster. Commands then name it, and an operator gives it the right file.
+A hand edit that deletes the `# follows` line of the exchange's file has the same effect on a member that is behind. A test that did so failed in one run of four.

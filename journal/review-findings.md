@@ -103,8 +103,7 @@ of the command, before its fix. No wrong root, lost batch or falsely fresh proof
 | `ledger remove` said "Removed" of a node that the roster lacked and that still voted. Two of three nodes were then no majority. | It took "not listed" for "an earlier run has finished". | It always asks the log. |
 | `ledger add` with a known address ignored other `--workers`. | | It refuses. |
 
-One fault is left. An old copy that is changed out of touch can still undo a change of relays, proof servers or auditors. A chain of editions would stop that,
-but `restore` from an off-site copy must be able to outrank what it never heard of.
+That left an old copy able to undo a change of relays, proof servers or auditors. [A chain of editions](members.md#old-copies) has since replaced the rule.
 
 These worked on real processes: a split node added to a split ledger and removed; a node added in the middle of a change of authority; a change of
 signing key, a backup and `restore` after adding, removing, splitting anew and unsplitting; `dismiss` of a node that never ran; and a 0.3.0 folder whose

@@ -1,6 +1,6 @@
-//! A roster as a file: numbered, and signed by the cluster's authority.
+//! A roster as a file: numbered, signed by the cluster's authority, and naming its ancestors.
 //!
-//! Both are in a comment on the first line, so that programs of 0.3.0 read the file as ever.
+//! All that is in comments, so that programs of 0.3.0 read the file as ever.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +12,10 @@ use crate::{chain, fields};
 
 const OPENING: &str = "# edition ";
 const MIDDLE: &str = ", signed ";
+const ANCESTORS: &str = "# follows: ";
+/// They take 170 KB. A member that has missed more needs the file copied to it.
+const MAX_ANCESTORS: usize = 10_000;
+const ID_DIGITS: usize = 16;
 const FORMER: &str = "# former ledger node: ";
 /// The authority also signs certificates, which begin with the byte 0x30.
 const PURPOSE: &[u8] = b"rootbook roster\0";
@@ -33,8 +37,12 @@ impl Edition {
     ) -> Result<Self> {
         let names = before.into_iter().flat_map(Self::ledger_nodes_ever);
         let former = names.filter(|name| roster.named(name).is_none());
-        let body = String::from_iter(former.map(|name| format!("{FORMER}{name}\n")))
-            + &toml::to_string(roster)?;
+        let lineage =
+            Vec::from_iter(before.into_iter().flat_map(Self::lineage).take(MAX_ANCESTORS));
+        let ancestors =
+            (!lineage.is_empty()).then(|| format!("{ANCESTORS}{}\n", lineage.join(" ")));
+        let comments = ancestors.into_iter().chain(former.map(|name| format!("{FORMER}{name}\n")));
+        let body = String::from_iter(comments) + &toml::to_string(roster)?;
         let signature = SigningKey::from_seed(authority.seed()).sign(&message(number, &body));
         let text = format!("{OPENING}{number}{MIDDLE}{signature}\n{body}");
         Ok(Self { number, roster: roster.clone(), text })
@@ -67,17 +75,19 @@ impl Edition {
         self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
     }
 
-    /// Fails if this undoes a change of ledger nodes that `earlier` has. Its number does not show
-    /// that, since an old copy of the cluster folder also signs by the clock.
-    pub fn require_follows(&self, earlier: &Self) -> Result<()> {
-        let known = self.ledger_nodes_ever();
-        for name in earlier.ledger_nodes_ever() {
-            let is_back = earlier.roster.named(name).is_none()
-                && self.roster.with_role(Role::Ledger).any(|member| member.name == name);
-            ensure!(known.contains(name), "it does not know that {name} was added");
-            ensure!(!is_back, "it does not know that {name} was removed");
-        }
-        Ok(())
+    /// Whether this is `other`, or was derived from it. Numbers do not show that, since an old copy
+    /// of the cluster folder also signs by the clock. An unsigned roster comes before all others.
+    pub fn follows(&self, other: &Self) -> bool {
+        other.lineage().next().is_none_or(|id| self.lineage().any(|own| own == id))
+    }
+
+    /// Its own id and then its ancestors', newest first. An id is the start of the signature, so a
+    /// file that is edited by hand keeps its place.
+    fn lineage(&self) -> impl Iterator<Item = String> {
+        let own = split(&self.text)
+            .map(|(_, signature, _)| signature.to_string()[..ID_DIGITS].to_owned());
+        let ancestors = self.text.lines().filter_map(|line| line.strip_prefix(ANCESTORS));
+        own.into_iter().chain(ancestors.flat_map(str::split_whitespace).map(str::to_owned))
     }
 
     pub fn is_signed_by(&self, authorities: &str) -> bool {
@@ -126,5 +136,25 @@ mod tests {
         }
         let both = other.certificate_pem() + &pem;
         assert!(Edition::verify(text.as_bytes(), &both).is_ok());
+    }
+
+    #[test]
+    fn an_edition_follows_its_ancestors_and_no_rival_whatever_the_numbers() {
+        let key = NodeKey::from_seed([1; 32]);
+        let roster =
+            |seed| Roster::new(vec![dialling_member("exchange", Role::Exchange, [seed; 32])]);
+        let next = |before: &Edition, number, seed| {
+            Edition::sign(&roster(seed).unwrap(), number, Some(before), &key).unwrap()
+        };
+        let unsigned = Edition::read(&toml::to_string(&roster(1).unwrap()).unwrap()).unwrap();
+        let first = next(&unsigned, 1, 1);
+        let second = next(&first, 2, 2);
+        let last = (3..100).fold(second.clone(), |before, number| next(&before, number, 2));
+        for earlier in [&unsigned, &first, &second] {
+            assert!(last.follows(earlier) && earlier.follows(earlier) && !earlier.follows(&last));
+        }
+        for rival in [next(&first, 2, 3), next(&first, 500, 3), next(&unsigned, 500, 3)] {
+            assert!(!rival.follows(&second) && !rival.follows(&last) && !last.follows(&rival));
+        }
     }
 }

@@ -97,11 +97,11 @@ impl Folder {
         self.write(ROSTER, &edition.text, Readers::Anyone)
     }
 
-    /// Writes it unless the file is as late, or a command is at work here and may write a later one.
+    /// Writes it unless the file follows it, or a command is at work here and may write a later one.
     pub fn advance_roster(&self, edition: &Edition) -> Result<()> {
         let folder = File::open(&self.0)?;
         let is_busy = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
-        if is_busy || self.edition().is_ok_and(|own| own.number >= edition.number) {
+        if is_busy || self.edition().is_ok_and(|own| own.follows(edition)) {
             return Ok(());
         }
         self.write_roster(edition)

@@ -1,7 +1,7 @@
 //! Keeps a running member on the newest roster, and on the keys that are in its folder.
 //!
 //! A roster comes in three ways: as the folder's file, pushed by a command, or fetched from a server.
-//! The last two count only if the authority has signed them, and none replaces a later edition.
+//! The last two count only if the authority has signed them, and each must follow the one in force.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -99,11 +99,15 @@ impl Membership {
     fn take(&mut self, text: &[u8]) -> Result<()> {
         let authorities = self.folder.authorities()?;
         let offered = Edition::verify(text, &authorities)?;
-        if offered.number < self.number() {
+        if let Some(held) = self.edition.as_ref().filter(|held| !offered.follows(held)) {
+            ensure!(
+                held.follows(&offered),
+                "edition {} was not derived from edition {}, which is in force here: one of them is \
+                 from an old copy of the cluster folder",
+                offered.number,
+                held.number
+            );
             return Ok(());
-        }
-        if let Some(held) = self.edition.as_ref().filter(|held| held.is_signed_by(&authorities)) {
-            offered.require_follows(held).context("the roster is from an old copy")?;
         }
         require_whole(&offered.roster, self.transport.name())?;
         // With a folder that cannot be written, it is fetched again after a restart.
@@ -119,8 +123,8 @@ impl Membership {
     fn read_files(&mut self) -> Result<()> {
         let mut edition = self.folder.edition()?;
         let mut saved = Ok(());
-        if let Some(later) = self.edition.clone().filter(|held| held.number > edition.number) {
-            let older = || format!("{} is older than the roster in force", folder::ROSTER);
+        if let Some(later) = self.edition.clone().filter(|held| !edition.follows(held)) {
+            let older = || format!("{} does not follow the roster in force", folder::ROSTER);
             saved = self.folder.advance_roster(&later).with_context(older);
             edition = later;
         }

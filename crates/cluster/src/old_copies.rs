@@ -35,11 +35,11 @@ impl Cluster {
                 );
             }
         }
-        let later = self.later_copy(roster, self.folder(EXCHANGE).edition()?.number);
+        let later = self.later_copy(roster, &self.folder(EXCHANGE).edition()?);
         if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
             bail!(
-                "{name}/roster.toml is later than {EXCHANGE}/roster.toml, so that is an old copy: put \
-                 the newest in its place"
+                "{name}/roster.toml has a change that {EXCHANGE}/roster.toml lacks, so that is an old \
+                 copy: put the newest in the place of both"
             );
         }
         let mut revoked = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_some());

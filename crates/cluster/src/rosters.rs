@@ -2,9 +2,10 @@
 //!
 //! Everybody else, and whoever was down, [fetches it](crate::membership) from them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_host::reached;
 use rootbook_protocol::Trust;
@@ -28,12 +29,7 @@ impl Cluster {
         &self,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
-        let (held, own) = (self.catch_up().await?, self.folder(EXCHANGE).edition()?);
-        for earlier in held.iter().filter(|it| it.number < own.number) {
-            own.require_follows(earlier).context(
-                "this is an old copy of the cluster folder, changed while no node answered: use the newest copy",
-            )?;
-        }
+        self.catch_up().await?;
         let before = self.roster()?;
         let changed = change(self).await?;
         let mut unreached = self.spread().await?;
@@ -41,19 +37,34 @@ impl Cluster {
         Ok((changed, unreached))
     }
 
-    /// Gives the exchange's folder the newest roster that any server has, and returns all of theirs.
-    pub(crate) async fn catch_up(&self) -> Result<Vec<Edition>> {
+    /// Gives the exchange's folder the newest roster that any server has. Fails if a server would
+    /// still refuse what is derived from that.
+    pub(crate) async fn catch_up(&self) -> Result<()> {
         let folder = self.folder(EXCHANGE);
-        let (own, transport) = (folder.edition()?, folder.transport(&**self.platform(), EXCHANGE)?);
+        let transport = folder.transport(&**self.platform(), EXCHANGE)?;
         let (authorities, servers) = (folder.authorities()?, servers(&transport));
-        let answers = join_all(servers.iter().map(|peer| ask_for_later(peer, 0))).await;
-        let texts = answers.into_iter().flatten().flatten();
-        let held =
-            Vec::from_iter(texts.filter_map(|text| Edition::verify(&text, &authorities).ok()));
-        let later =
-            held.iter().filter(|it| it.number > own.number && it.require_follows(&own).is_ok());
+        let ask = async |peer: &Peer| {
+            let text = ask_for_later(peer, 0).await.ok()??;
+            Some((peer.name().to_owned(), Edition::verify(&text, &authorities).ok()?))
+        };
+        let held = Vec::from_iter(join_all(servers.iter().map(ask)).await.into_iter().flatten());
+        let own = folder.edition()?;
+        let later = held.iter().map(|(_, it)| it).filter(|it| it.follows(&own));
         later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(newest))?;
-        Ok(held)
+
+        let own = folder.edition()?;
+        let unknown = Vec::from_iter(held.iter().filter(|(_, it)| !own.follows(it)));
+        let Some((_, theirs)) = unknown.first() else { return Ok(()) };
+        let holders = Vec::from_iter(unknown.iter().map(|(name, _)| &**name)).join(", ");
+        ensure!(!theirs.follows(&own), "a later roster has turned up at {holders}: run this again");
+        bail!(
+            "this copy of the cluster folder is out of date: its roster was not derived from the \
+             one at {holders}, and they differ in [{}]. Use the newest copy, or put its \
+             roster.toml and trust.json over each one here, and make this copy's changes again. \
+             If it is those nodes that are wrong, stop them, give them {EXCHANGE}/roster.toml, \
+             and start them",
+            differences(&own.roster, &theirs.roster)
+        )
     }
 
     /// Pushes the exchange's roster to every server, and gives those that have not taken it.
@@ -92,28 +103,26 @@ impl Cluster {
     }
 
     /// The newest edition if that says the same, or else the next.
-    ///
-    /// Numbers follow the clock, so that an order given from a copy of this folder, as in a
-    /// restore, outranks those that the copy never heard of.
     pub(crate) fn edition_of(&self, roster: &Roster) -> Result<Edition> {
         let exchange = self.folder(EXCHANGE);
         let (own, authorities) = (exchange.edition()?, exchange.authorities()?);
-        let newest = self.later_copy(roster, own.number).map_or(own, |(_, copy)| copy);
+        let newest = self.later_copy(roster, &own).map_or(own, |(_, copy)| copy);
         if newest.roster == *roster && newest.is_signed_by(&authorities) {
             return Ok(newest);
         }
+        // By the clock, so that two copies of this folder give no two editions one number.
         let number = newest.number.saturating_add(1).max(self.platform().clock().unix_ms());
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
         Edition::sign(roster, number, Some(&newest), authority.key())
     }
 
-    /// The newest copy in a member's folder, with that member, if it is later than `number`.
-    pub(crate) fn later_copy(&self, roster: &Roster, number: u64) -> Option<(String, Edition)> {
+    /// The newest copy in a member's folder, with that member, of those that `own` does not follow.
+    pub(crate) fn later_copy(&self, roster: &Roster, own: &Edition) -> Option<(String, Edition)> {
         let names = roster.members().iter().map(|member| &member.name);
         let copies =
             names.filter_map(|name| Some((name.clone(), self.folder(name).edition().ok()?)));
-        copies.filter(|(_, copy)| copy.number > number).max_by_key(|(_, copy)| copy.number)
+        copies.filter(|(_, copy)| !own.follows(copy)).max_by_key(|(_, copy)| copy.number)
     }
 
     fn other_folders(&self, roster: &Roster) -> Result<Vec<Folder>> {
@@ -124,6 +133,13 @@ impl Cluster {
         }
         Ok(folders)
     }
+}
+
+/// The names of the members that are not the same in both.
+fn differences(one: &Roster, other: &Roster) -> String {
+    let names = one.members().iter().chain(other.members()).map(|member| member.name.as_str());
+    let names = BTreeSet::from_iter(names.filter(|name| one.named(name) != other.named(name)));
+    Vec::from_iter(names).join(", ")
 }
 
 /// Gives the servers that have not taken it.

@@ -113,6 +113,8 @@ impl Restore<'_> {
         if !is_resumed {
             // A refusal up to here leaves the cluster as it was.
             self.catch_up(&mut mirror, Round::Trial).await?;
+            // A follower that was down at first may have a roster that the next would not follow.
+            self.cluster.catch_up().await?;
         }
         reached!("restore: about to change the keys");
         new.shut_out_old_ledger()?;

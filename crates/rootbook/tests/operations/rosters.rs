@@ -10,6 +10,7 @@ use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
 const NEWEST: &str = "c/exchange/roster.toml";
+const WITH_SPARES: &str = "--provers 2 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
 
 /// Runs the node from a folder that no command writes to.
 pub fn send_far(site: &Site, name: &str) {
@@ -123,8 +124,9 @@ fn a_voter_that_the_roster_has_lost_is_not_called_removed_until_it_is() {
     site.stop("ledger-4", Signal::KILL);
     // An operator takes it off by hand.
     let newest = shell.read(NEWEST);
-    let (first_line, body) = (newest.lines().next().unwrap(), of_three.split_once('\n').unwrap().1);
-    shell.write(NEWEST, format!("{first_line}\n# former ledger node: ledger-4\n{body}"));
+    let comments = String::from_iter(newest.split_inclusive('\n').filter(|it| it.starts_with('#')));
+    let body = of_three.split_once('\n').unwrap().1;
+    shell.write(NEWEST, format!("{comments}# former ledger node: ledger-4\n{body}"));
     add_prover(shell, "c");
 
     shell.run("ledger remove -c c ledger-4").succeeds();
@@ -165,4 +167,99 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
         assert!(copy.spread().await.unwrap().contains(&"relay-1".to_owned()));
         assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
     }
+}
+
+/// Only what is needed to sign, as a copy that is kept off site has.
+fn copy_without_nodes(site: &Site) -> Cluster {
+    std::fs::create_dir(site.shell.path("copy")).unwrap();
+    for part in ["exchange", "offline", "trust.json"] {
+        site.copy(&format!("c/{part}"), &format!("copy/{part}"));
+    }
+    Cluster::open(&site.shell.path("copy")).unwrap()
+}
+
+#[tokio::test]
+async fn an_old_copy_that_signed_while_out_of_touch_undoes_nothing_and_is_told_how_to_go_on() {
+    for (change, undone) in [
+        ("auditor revoke --name auditor-2 --require 1", "auditor-2"),
+        ("prover remove prover-1", "prover-1"),
+        ("prover add --at 127.0.0.1:PORT", "prover-3"),
+    ] {
+        let site = Site::running(WITH_SPARES);
+        let (shell, copy) = (&site.shell, copy_without_nodes(&site));
+        shell.run(&format!("{} -c c", change.replace("PORT", &own_ports().to_string()))).succeeds();
+        let newest = shell.read(NEWEST);
+        copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
+
+        assert!(copy.spread().await.unwrap().contains(&"relay-1".to_owned()), "{change}");
+        assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
+        shell.write("c/relay-1/roster.toml", shell.read("copy/exchange/roster.toml"));
+        eventually("the file is put right", || shell.read("c/relay-1/roster.toml") == newest);
+        let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
+        shell.run(&add).fails_with(undone);
+        shell.run("restore -c copy b").fails_with("out of date");
+
+        shell.write("copy/exchange/roster.toml", &newest);
+        shell.write("copy/trust.json", shell.read("c/trust.json"));
+        shell.write("copy/exchange/trust.json", shell.read("c/trust.json"));
+        shell.run(&add).succeeds();
+        assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("copy/exchange/roster.toml"));
+    }
+}
+
+#[test]
+fn a_member_that_missed_many_editions_catches_up() {
+    let site = Site::running(SMALL);
+    send_far(&site, "relay-1");
+    site.stop("../far-relay-1", Signal::KILL);
+    (0..5).for_each(|_| add_prover(&site.shell, "c"));
+    site.start("../far-relay-1");
+    let newest = site.shell.read(NEWEST);
+    eventually("it has the newest", || site.shell.read("far-relay-1/roster.toml") == newest);
+}
+
+/// It was away, so it had no later roster to hold against the old copy's.
+#[test]
+fn a_node_that_took_an_old_copys_roster_passes_it_to_nobody_and_can_be_put_right() {
+    let site = Site::running(SMALL);
+    let (shell, copy) = (&site.shell, copy_without_nodes(&site));
+    send_far(&site, "relay-1");
+    site.stop("../far-relay-1", Signal::KILL);
+    add_prover(shell, "c");
+    let newest = shell.read(NEWEST);
+    copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
+    shell.write("far-relay-1/roster.toml", shell.read("copy/exchange/roster.toml"));
+    site.start("../far-relay-1");
+    shell.wait_for_node("relay-1", "ready", None);
+    shell.run("prover remove -c c prover-2").fails_with("relay-1");
+    assert_eq!(shell.read("c/ledger-1/roster.toml"), newest);
+
+    site.stop("../far-relay-1", Signal::KILL);
+    shell.write("far-relay-1/roster.toml", &newest);
+    site.start("../far-relay-1");
+    shell.wait_for_node("relay-1", "ready", None);
+    add_prover(shell, "c");
+    assert_eq!(shell.read("far-relay-1/roster.toml"), shell.read(NEWEST));
+}
+
+#[test]
+fn a_restore_from_an_old_copy_keeps_the_changes_that_a_follower_knows_of() {
+    let site = Site::running(WITH_SPARES);
+    let (shell, copy) = (&site.shell, copy_without_nodes(&site));
+    site.pay(1);
+    shell.run("backup -c c b").succeeds();
+    site.wait_until_level();
+    shell.run("prover remove -c c prover-1").succeeds();
+    site.stop("prover-1", Signal::KILL);
+    ["relay-1", "prover-2"].iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    site.lose_ledger("old");
+    shell.run("restore -c copy b --timeout 1").fails_with("no answer from");
+
+    site.start("relay-1");
+    eventually("the relay answers", || {
+        site.status().iter().any(|it| it["name"] == "relay-1" && it["state"] != "down")
+    });
+    shell.run("restore -c copy b --absent prover-2").succeeds();
+    assert!(copy.roster().unwrap().named("prover-1").is_none());
+    assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("copy/exchange/roster.toml"));
 }
