@@ -6,7 +6,9 @@
 create table rootbook.batches (
     id bigint primary key,
     snapshot pg_snapshot not null,
-    closed_at timestamptz not null
+    closed_at timestamptz not null,
+    -- It is the row's `xmin` unless the row was copied here.
+    closed_by xid8 not null default pg_current_xact_id()
 );
 
 create table rootbook.changes (
@@ -37,8 +39,8 @@ create trigger rootbook after insert or update or delete on balances
     for each row execute function rootbook.record();
 create trigger rootbook_truncate before truncate on balances execute function rootbook.record();
 
--- Call it in a transaction of its own. It must see the last batch to number the next, so snapshots are in
--- the order of their ids. Of two calls at once, one does nothing.
+-- Call it in a transaction of its own, with no savepoint. It must see the last batch to number the next, so
+-- snapshots are in the order of their ids. Of two calls at once, one does nothing.
 create function rootbook.close() returns bigint language sql
 begin atomic
     insert into rootbook.batches
@@ -46,12 +48,17 @@ begin atomic
     on conflict do nothing returning id;
 end;
 
+-- Another server numbers its transactions anew, so a copied snapshot would lose changes and repeat others.
 create function rootbook.snapshot(batch bigint) returns pg_snapshot stable language plpgsql as $$
 declare
-    found_snapshot pg_snapshot := (select snapshot from rootbook.batches where id = batch);
+    found_snapshot pg_snapshot;
+    is_copied boolean;
 begin
-    if found_snapshot is null then
+    select snapshot, xmin <> closed_by::xid into found_snapshot, is_copied from rootbook.batches where id = batch;
+    if not found then
         raise 'batch % is not closed yet, or has been forgotten', batch;
+    elsif is_copied then
+        raise 'batch % was closed in another database: see "Moving the database" in docs/postgres.md', batch;
     end if;
     return found_snapshot;
 end $$;
