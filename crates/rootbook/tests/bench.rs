@@ -221,6 +221,29 @@ async fn a_generator_of_proofs_alone_checks_them_against_the_batches_of_another(
     assert!(misled["wrong_answers"].to_string().contains("proves"), "{misled}");
 }
 
+#[tokio::test]
+async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server_is_down() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    report(rootbook(folder, "bench init c --json --entries 3000 --provers 2 --auditors 2"), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+    let bench = |more: &str| rootbook(folder, &format!("bench cluster -c c --json {more}"));
+    report(bench(LIGHT_LOAD), 0);
+
+    let config = folder.join("c/prover-1/node.toml");
+    let short = "\n[settings.replica.store]\nretained_versions = 2\n";
+    fs::write(&config, fs::read_to_string(&config).unwrap() + short).unwrap();
+    nodes.kill("prover-1").unwrap();
+    nodes.restart("prover-1").unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+    nodes.kill("prover-2").unwrap();
+
+    let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);
+    assert!(run["wrong_answers"].to_string().contains("in the window"), "{run}");
+}
+
 #[test]
 fn flat_out_asks_only_the_chosen_servers_and_reports_its_rate() {
     let folder = tempfile::tempdir().unwrap();

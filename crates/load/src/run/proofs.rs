@@ -367,10 +367,11 @@ impl Users {
     }
 
     /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
+    /// One that is down must not excuse the refusals of the rest.
     async fn newest_anywhere(&self) -> Result<u64, FetchError> {
-        let asking = self.shared.servers.iter().map(|server| server.root(None, 0, Duration::ZERO));
-        let newest = futures::future::try_join_all(asking).await?;
-        Ok(newest.iter().map(|attested| attested.header.header.batch).max().unwrap_or(0))
+        let asking = self.routes.iter().map(|route| route.server.root(None, 0, Duration::ZERO));
+        let newest = join_all(asking).await.into_iter().map(|root| Ok(root?.header.header.batch));
+        newest.max_by_key(|batch| batch.as_ref().ok().copied()).expect("one was just asked")
     }
 
     async fn fetch_cosignatures(&self, caller: &mut Caller, batch: u64) -> Result<(), Failure> {
