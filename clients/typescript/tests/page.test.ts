@@ -327,6 +327,7 @@ test("a faulty link is explained, and nothing is asked", async (t) => {
   }
   await visit.paste(link.replace("account=kim", "account=Kim"));
   assert.equal(await visit.failure(), "other account");
+  assert.ok(!(await visit.page.content()).includes(proofKey));
   await visit.paste(link.replace(cluster.url, "http://proofs.test/"));
   assert.equal(await visit.failure(), "insecure server");
   assert.deepEqual(visit.sent, []);

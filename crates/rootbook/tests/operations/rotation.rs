@@ -50,6 +50,28 @@ fn every_key_and_the_authority_change_with_no_restart() {
 }
 
 #[test]
+fn no_next_key_is_used_before_a_distant_node_has_the_roster_that_lists_it() {
+    let site = Site::running(SMALL);
+    site.stop("relay-1", Signal::TERM);
+    site.copy("c/relay-1", "far");
+    site.start("../far");
+    site.shell.wait_for_node("relay-1", "ready", Some(0));
+    let deliver = |file: &str| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}"));
+    site.under_load(|| {
+        // It cannot check a new roster, as a relay of 0.3.0 cannot.
+        site.shell.write("far/ca.pem", "");
+        step(&site, "certificates add relay-1 ledger-1");
+        site.shell.run("certificates use -c c").fails_with("relay-1");
+        ["roster.toml", "ca.pem"].into_iter().for_each(deliver);
+        step(&site, "certificates use");
+        site.shell.run("certificates retire -c c").fails_with("relay-1");
+        ["key.pem", "cert.pem"].into_iter().for_each(deliver);
+        step(&site, "certificates retire");
+    });
+    site.assert_sound();
+}
+
+#[test]
 fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
     let site = Site::running(SMALL);
     site.stop("relay-1", Signal::TERM);
