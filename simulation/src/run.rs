@@ -19,7 +19,6 @@ use crate::check::check;
 use crate::faults::Faults;
 use crate::machine::{BETWEEN_TICKS, now};
 use crate::operator::Notebook;
-use crate::shape::Theme;
 use crate::users::Users;
 use crate::world::{USERS, World};
 use crate::{Mode, forks, points};
@@ -41,7 +40,7 @@ impl Tally {
 /// It writes in the working directory, and takes over the process's log.
 pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let world = Arc::new(World::found(&mut random, Theme::of(seed), mode)?);
+    let world = Arc::new(World::found(&mut random, seed, mode)?);
     let mut sim = turmoil::Builder::new()
         .rng_seed(random.random())
         .simulation_duration(Duration::from_secs(3600))

@@ -65,10 +65,13 @@ pub struct Shape {
     log_kept_entries: u64,
     pub archive_bytes: u64,
     cache_bytes: u64,
+    /// At the default, every batch here waits for the seal before it. At 2, nearly none does.
+    backlog_rows: u32,
 }
 
 impl Shape {
-    pub fn random(random: &mut SmallRng, theme: Theme) -> Self {
+    pub fn random(random: &mut SmallRng, seed: u64) -> Self {
+        let theme = Theme::of(seed);
         let mut pick = |choices: &[u64]| *choices.choose(random).expect("there is a choice");
         let is_operated = theme == Theme::Runbook;
         Self {
@@ -95,6 +98,10 @@ impl Shape {
                 AMPLE_BYTES,
             ]),
             cache_bytes: pick(&[0, 4000, 1 << 20]),
+            backlog_rows: match seed % 4 {
+                3 => rootbook_ledger::Settings::default().backlog_rows,
+                _ => 2,
+            },
         }
     }
 
@@ -205,7 +212,7 @@ impl Shape {
         let mut settings = rootbook_ledger::Settings {
             checkpoint_ms: 300,
             step_rows: 2,
-            backlog_rows: 2,
+            backlog_rows: self.backlog_rows,
             log_kept_entries: self.log_kept_entries,
             replica: self.replica(),
             feed: self.feed(),

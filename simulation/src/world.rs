@@ -19,7 +19,7 @@ use crate::machine::Machine;
 use crate::operator::Notebook;
 use crate::process::Process;
 use crate::record::SharedRecord;
-use crate::shape::{Shape, Theme};
+use crate::shape::Shape;
 use crate::spool::Waiting;
 use crate::volumes::Volumes;
 
@@ -44,8 +44,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn found(random: &mut SmallRng, theme: Theme, mode: Mode) -> Result<Self> {
-        let shape = Shape::random(random, theme);
+    pub fn found(random: &mut SmallRng, seed: u64, mode: Mode) -> Result<Self> {
+        let shape = Shape::random(random, seed);
         let shape = if mode.ranges { shape.split_by_range(random) } else { shape };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
         let shape = if mode.members { shape.with_changing_members() } else { shape };
