@@ -145,3 +145,18 @@ The rest were settled by reading.
 - Nodes that share a machine each keep to their `memory_share`, so old roots can be proved from disk while the machine has room.
 - A hub that was out of touch gets only the last 100 cosignatures of an auditor of 0.3.0, which [cannot ask](owed-cosignatures.md) what it lacks.
 - Headers are kept for ever, 23 GB a year on each hub at two batches a second.
+
+## Changed tests, and four late changes
+
+| Finding | Shown by | Fix |
+|---|---|---|
+| The PostgreSQL recipe went wrong in silence after a dump was restored to another server, which numbers transactions anew. | Two real servers: a change of 100 reached no batch, and one of 1 was sent twice. | A batch row that its own transaction did not write is refused. The page says how to move. |
+| With `--proofs-only`, one proof server that was down excused every refusal by the others. No test had a short window. | A server that keeps 2 roots. The new test fails on the old code. | Those that answer decide. |
+| No test had `certificates use` wait for a distant node that lacks the roster. One page test no longer looked for the proof key. | Reading. | Both are back. |
+| No seed ran the default `backlog_rows`. | Reading. | Every fourth does. 24 such seeds passed in each of three modes: plain, `--workers` and `--members`. |
+
+Seven wrong heads were planted in turn in an old proof's walk. Of the engine's 57 tests, these many failed: a link too old under a staged step 7, with trimmed
+records 1, beside crowds 3, after a fold 11, after a resize or discard 9; another cell's head 14; one cell's head for a wider node 5.
+
+Reading found no wrong answer in `prove --at`, whose receipt is verified before it is printed, and no other way round an unvouched head. Pins are served to
+followers before anybody has vouched, but a pin counts only if it matches a header from the feed, which is refused until then.
