@@ -96,3 +96,15 @@ tunings (87,651,209 changes) finished with no divergence, and the limit cut off 
 
 Against the lying relay each of the three passes all 103 cases, and `explain` upholds all 47 pieces of evidence
 from each. Blind auditors go on past a wrong total or asset list, which they cannot see.
+
+At `66d2771`, with the in-place engine, `JOBS=12 scripts/interop/run full differential` ran to its end in 269 s on 32 cores of
+its own, without AVX-512. `mistakes` and `lies` ran beside it. `cluster` was not repeated at full size in this run.
+
+| Run | Size | Result |
+|---|---|---|
+| Rust against the model, 8 runs, SHA extensions and portable | 100,196,216 changes in 12,736 chains | No divergence |
+| Python against the model | 5,001,641 changes in 598 chains | No divergence |
+| TypeScript against the model | 5,021,027 changes in 781 chains | No divergence |
+| Vectors | 352 | All passed, but for 29 that TypeScript skips as unsupported |
+| Planted mistakes | 45 | All caught |
+| The lying relay | 107 cases for each of the three | All passed, and `explain` upheld all 47 pieces of evidence from each |

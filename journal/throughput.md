@@ -1,0 +1,73 @@
+# Throughput on one machine
+
+## The problem
+
+The target is 3 million changes a second through a cluster on one machine for ten minutes, with proofs and an auditor
+keeping up. **It is missed.** [The manual](../docs/performance.md#throughput) has what was sustained.
+
+All runs are of `bench/cluster/throughput.sh`: three ledger nodes, a proof server, an auditor and the generator share the 32 virtual cores and
+one disk of an otherwise idle AMD EPYC without AVX-512. There are 20 million entries and uniform keys, and 20,000 proofs a second are offered.
+Separate machines were not measured, for want of machines, so what limits them is not known.
+
+## Short runs, past the limit
+
+`RATE=3000000` for 12 s with `--skip-final-root`, 0.3.0 in turn with `2748023`. Millions of changes cosigned a second:
+
+| Rows in a batch | 0.3.0 | `2748023` |
+|---|---|---|
+| 100,000 | 1.21, 1.28, 1.36 | 1.63, 1.61, 1.57 |
+| 500,000 | 1.51, 1.58, 1.61 | 1.85, 1.96, 1.91 |
+
+Larger batches gain a fifth by themselves, and so does the newer code. Proofs timed out in four of 0.3.0's six runs, and in
+`2748023`'s three at 100,000 rows but none at 500,000. None was wrong.
+
+## Long runs
+
+At `66d2771`, with 500,000 rows, one run each. 0.3.0 had no long run.
+
+| Millions offered a second | 1.2 | 1.6 |
+|---|---|---|
+| Kept up | Yes, for 600 s | No. Stopped at 347 s |
+| Batches not yet cosigned, worst | 2 | 102, and rising |
+| Root, worst | 479 ms | 8.8 s |
+| Roots later than the next close | 14 of 1,443 | All 1,098 |
+| Cosigned, worst | 1.2 s | 32 s |
+| Proofs that timed out | None of 12 million | 17% |
+| Proofs called stale | None | 2.6 million of 5.6 |
+| Wrong answers | None | None |
+| Final root | The model's | Not checked |
+| Cores busy, by the minute | 67 to 71% | 86 to 95% |
+| Taken by the host | 1 to 11% | 0 to 8% |
+| Waiting for the disk | 1% at most | Under 1% |
+| Written to the disk, MiB a second | 420 to 488 | 485 to 673 |
+
+Eleven of the 14 late roots at 1.2 came in the minute when the host took 11%. Nothing was read from the disk.
+
+**The cores are the limit.** At 1.6 the ledger still published 1.58 million a second, though seconds late. The proof server was stale
+for much of the first four minutes. Then it was level, and the backlog was the auditor's, which gives way to the other nodes on a shared machine.
+
+## Where the time goes
+
+Microseconds of processor time for a change, at 500,000 rows:
+
+| | 0.3.0, short | `2748023`, short | `66d2771`, ten minutes at 1.2 |
+|---|---|---|---|
+| Each ledger node | 2.9 to 3.5 | 2.9 to 3.35 | 3.6 to 3.9 |
+| Proof server, with its proofs | 3.0 to 3.5 | 2.7 to 2.8 | 4.25 |
+| Auditor | 2.5 to 2.6 | 1.9 to 2.1 | 2.2 |
+| Generator, with its checks | 0.7 to 0.9 | 1.0 to 1.1 | 1.6 |
+| All | | About 15 | 19.2 |
+| So 32 cores allow, in millions a second | | 2.1 | 1.7 |
+
+The target leaves 10.7 for all six. Five of them keep a tree, and [the hashes that any engine must compute](../docs/engine-performance.md#a-whole-batch)
+take 0.8 to 0.9 for each on such cores. That figure is for 50,000 changes in 300 million entries, and these batches share more of their paths.
+So hashing alone allows over 7 million a second, and does not rule the target out.
+
+A profile of a ledger node, on a busy Zen 5 at 100,000 rows, was flat: hashing kernels 30%, fetching buckets 9%, the step 6%, the bookkeeping
+of rehashing 4%, and no other function over 2.5%. No one fix would nearly halve the cost, and none was tried.
+
+## A wrong guess
+
+**That 12 seconds show what ten minutes can hold.** 1.6 million was chosen as safely under the short runs' 1.9, and it fell behind in the first minute.
+A short run has 72 batches, so the window of 100 roots never fills and the archives never reach their bound. At a lower rate, each change
+also bears more of the proofs' cost. And the long runs had another virtual machine of the same kind. These causes were not separated.
