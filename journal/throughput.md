@@ -25,23 +25,25 @@ Larger batches gain a fifth by themselves, and so does the newer code. Proofs ti
 
 At `66d2771`, with 500,000 rows, one run each. 0.3.0 had no long run.
 
-| Millions offered a second | 1.2 | 1.6 |
-|---|---|---|
-| Kept up | Yes, for 600 s | No. Stopped at 347 s |
-| Batches not yet cosigned, worst | 2 | 102, and rising |
-| Root, worst | 479 ms | 8.8 s |
-| Roots later than the next close | 14 of 1,443 | All 1,098 |
-| Cosigned, worst | 1.2 s | 32 s |
-| Proofs that timed out | None of 12 million | 17% |
-| Proofs called stale | None | 2.6 million of 5.6 |
-| Wrong answers | None | None |
-| Final root | The model's | Not checked |
-| Cores busy, by the minute | 67 to 71% | 86 to 95% |
-| Taken by the host | 1 to 11% | 0 to 8% |
-| Waiting for the disk | 1% at most | Under 1% |
-| Written to the disk, MiB a second | 420 to 488 | 485 to 673 |
+| Millions offered a second | 1.2 | 1.4 | 1.6 |
+|---|---|---|---|
+| Kept up | Yes, for 600 s | Barely, for 600 s | No. Stopped at 347 s |
+| Batches not yet cosigned, worst | 2 | 8, and not growing | 102, and rising |
+| Root, worst | 479 ms | 1.4 s | 8.8 s |
+| Roots later than the next close | 14 of 1,443 | 838 of 1,681 | All 1,098 |
+| Cosigned, worst | 1.2 s | 3.0 s | 32 s |
+| Proofs never answered | None of 12 million | 112,796, all in the first minute | 17% |
+| Proofs called stale | None | 8 | 2.6 million of 5.6 |
+| Wrong answers | None | None | None |
+| Final root | The model's | The model's | Not checked |
+| Cores busy, by the minute | 67 to 71% | 82 to 91% | 86 to 95% |
+| Taken by the host | 1 to 11% | Under 1% | 0 to 8% |
+| Waiting for the disk | 1% at most | 1% at most | Under 1% |
+| Written to the disk, MiB a second | 420 to 488 | 495 to 570 | 485 to 673 |
 
 Eleven of the 14 late roots at 1.2 came in the minute when the host took 11%. Nothing was read from the disk.
+The run at 1.4 had a virtual machine of its own, and took 19.9 µs a change. In it 16,075 more requests waited until their root had left the window.
+Its first minute was its worst, for no known cause. One refusal in the run said that a pin was being written.
 
 **The cores are the limit.** At 1.6 the ledger still published 1.58 million a second, though seconds late. The proof server was stale
 for much of the first four minutes. Then it was level, and the backlog was the auditor's, which gives way to the other nodes on a shared machine.
@@ -70,4 +72,4 @@ of rehashing 4%, and no other function over 2.5%. No one fix would nearly halve 
 
 **That 12 seconds show what ten minutes can hold.** 1.6 million was chosen as safely under the short runs' 1.9, and it fell behind in the first minute.
 A short run has 72 batches, so the window of 100 roots never fills and the archives never reach their bound. At a lower rate, each change
-also bears more of the proofs' cost. And the long runs had another virtual machine of the same kind. These causes were not separated.
+also bears more of the proofs' cost. And the long runs had other virtual machines of the same kind. These causes were not separated.
