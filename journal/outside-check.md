@@ -422,14 +422,14 @@ A split node had two workers, one on its head's machine and one on a 2-core mach
 
 | From | Change | Struck meanwhile |
 |---|---|---|
-| 60 s | A sixth relay is added | It is killed and paused while it copies the history |
+| 60 s | A sixth relay is added | It is killed 5 s later, and then paused |
 | 90 s | A fourth ledger node is added | It is killed and wiped as a learner, and then cut off with one other |
 | 128 s | A fifth, split from the start | Its worker and its head are killed, and the ledger is partitioned |
 | 190 s | The first is split | A new worker is killed, and another head gets a disk from when there were three |
 | 235 s | The first relay is removed | It is cut off from the ledger |
 | 270 s | The second ledger node is removed | It is cut off with one other. Later a head gets the disk from when there were three |
 
-Each command but the split was killed once and run again. A leader and a worker were each struck about every 10 s throughout. Only one ledger node had a bad disk at any time.
+Each command but the split was killed once and run again. Until 345 s the timetable also aimed at a ledger node and at a worker every 10 s, mostly the leader and its own. Only one ledger node had a bad disk at any time.
 
 | | `8c011bf` |
 |---|---|
@@ -448,4 +448,4 @@ The next one sent it again, cut into other chunks, just as the leader's disk fil
 and the ledger took it for another writer's rows. That was read from the record and the code. The spool sends such a batch again, which hides it.
 
 **The long gaps.** The longest followed the power cut of every worker's own machine. In the others of over 2.5 s, most polls found no majority `ready`, except one, where a partition had cut two of three heads from a worker each.
-Four voters need three, so after the removal any two overlapping faults stopped roots. The very first batch waited 1.3 s, and 1.0 s in the rehearsal. Nine fresh clusters did not do so, and it is not explained.
+Four voters need three, so after the removal any two overlapping faults stopped roots. The very first batch waited 1.3 s, and 1.0 s in the rehearsal. Seven small fresh clusters did not do so, and it is not explained.
