@@ -415,9 +415,9 @@ A fetch that is handed the lock then never gives it back, and the writer needs i
 
 **A ledger node gave deltas that it had pruned.** It had fetched 120 old batches for a new worker and then pruned them with their cosignatures, but still served them from its cache. That made 867 of `CosignatureMissing`, of which only the first were looked into. Nothing false was served.
 
-### The runs
+### The run
 
-Each was made once, with seed 4: 20 million entries and 420 s at the full rates, on 17 virtual machines with 60 cores. As before, the timetable is not in this repository.
+It was made once, with seed 4: 20 million entries and 420 s at the full rates, on 17 virtual machines with 60 cores. As before, the timetable is not in this repository.
 A split node had two workers, one on its head's machine and one on a 2-core machine of its own. The ledger began with three nodes, two of them split.
 
 | From | Change | Struck meanwhile |
@@ -449,3 +449,19 @@ and the ledger took it for another writer's rows. That was read from the record 
 
 **The long gaps.** The longest followed the power cut of every worker's own machine. In the others of over 2.5 s, most polls found no majority `ready`, except one, where a partition had cut two of three heads from a worker each.
 Four voters need three, so after the removal any two overlapping faults stopped roots. The very first batch waited 1.3 s, and 1.0 s in the rehearsal. Seven small fresh clusters did not do so, and it is not explained.
+
+### After the fixes
+
+`02fa7dc` fixed the deadlock, `eee38cf` the cache and `c7a6628` the false rejection. **The run at full load was not repeated.** Only the rehearsal was, once at each of two commits.
+It fills no disk, so it says nothing of the false rejection, and the deadlock was a race that the full run had not met either.
+
+| Commit | Batches | Violations |
+|---|---|---|
+| `fee5f9d` | 1,656 | 0 |
+| `ff585c7` | 1,656 | **4**: two of `RosterNotSpread`, `NoRecovery`, `CosignatureMissing` |
+
+The second met a kill that the others had not. `ledger add --workers` died after it had begun the folders of `ledger-5-worker-1` and `-2`. Run again, it left those without a roster, and made `-3` and `-4`, as its output said.
+The script went by fixed names and started the first two, so the real workers never ran and `ledger-5` stayed `joining`. The split was then rightly refused until the time was up, and the removals were killed and not run again.
+That accounts for the first three violations. The fourth is on `ledger-5`, for the last batch, and was not looked into. No rule was changed. The half-written folders are still left for the operator to delete.
+
+In the full run, the head with the old disk logged 272 errors that no peer keeps a batch. Its peers had a small `keep_bytes`. It became `ready` all the same.
