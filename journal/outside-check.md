@@ -4,7 +4,7 @@
 
 `rootbook torture` submits through the product's own client, and its rules predate the spool, pins, totals, backups and
 changes of key. So nothing showed that the manual alone is enough to use a failing cluster safely.
-[`outside/`](../outside/README.md) was written from the requirements and the manual, without reading the product's source.
+[`outside/`](../testing/outside/README.md) was written from the requirements and the manual, without reading the product's source.
 
 ## Choices
 

@@ -186,4 +186,4 @@ not those from `init` that had yet to join. It now dismisses any that has never 
 
 ## What it cannot see
 
-[The README](../simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.
+[The README](../testing/simulation/README.md#what-it-leaves-out) has the list. `torture.md` and `review-findings.md` cover real threads, mapped files and TLS.

@@ -9,7 +9,7 @@ mkdir "$1"
 folder=$(realpath "$1")
 cd "$(git rev-parse --show-toplevel)"
 git archive $release | tar -xC "$folder"
-git archive $generator crates/load | tar -xC "$folder"
+git archive $generator testing/load | tar -xC "$folder"
 cd "$folder"
-sed -i '/let mut open = /,/open.close()/c unimplemented!("0.3.0 has no open batches")' crates/load/src/run/handing.rs
+sed -i '/let mut open = /,/open.close()/c unimplemented!("0.3.0 has no open batches")' testing/load/src/run/handing.rs
 cargo build --release -p rootbook

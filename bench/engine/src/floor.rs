@@ -4,8 +4,8 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rootbook_host::Workers;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Workers;
 use rootbook_protocol::{BlindRecord, OpenRecord, Record};
 
 use crate::{Args, Layer};
@@ -83,7 +83,7 @@ fn time_kernels(lanes: Lanes, workers: &(dyn Workers + 'static)) -> (f64, f64) {
 /// `None` unless built with the feature `counting`.
 pub fn blocks_hashed() -> Option<u64> {
     #[cfg(feature = "counting")]
-    return Some(rootbook_lanes::BLOCKS_HASHED.load(std::sync::atomic::Ordering::Relaxed));
+    return Some(rootbook_hash::BLOCKS_HASHED.load(std::sync::atomic::Ordering::Relaxed));
     #[cfg(not(feature = "counting"))]
     None
 }

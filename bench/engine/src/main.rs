@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bench_harness::traffic::Mix;
 use clap::{Parser, ValueEnum};
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{BlindRecord, OpenRecord};
 use rootbook_store::Settings;
 

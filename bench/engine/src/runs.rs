@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use bench_harness::measure::{Cost, megabytes, memory_mb, milliseconds, percentile};
 use clap::ValueEnum;
-use rootbook_host::Workers;
+use rootbook_io::Workers;
 use rootbook_protocol::Root;
 use serde_json::{Map, Value, json};
 

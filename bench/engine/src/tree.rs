@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use bench_harness::rootbook::{FromUpdate, Rootbook};
 use bench_harness::traffic::{Traffic, Update};
-use rootbook_host::Workers;
+use rootbook_io::Workers;
 
 use crate::Args;
 use crate::runs::{State, Subject, Timing, folder_bytes, sleep_until};

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use rootbook_host::{Disk, File, Lane, OsDisk, Threads, Workers};
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
+use rootbook_io::{Disk, File, Lane, OsDisk, Threads, Workers};
 use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, OpenRecord, Path, PathProof};
 use rootbook_protocol::{Slicing, Tag, ValueHash};
 use rootbook_store::{Folder, Reader, Scrubber, Settings, Slice, Store};

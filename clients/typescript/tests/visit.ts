@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 
-export const COMMITTED_PAGE = new URL("../../../../crates/prover/page/index.html", import.meta.url);
+export const COMMITTED_PAGE = new URL("../../../../crates/follower/page/index.html", import.meta.url);
 
 export const SCREENS = {
   "a desktop": { viewport: { width: 1200, height: 900 } },

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_wire::{Member, NodeStatus, Role, State, Transport};
+use rootbook_rpc::{Member, NodeStatus, Role, State, Transport};
 use serde::{Deserialize, Serialize};
 
 /// All nodes are asked at once, so this bounds the whole survey.

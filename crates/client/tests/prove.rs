@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, Proven};
-use rootbook_host::Tcp;
+use rootbook_io::Tcp;
 use rootbook_protocol::*;
-use rootbook_wire::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
+use rootbook_rpc::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
 use tokio_util::sync::CancellationToken;
 
 const LEDGER: LedgerId = LedgerId([1; 32]);

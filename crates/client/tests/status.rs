@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rootbook_client::status::status;
-use rootbook_host::Tcp;
-use rootbook_wire::{Member, NodeStatus, Request, Role, Roster, State, Transport, reply};
+use rootbook_io::Tcp;
+use rootbook_rpc::{Member, NodeStatus, Request, Role, Roster, State, Transport, reply};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;

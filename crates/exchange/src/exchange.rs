@@ -8,9 +8,9 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::join;
 use parking_lot::Mutex;
+use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
-use rootbook_cluster::{Cluster, SeenKeeper};
-use rootbook_wire::Transport;
+use rootbook_rpc::Transport;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 

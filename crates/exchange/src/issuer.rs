@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rootbook_admin::Cluster;
 use rootbook_client::prove::require_private;
-use rootbook_cluster::Cluster;
 use rootbook_protocol::{Account, Asset, Credential, Digest, LedgerId, Secret, SigningKey};
 
 /// Issues proof keys with no network and no disk, from any number of threads.

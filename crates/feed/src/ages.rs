@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_host::{Clock, Histogram, Host, Labelled};
+use rootbook_io::{Clock, Histogram, Host, Labelled};
 use rootbook_protocol::Header;
 
 /// Ages count from the batch's close, by this node's clock, so they include any difference

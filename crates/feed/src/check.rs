@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::{Damage, Disk};
+use rootbook_io::{Damage, Disk};
 
 use crate::{archive, board};
 

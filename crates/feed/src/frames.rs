@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rootbook_protocol::FrameKind;
-use rootbook_wire::{CallError, Reply};
+use rootbook_rpc::{CallError, Reply};
 use tokio::time::Instant;
 
 /// Without a least rate, a source could hold a follower for ever by sending a byte at a time.

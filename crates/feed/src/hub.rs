@@ -1,7 +1,7 @@
 //! What an auditor tells a hub, and what a hub bears witness to. Each call may safely be repeated.
 
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
-use rootbook_wire::{Call, CallError, Peer, State, StatusCode};
+use rootbook_rpc::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;

@@ -34,7 +34,7 @@ pub use board::{Board, Unaccepted};
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
 pub use retention_clock::RetentionClock;
-pub use rootbook_host::Damage;
+pub use rootbook_io::Damage;
 pub use server::{Chunks, FeedServer, Pieces, SEEN, seen_header};
 pub use settings::{ArchiveSettings, BoardSettings, ClientSettings, ServerSettings, Settings};
 pub use short::{Inserts, ShortSlice, shorten};

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::future::{Either, select_ok};
 use futures::{StreamExt, stream};
-use rootbook_host::{Knowledge, reached};
-use rootbook_wire::{CallError, NodeStatus, Peer, Role, State, Transport};
+use rootbook_io::{Knowledge, reached};
+use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, Transport};
 use tokio::time::sleep;
 
 /// Time enough for a change of leader.

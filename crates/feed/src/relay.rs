@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
-use rootbook_host::{Host, reached};
+use rootbook_io::{Host, reached};
 use rootbook_protocol::{Evidence, Form, SignedHeader};
-use rootbook_wire::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
-use rootbook_wire::{Peer, Transport, reply};
+use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
+use rootbook_rpc::{Peer, Transport, reply};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 

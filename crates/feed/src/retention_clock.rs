@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Workers, reached};
+use rootbook_io::{Disk, Host, Lane, Workers, reached};
 use tokio::time::Instant;
 
 /// A restart loses this much progress at most, which only keeps history longer.
@@ -152,7 +152,7 @@ impl RetentionClock {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_host::MemoryDisk;
+    use rootbook_io::MemoryDisk;
 
     use super::*;
 

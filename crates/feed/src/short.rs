@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{Encoded, Form, Path, Reader, Record, SliceHead, decode_slice};
 
 /// A larger slice goes plain. A follower holds short ones before it can check them, so this bounds

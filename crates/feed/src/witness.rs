@@ -1,7 +1,7 @@
 //! What ledger nodes ask of relays and proof servers, to check their own disks.
 
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Method, Request, Response, reply};
+use rootbook_rpc::{Method, Request, Response, reply};
 
 use crate::hub::{SEEN_PATH, joined};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use rootbook_feed::hub::deltas_of;
-use rootbook_host::Knowledge;
+use rootbook_io::Knowledge;
 
 use crate::Past;
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use rootbook_protocol::{AssetList, Cosignature, DecodeError, Encoded, Published, Reader};
 use rootbook_protocol::{Root, SliceRange};
-use rootbook_wire::{CallError, Peer, Role, StatusCode, Transport};
+use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
 
 use crate::PastError;

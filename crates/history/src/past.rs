@@ -7,9 +7,9 @@ use std::time::Duration;
 use rootbook_client::status::status;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
-use rootbook_host::{Host, MemoryDisk, Workers};
+use rootbook_io::{Host, MemoryDisk, Workers};
 use rootbook_protocol::{Header, SignedHeader};
-use rootbook_wire::Transport;
+use rootbook_rpc::Transport;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Catalogs;

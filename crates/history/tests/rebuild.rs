@@ -6,7 +6,7 @@ mod support;
 use std::sync::Arc;
 
 use rootbook_history::{Past, PastError};
-use rootbook_host::Inline;
+use rootbook_io::Inline;
 
 use support::*;
 

@@ -9,10 +9,10 @@ use std::io;
 use futures::future::BoxFuture;
 use rootbook_feed::{Board, LiveTrust};
 use rootbook_history::{Duty, Keeper, PinSettings, Pins, answer_for_workers};
-use rootbook_host::{Host, Lane};
+use rootbook_io::{Host, Lane};
 use rootbook_protocol::{SliceRange, Slicing};
 use rootbook_replica::Reader;
-use rootbook_wire::{Caller, Refusal, Request, Response, Transport};
+use rootbook_rpc::{Caller, Refusal, Request, Response, Transport};
 
 use crate::Settings;
 

@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use rootbook_consensus::Checkpoint;
+use rootbook_raft::Checkpoint;
 use rootbook_replica::Reader;
 use tokio::sync::watch;
 use tokio::time::sleep;

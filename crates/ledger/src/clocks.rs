@@ -11,8 +11,8 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_client::submit::api::is_in_future;
-use rootbook_host::{Knowledge, reached};
-use rootbook_wire::Refusal;
+use rootbook_io::{Knowledge, reached};
+use rootbook_rpc::Refusal;
 use tokio::time::{Instant, sleep};
 
 use crate::node::Node;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use rootbook_client::submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
-use rootbook_host::{Workers, reached};
+use rootbook_io::{Workers, reached};
 use rootbook_protocol::{Header, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rootbook_consensus::LogId;
-use rootbook_wire::{Peer, Role};
+use rootbook_raft::LogId;
+use rootbook_rpc::{Peer, Role};
 use tokio::time::{Instant, timeout};
 
 use crate::fences::MAX_FENCES;

@@ -11,9 +11,9 @@ use rootbook_client::submit::api::{Answer, TIME_HEADER};
 use rootbook_client::submit::frames::Close;
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
-use rootbook_host::{Lane, Workers};
-use rootbook_wire::header::{CONTENT_TYPE, EXPECT, LOCATION};
-use rootbook_wire::{self as wire, BodyReader, Refusal, Response, StatusCode, reply};
+use rootbook_io::{Lane, Workers};
+use rootbook_rpc::header::{CONTENT_TYPE, EXPECT, LOCATION};
+use rootbook_rpc::{self as wire, BodyReader, Refusal, Response, StatusCode, reply};
 use serde::Serialize;
 
 use crate::intake::{header, whole_milliseconds};

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::Archive;
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, Crown, Digest, Header, HeaderHash, LedgerId, Published};
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
 
@@ -57,6 +57,6 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
     Archive::found(&**data, published.clone(), assets)?;
     let state = State::at(&header, max_rows);
     // Last, since a folder with no log never starts a cluster.
-    rootbook_consensus::bootstrap(data, &voters, &state.encode())?;
+    rootbook_raft::bootstrap(data, &voters, &state.encode())?;
     Ok(published)
 }

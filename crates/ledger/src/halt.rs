@@ -1,8 +1,8 @@
 //! Why a node stops taking part. It goes on answering `status` and roll calls.
 
-use rootbook_consensus::LogId;
 use rootbook_feed::WriteError;
 use rootbook_protocol::{HeaderHash, KeyId};
+use rootbook_raft::LogId;
 use rootbook_replica::RestoreError;
 
 use crate::result::CommandResult;

@@ -5,10 +5,10 @@ use std::io;
 use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
-use rootbook_host::{Host, Lane};
+use rootbook_io::{Host, Lane};
 use rootbook_protocol::{Form, Header, SignedHeader};
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
-use rootbook_wire::Transport;
+use rootbook_rpc::Transport;
 use tokio::time::sleep;
 
 use crate::Settings;

@@ -10,7 +10,7 @@ use rootbook_client::submit::api::{
 use rootbook_client::submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_client::submit::request::{Request, RequestReader};
 use rootbook_protocol::Digest;
-use rootbook_wire::{self as wire, BodyReader, Refusal, Response, StatusCode, reply};
+use rootbook_rpc::{self as wire, BodyReader, Refusal, Response, StatusCode, reply};
 
 use crate::fence_ages;
 use crate::leader::{busy, deposed};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_client::submit::api::LONGEST_WAIT;
-use rootbook_consensus::Phase;
-use rootbook_wire::Refusal;
+use rootbook_raft::Phase;
+use rootbook_rpc::Refusal;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 

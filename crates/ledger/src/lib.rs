@@ -53,12 +53,12 @@ use std::io;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rootbook_consensus::Consensus;
 use rootbook_feed::{Board, FeedServer, LiveTrust, WriteError};
-use rootbook_host::{Host, Lane, reached};
+use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{Secret, SigningKey};
+use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
-use rootbook_wire::Transport;
+use rootbook_rpc::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -222,7 +222,7 @@ async fn act_as_hub(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
 async fn take_part(
     node: Arc<Node>,
     replica: Replica,
-    events: rootbook_consensus::Events,
+    events: rootbook_raft::Events,
     fold_limit: watch::Sender<u64>,
 ) {
     let reader = replica.reader();

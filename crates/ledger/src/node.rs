@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_consensus::{Consensus, LogId, Phase};
 use rootbook_feed::LiveTrust;
-use rootbook_host::{Host, reached};
+use rootbook_io::{Host, reached};
 use rootbook_protocol::{Keyring, SignedHeader, Trust};
-use rootbook_wire::{Refusal, Transport};
+use rootbook_raft::{Consensus, LogId, Phase};
+use rootbook_rpc::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 

@@ -4,9 +4,9 @@
 use std::io;
 
 use rootbook_client::submit::RowsChunk;
-use rootbook_consensus::{Entry, LogId, Remains};
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{Header, HeaderHash, PublicKey};
+use rootbook_raft::{Entry, LogId, Remains};
 
 use crate::command::Command;
 use crate::pending::Pending;

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use rootbook_client::submit::RowsChunk;
-use rootbook_consensus::LogId;
+use rootbook_raft::LogId;
 
 use crate::command::{Command, Open, Submit};
 use crate::record::{Record, Seal};

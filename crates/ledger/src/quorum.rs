@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_consensus::LogId;
+use rootbook_raft::LogId;
 use serde::{Deserialize, Serialize};
 
 use crate::result::CommandResult;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rootbook_client::submit::RowsChunk;
 use rootbook_client::submit::frames::{Frame, ROWS_HEAD_BYTES};
 use rootbook_client::submit::request::Request;
-use rootbook_consensus::{self as consensus, LogId};
 use rootbook_protocol::{Digest, PublicKey};
+use rootbook_raft::{self as consensus, LogId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Close, Open, Submit};

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rootbook_consensus::{Members, Seat};
-use rootbook_wire::{Body, Peer, Response, StatusCode, reply};
+use rootbook_raft::{Members, Seat};
+use rootbook_rpc::{Body, Peer, Response, StatusCode, reply};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 

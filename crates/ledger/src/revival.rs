@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Rows, RowsChunk};
 use rootbook_feed::Batch;
-use rootbook_host::{Disk, Workers};
+use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{Header, PublicKey, Published, Secret, SignedHeader, SigningKey};
 use rootbook_replica::Replica;
 
@@ -27,7 +27,7 @@ pub fn start_log(
 ) -> io::Result<()> {
     // This folder too may be put back one day, and the history that it continues has had followers.
     mark(&**data, Reach::Audited)?;
-    rootbook_consensus::bootstrap(data, voters, &State::at(newest, max_rows).encode())
+    rootbook_raft::bootstrap(data, voters, &State::at(newest, max_rows).encode())
 }
 
 /// Makes the delta of the batch after `previous` again, and moves `replica` on to it. It gives `None`,

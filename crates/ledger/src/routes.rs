@@ -7,11 +7,11 @@ use futures::future::BoxFuture;
 use rootbook_client::submit::api::{
     BATCHES_PATH, MIN_TERM_HEADER, OUTCOME_PATH, SIGNING_KEY_PATH, SUBMIT_PATH, TICKET_PATH,
 };
-use rootbook_consensus::ROUTE_PREFIX;
 use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
 use rootbook_feed::{FeedServer, seen_header};
-use rootbook_host::reached;
-use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
+use rootbook_io::reached;
+use rootbook_raft::ROUTE_PREFIX;
+use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 
 use crate::clocks::CLOCK_PATH;
 use crate::fence_ages::{self, FENCE_AGE_PATH};

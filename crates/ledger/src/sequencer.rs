@@ -7,8 +7,8 @@
 
 use rootbook_client::submit::api::Held;
 use rootbook_client::submit::{ChunkTable, RowsChunk};
-use rootbook_consensus::LogId;
-use rootbook_host::reached;
+use rootbook_io::reached;
+use rootbook_raft::LogId;
 
 use crate::command::{Close, Command, Open, Submit};
 use crate::machine::Inherited;

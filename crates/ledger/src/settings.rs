@@ -36,7 +36,7 @@ pub struct Settings {
     pub worker_patience_ms: u64,
     /// The daily pins. They go with the deltas that follow them, if that is before their `keep_ms`.
     pub pins: rootbook_history::PinSettings,
-    pub consensus: rootbook_consensus::Settings,
+    pub consensus: rootbook_raft::Settings,
     pub replica: rootbook_replica::Settings,
     pub feed: rootbook_feed::Settings,
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
-use rootbook_consensus::Checkpoint;
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::{Digest, Header, PublicKey};
+use rootbook_raft::Checkpoint;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Submit};

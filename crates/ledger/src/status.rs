@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_consensus::{Phase, Seat};
 use rootbook_protocol::PublicKey;
-use rootbook_wire::{NodeStatus, Role, State};
+use rootbook_raft::{Phase, Seat};
+use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use rootbook_consensus::LogId;
-use rootbook_host::{Histogram, Labelled, Metrics};
+use rootbook_io::{Histogram, Labelled, Metrics};
+use rootbook_raft::LogId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

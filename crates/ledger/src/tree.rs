@@ -5,9 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::{Kind, RowsChunk};
-use rootbook_consensus::LogId;
-use rootbook_host::Lane;
+use rootbook_io::Lane;
 use rootbook_protocol::{Published, SignedHeader};
+use rootbook_raft::LogId;
 use rootbook_replica::Replica;
 
 use crate::execute::{Damaged, Executed, Execution, Executor};

@@ -12,10 +12,10 @@ use futures::{FutureExt, stream};
 use rootbook_client::submit::api::{Answer, NEXT_TICKET_HEADER};
 use rootbook_client::submit::frames::{self, SubmitName};
 use rootbook_client::submit::{ChunkTable, Kind, Reason, RowsChunk};
-use rootbook_consensus::{LogId, Refused};
-use rootbook_host::{Lane, reached};
+use rootbook_io::{Lane, reached};
 use rootbook_protocol::Digest;
-use rootbook_wire::{Body, BodyReader, Refusal, Response, StatusCode, reply};
+use rootbook_raft::{LogId, Refused};
+use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 

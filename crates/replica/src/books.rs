@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::{BlindRecord, Blinder, Digest, Form, OpenRecord, Totals};
 
 /// The kind of record that a replica keeps.

@@ -3,7 +3,7 @@
 use std::io;
 
 use rootbook_feed::Damage;
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 
 use crate::SEGMENTS_FOLDER;
 use crate::follower::check_logbook;

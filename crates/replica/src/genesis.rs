@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, BlindRecord, Blinder, Form, OpenRecord, Path};
 use rootbook_protocol::{SliceSummary, Slicing, Totals};
 use rootbook_store::{Error, Hashable, Loader, Store};

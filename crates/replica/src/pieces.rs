@@ -7,12 +7,12 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
 use rootbook_feed::Chunks;
-use rootbook_host::{Host, Lane, Workers};
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::{Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BlindRecord, Encoded, Form, OpenRecord, Record, Secret};
 use rootbook_protocol::{Blinder, LedgerId, SliceHead};
+use rootbook_rpc::Refusal;
 use rootbook_store::{Error, Piece};
-use rootbook_wire::Refusal;
 
 use crate::Reader;
 

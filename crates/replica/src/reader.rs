@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use rootbook_host::{Counter, Metrics};
+use rootbook_io::{Counter, Metrics};
 use rootbook_protocol::{AssetList, OpenRecord, Path, PathProof, Published};
 use rootbook_store::Error;
 use tokio::sync::watch;

@@ -5,8 +5,8 @@
 use std::mem;
 
 use rootbook_feed::{Batch, ShortSlice};
-use rootbook_host::Lane;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Lane;
 use rootbook_protocol::{Blinder, Digest, Form, Path, SliceHead, decode_slice, encode_slice};
 use rootbook_store::{Change, Damage, Error};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use rootbook_host::Host;
+use rootbook_io::Host;
 use rootbook_protocol::{
     AssetList, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
 };

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{OpenRecord, SliceRange, Slicing};
 use rootbook_store::{Error, Piece, Store};
 

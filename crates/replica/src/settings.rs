@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@
 //! and that second replay still differs. Anything less means that the damage is ours.
 
 use rootbook_feed::{Batch, FeedClient};
-use rootbook_host::Lane;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Lane;
 use rootbook_protocol::{Blinder, Encoded, Evidence, Finding, Form, Keyring, OpenBooks, Published};
 use rootbook_protocol::{Reader, SliceDispute, SliceHead, Witness, decode_slice};
 use rootbook_store::Error;

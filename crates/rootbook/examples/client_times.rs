@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_admin::Cluster;
 use rootbook_client::prove::{FetchError, ProofClient};
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign};
-use rootbook_cluster::Cluster;
-use rootbook_host::Tcp;
+use rootbook_io::Tcp;
 use rootbook_protocol::{Asset, Encoded, ProofAnswer, ProofRequest, Root};
-use rootbook_wire::Peer;
+use rootbook_rpc::Peer;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Holds the assets `A0` to `A999`.

@@ -51,7 +51,7 @@ fn main() -> ExitCode {
         Err(help) => help.exit(),
     };
     privacy::forbid_core_dumps();
-    rootbook_cluster::raise_file_limit();
+    rootbook_admin::raise_file_limit();
     let output = Output { json };
     output.finish(command.run(output).unwrap_or_else(|error| {
         output.fail(&error);

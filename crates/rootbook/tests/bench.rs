@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
-use rootbook_cluster::{Cluster, Supervisor};
+use rootbook_admin::{Cluster, Supervisor};
 use serde_json::Value;
 
 const ROOTBOOK: &str = env!("CARGO_BIN_EXE_rootbook");

@@ -7,9 +7,9 @@
 use std::path::Path;
 use std::time::Duration;
 
+use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
-use rootbook_cluster::{Cluster, Plan, Supervisor};
 use rootbook_load::{Exchange, Load, Report, Run, Traffic, found};
 use rootbook_protocol::PROVABLE_ROOTS;
 

@@ -7,9 +7,9 @@ use std::io::Cursor;
 use std::path::Path;
 use std::time::Duration;
 
+use rootbook_admin::{Cluster, Plan, Supervisor, init_with};
 use rootbook_books::{Dump, Input, Loading, read_batch};
 use rootbook_client::submit::{Batch, Outcome};
-use rootbook_cluster::{Cluster, Plan, Supervisor, init_with};
 use rootbook_protocol::*;
 
 const PATIENCE: Duration = Duration::from_secs(120);

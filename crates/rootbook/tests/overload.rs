@@ -8,15 +8,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, io};
 
+use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign, Submitter};
-use rootbook_cluster::{Cluster, Plan, Supervisor};
-use rootbook_host::Tcp;
+use rootbook_io::Tcp;
 use rootbook_load::{Exchange, found};
 use rootbook_protocol::{Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256};
-use rootbook_wire::{Credentials, NodeKey, Peer, Role, StatusCode, Transport};
+use rootbook_rpc::{Credentials, NodeKey, Peer, Role, StatusCode, Transport};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -69,7 +69,7 @@ impl Crowd {
 
 impl Rig {
     async fn start() -> Self {
-        rootbook_cluster::raise_file_limit();
+        rootbook_admin::raise_file_limit();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("cluster");
         let plan = Plan {

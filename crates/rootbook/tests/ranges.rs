@@ -7,8 +7,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
+use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
-use rootbook_cluster::{Cluster, Plan, Supervisor};
 use rootbook_load::{Exchange, Load, Run, Traffic, found};
 use rootbook_protocol::PROVABLE_ROOTS;
 

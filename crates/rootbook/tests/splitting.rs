@@ -7,11 +7,11 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
+use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
-use rootbook_cluster::{Cluster, Plan, Supervisor};
 use rootbook_load::{Exchange, Load, Run, Traffic, found};
-use rootbook_wire::{NodeStatus, State};
+use rootbook_rpc::{NodeStatus, State};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -1,6 +1,6 @@
 //! Hashing a sorted stream of leaves, in bounded memory.
 
-use rootbook_lanes::{Digest, Lanes};
+use rootbook_hash::{Digest, Lanes};
 use rootbook_protocol::{Path, Subtree};
 
 use crate::prefix::Prefix;

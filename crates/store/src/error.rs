@@ -69,8 +69,8 @@ impl<E> From<Damage> for ApplyError<E> {
     }
 }
 
-impl From<rootbook_lanes::UnknownAsset> for Error {
-    fn from(unknown: rootbook_lanes::UnknownAsset) -> Self {
+impl From<rootbook_hash::UnknownAsset> for Error {
+    fn from(unknown: rootbook_hash::UnknownAsset) -> Self {
         Self::UnknownAsset { index: unknown.0 }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
 use crate::Damage;

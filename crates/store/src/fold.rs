@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rootbook_host::{Workers, reached};
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
+use rootbook_io::{Workers, reached};
 
 use crate::budget::waiting;
 use crate::merge::Fold;

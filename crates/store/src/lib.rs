@@ -51,7 +51,7 @@ pub use error::{ApplyError, Damage, Error, Flaw};
 pub use fold::{Folded, Folder};
 pub use load::{Loaded, Loader, SubtreeHasher};
 pub use reader::{Pinned, Reader};
-pub use rootbook_lanes::Hashable;
+pub use rootbook_hash::Hashable;
 pub use scrub::Scrubber;
 pub use segment::{Piece, check};
 pub use settings::Settings;

@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use rootbook_lanes::{Digest, Hashable, Lanes};
+use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
 
 use crate::ahead::Ahead;

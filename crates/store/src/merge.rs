@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
 use crate::fetch::Entries;

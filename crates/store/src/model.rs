@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{self, Acquire, Relaxed, Release};
 
 use loom::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use parking_lot::Mutex;
-use rootbook_host::MemoryDisk;
+use rootbook_io::MemoryDisk;
 use rootbook_protocol::{AssetList, BlindRecord, Path, Slicing, ValueHash};
 
 use crate::{Settings, Slice, Store};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootbook_host::File;
+use rootbook_io::File;
 use rootbook_protocol::{Form, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -197,7 +197,7 @@ fn seal(number: u64, record: &[u8], link: u32) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_host::{Disk, MemoryDisk};
+    use rootbook_io::{Disk, MemoryDisk};
     use rootbook_protocol::{BlindRecord, Path, ValueHash};
 
     use super::*;

@@ -1,6 +1,6 @@
 //! One path's walk down a version: the hashes that are kept, then the rest from the records.
 
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
 use crate::Error;

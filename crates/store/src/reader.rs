@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, Path, PathProof, Subtree};
 
 use crate::ahead::Ahead;

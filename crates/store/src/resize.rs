@@ -4,7 +4,7 @@
 //! The folder does that in the background, a slice at a time. The writer then applies the last few
 //! batches and takes the result for its own. Where it is little work, the writer does it all.
 
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::AssetList;
 
 use crate::budget::Budget;

@@ -1,6 +1,6 @@
 //! Looking for damage where no batch or proof happens to read.
 
-use rootbook_lanes::{Digest, Hashable};
+use rootbook_hash::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Path};
 
 use crate::ahead::Ahead;

@@ -5,8 +5,8 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use rootbook_host::{File, reached};
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
+use rootbook_io::{File, reached};
 
 use crate::segment::Purpose;
 use crate::state::Shared;

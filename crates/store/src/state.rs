@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::{Path, Subtree};
 
 use crate::ahead::Ahead;

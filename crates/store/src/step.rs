@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootbook_lanes::{Digest, Hashable};
+use rootbook_hash::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
 use crate::ahead::{Ahead, CALL};

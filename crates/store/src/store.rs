@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rootbook_host::Disk;
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
+use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, SliceRange, Slicing};
 
 use crate::budget::{Budget, Load};

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use rootbook_lanes::{Digest, Lanes};
+use rootbook_hash::{Digest, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
 use crate::ahead::{Ahead, CALL};

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootbook_lanes::{Digest, Lanes};
+use rootbook_hash::{Digest, Lanes};
 
 use crate::ahead::Ahead;
 use crate::prefix::Grid;

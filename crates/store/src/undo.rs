@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Release;
 
-use rootbook_lanes::Digest;
+use rootbook_hash::Digest;
 
 use crate::sync::{OnceLock, fence};
 use crate::tree::{Head, Tree};

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use rootbook_lanes::{Digest, Hashable, Lanes};
+use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
 use crate::Error;

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use commonware_cryptography::Hasher;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::Tag;
 use sha2::Digest;
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rootbook_client::submit::Kind;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, Asset, AssetIndex, AssetList, Secret};
 
 use super::spill::{Pile, Spilled};

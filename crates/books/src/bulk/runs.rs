@@ -1,7 +1,7 @@
 //! The second pass: sort each pile, and find duplicates.
 
 use indicatif::ProgressBar;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
 
 use super::Sorted;

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use rootbook_host::{Knowledge, writer_of};
+use rootbook_io::{Knowledge, writer_of};
 
 use crate::Cause;
 

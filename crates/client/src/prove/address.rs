@@ -51,7 +51,7 @@ mod tests {
     /// Making one dials nothing.
     #[test]
     fn a_client_speaks_plain_http_to_another_machine_only_behind_a_declared_proxy() {
-        let network = Arc::new(rootbook_host::Tcp);
+        let network = Arc::new(rootbook_io::Tcp);
         assert!(ProofServer::new(network.clone(), "http://a.example", None).is_err());
         assert!(ProofServer::behind_proxy(network, "http://a.example", None).is_ok());
     }

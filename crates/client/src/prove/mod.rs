@@ -9,7 +9,7 @@ use rootbook_protocol::{
     Asset, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement,
     Trust, TrustError,
 };
-use rootbook_wire::CallError;
+use rootbook_rpc::CallError;
 use tokio::time::{Instant, sleep};
 
 pub use address::require_private;

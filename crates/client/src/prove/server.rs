@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_host::Network;
+use rootbook_io::Network;
 use rootbook_protocol::{Attested, Encoded, ProofAnswer, ProofRequest};
-use rootbook_wire::{Call, CallError, Peer, StatusCode, header, reply};
+use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
 
 use super::require_private;
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::pending;
-use rootbook_wire::{Body, CallError, StatusCode};
+use rootbook_rpc::{Body, CallError, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::api::{Answer, BATCHES_PATH, NEXT_TICKET_HEADER};

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Call, CallError, Peer, Role, Transport};
+use rootbook_rpc::{Call, CallError, Peer, Role, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::SystemTime;
 
-use rootbook_host::Clock;
+use rootbook_io::Clock;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::batch::unix_ms;

@@ -4,9 +4,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Clock, Entropy, SystemClock, SystemEntropy};
+use rootbook_io::{Clock, Entropy, SystemClock, SystemEntropy};
 use rootbook_protocol::{PublicKey, SignedHeader};
-use rootbook_wire::{CallError, Transport};
+use rootbook_rpc::{CallError, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -20,7 +20,7 @@ use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
 use rootbook_history::{Past, Rebuild};
-use rootbook_host::Threads;
+use rootbook_io::Threads;
 use rootbook_protocol::{Account, Amount, Asset, Crown, Header, Path, Root, Secret, Subtree};
 use rootbook_store::SubtreeHasher;
 use tokio::sync::watch;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rootbook_books::{Accounts, Holder, Input, scan};
 use rootbook_client::submit::Row;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{Account, Amount, Asset, AssetList, OpenRecord, Secret};
 
 use super::by_line::ByLine;

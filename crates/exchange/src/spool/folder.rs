@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail};
 use rootbook_books::Source;
-use rootbook_host::{Clock, SystemClock, inherit_owner};
+use rootbook_io::{Clock, SystemClock, inherit_owner};
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
@@ -300,7 +300,7 @@ fn stamp(path: &Path) -> Option<(u64, u64, i64, i64)> {
 
 /// Durably, with any parent that is missing: a synced file is lost with a folder that is not.
 fn make_folder(path: &Path) -> io::Result<()> {
-    if rootbook_host::is_there(path)? {
+    if rootbook_io::is_there(path)? {
         return Ok(());
     }
     let path = std::path::absolute(path)?;

@@ -12,9 +12,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rootbook_admin::Cluster;
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
-use rootbook_cluster::Cluster;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Exchange, OpenBatch};

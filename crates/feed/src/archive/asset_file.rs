@@ -8,7 +8,7 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, Encoded};
 
 use super::FOLDER;

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_host::{Disk, File};
+use rootbook_io::{Disk, File};
 use rootbook_protocol::{AssetList, DecodeError, Digest, Encoded, Published, Reader, SliceRange};
 
 use super::FOLDER;

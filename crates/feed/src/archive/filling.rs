@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use rootbook_host::Lane;
+use rootbook_io::Lane;
 use rootbook_protocol::SignedHeader;
 
 use super::retention::{Space, excess};

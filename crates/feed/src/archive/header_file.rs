@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootbook_host::{Disk, File};
+use rootbook_io::{Disk, File};
 use rootbook_protocol::{Encoded, SignedHeader};
 
 use super::FOLDER;

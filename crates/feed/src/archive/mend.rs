@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use rootbook_host::{Counter, Lane, Metrics};
+use rootbook_io::{Counter, Lane, Metrics};
 use rootbook_protocol::{Form, SignedHeader};
 use tokio::time::sleep;
 

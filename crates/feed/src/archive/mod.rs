@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Turns, Workers};
+use rootbook_io::{Disk, Host, Lane, Turns, Workers};
 use rootbook_protocol::{AssetList, Published, SignedHeader};
 use tokio::sync::{Notify, watch};
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 
 use super::batch_file::{self, Wanted};
 use super::header_file::{self, Slot};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_host::{Disk, Lane};
+use rootbook_io::{Disk, Lane};
 use rootbook_protocol::{AssetList, Form, Published, SignedHeader, SliceRange};
 
 use super::header_file::{self, Slot};

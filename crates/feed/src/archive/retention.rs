@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::future::OptionFuture;
-use rootbook_host::{Disk, reached};
+use rootbook_io::{Disk, reached};
 
 use super::Archive;
 use crate::ArchiveSettings;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use rootbook_host::{Disk, Workers};
+use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{AssetList, SignedHeader};
 
 use super::batch_file::{self, Wanted};

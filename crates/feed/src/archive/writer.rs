@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use rootbook_host::{Disk, Lane, reached};
+use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::{AssetList, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::Cosignature;
 
 use super::file;

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use rootbook_host::{Disk, reached};
+use rootbook_io::{Disk, reached};
 use rootbook_protocol::{Cosignature, Encoded};
 
 use super::annals;

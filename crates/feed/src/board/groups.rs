@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use rootbook_host::{Disk, Lane, reached};
+use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::Cosignature;
 
 use super::annals::BATCHES_PER_FILE;

@@ -15,9 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Turns, Workers};
+use rootbook_io::{Disk, Host, Lane, Turns, Workers};
 use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header, Trust};
-use rootbook_wire::{CallError, Peer, Transport};
+use rootbook_rpc::{CallError, Peer, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;

@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use rootbook_host::{Lane, reached};
+use rootbook_io::{Lane, reached};
 use rootbook_protocol::Cosignature;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;

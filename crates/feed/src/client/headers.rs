@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rootbook_host::Lane;
+use rootbook_io::Lane;
 use rootbook_protocol::{Encoded, Evidence, KeyId, Keyring, PublicKey, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
-use rootbook_wire::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer};
 
 use super::{FeedClient, FeedError, Miss, expect};
 use crate::MAX_HEADERS;

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, pending};
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::{Evidence, FrameKind};
-use rootbook_wire::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 

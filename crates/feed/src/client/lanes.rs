@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::future::{pending, select_all};
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::SliceRange;
 use tokio::time::sleep;
 

@@ -16,10 +16,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_host::{Host, Lane, Workers};
+use rootbook_io::{Host, Lane, Workers};
 use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
 use rootbook_protocol::{DecodeError, Published, SliceRange};
-use rootbook_wire::{Call, CallError, Member, Peer, Reply, StatusCode, Transport};
+use rootbook_rpc::{Call, CallError, Member, Peer, Reply, StatusCode, Transport};
 use tokio::time::Instant;
 
 pub use follower::Follower;

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::pending;
 use parking_lot::Mutex;
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
-use rootbook_wire::{CallError, Peer};
+use rootbook_rpc::{CallError, Peer};
 use tokio::time::{sleep, timeout};
 
 use super::outlet::{Outlet, Slice};

@@ -1,7 +1,7 @@
 //! Which sources a follower has, and in what order it tries them.
 
 use rootbook_protocol::sha256;
-use rootbook_wire::{Member, Role, Roster};
+use rootbook_rpc::{Member, Role, Roster};
 
 /// How many relays read the ledger nodes. All others read a relay, so the ledger sends no more
 /// however many there are.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane, Workers};
+use rootbook_io::{Disk, Host, Lane, Workers};
 use rootbook_protocol::{Digest, Encoded, Evidence};
-use rootbook_wire::{Refusal, Request, StatusCode, declared_bytes, read_body};
+use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 

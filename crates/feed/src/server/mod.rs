@@ -17,10 +17,10 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use rootbook_host::Host;
+use rootbook_io::Host;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
-use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
-use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role};
+use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
 use rootbook_protocol::{Form, Published, SignedHeader};
-use rootbook_wire::Refusal;
+use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
 
 use crate::archive::{Held, Wanted};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_host::{Histogram, Host, Labelled};
+use rootbook_io::{Histogram, Host, Labelled};
 use rootbook_protocol::{Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{Digest, Encoded, Form, FrameKind, SliceRange};
-use rootbook_wire::Refusal;
+use rootbook_rpc::Refusal;
 use tokio::time::timeout;
 
 use super::pace::paced;

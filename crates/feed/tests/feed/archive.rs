@@ -1,7 +1,7 @@
 //! What the archive keeps, and how it gets back what it lacks.
 
 use rootbook_feed::*;
-use rootbook_host::{Host, MemoryDisk};
+use rootbook_io::{Host, MemoryDisk};
 use rootbook_protocol::{Form, SliceRange};
 
 use crate::support::*;

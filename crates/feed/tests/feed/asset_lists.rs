@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::{Encoded, Form};
 
 use crate::support::*;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rootbook_feed::hub::{Backfilled, backfilled, cosignatures_of};
 use rootbook_feed::hub::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
-use rootbook_host::{Disk, Host, Job, Lane, MemoryDisk, Workers};
+use rootbook_io::{Disk, Host, Job, Lane, MemoryDisk, Workers};
 use rootbook_protocol::{Cosignature, Digest, Encoded, Evidence, Form};
 use tokio::time::sleep;
 

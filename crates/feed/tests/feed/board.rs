@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use rootbook_feed::hub::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::{Cosignature, Form, Header, PublicKey};
-use rootbook_wire::StatusCode;
+use rootbook_rpc::StatusCode;
 use tokio_util::sync::CancellationToken;
 
 use crate::support::*;

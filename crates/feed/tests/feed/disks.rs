@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use rootbook_feed::*;
-use rootbook_host::{Aftermath, Disk, DiskFault, Host, MemoryDisk, Metrics};
+use rootbook_io::{Aftermath, Disk, DiskFault, Host, MemoryDisk, Metrics};
 use rootbook_protocol::Form;
 use tokio::time::timeout;
 

@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 
 use rootbook_feed::hub::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
-use rootbook_host::MemoryDisk;
+use rootbook_io::MemoryDisk;
 use rootbook_protocol::{Cosignature, Form, Header};
-use rootbook_wire::{CallError, StatusCode};
+use rootbook_rpc::{CallError, StatusCode};
 
 use crate::support::*;
 

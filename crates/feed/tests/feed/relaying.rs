@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use rootbook_feed::*;
-use rootbook_host::MemoryDisk;
+use rootbook_io::MemoryDisk;
 use rootbook_protocol::{BlindRecord, Evidence, Form, Root};
-use rootbook_wire::{NodeStatus, State};
+use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
 

@@ -3,7 +3,7 @@
 use rootbook_feed::hub::{Report, Reported, post_evidence, post_report};
 use rootbook_feed::*;
 use rootbook_protocol::{Encoded, Evidence, Form};
-use rootbook_wire::{Body, Call, State};
+use rootbook_rpc::{Body, Call, State};
 
 use crate::support::*;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_host::Knowledge;
+use rootbook_io::Knowledge;
 use tokio::time::Instant;
 
 use super::Keeper;

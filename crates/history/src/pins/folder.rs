@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::Damage;
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use tokio::sync::Notify;
 
 use super::note::{self, Found};

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_host::{Host, Lane, reached};
+use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{OpenRecord, Record, Slicing};
 use rootbook_replica::{genesis_segments, release_genesis};
 

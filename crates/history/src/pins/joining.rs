@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_host::reached;
+use rootbook_io::reached;
 
 use super::Keeper;
 use super::schedule::Schedule;

@@ -12,10 +12,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rootbook_feed::hub::cosignatures_of;
 use rootbook_feed::{Board, ClientSettings, RetentionClock, Sources};
-use rootbook_host::{Clock, Disk, Gauge, Host, reached};
+use rootbook_io::{Clock, Disk, Gauge, Host, reached};
 use rootbook_protocol::{Cosignature, Header, SliceRange};
 use rootbook_replica::Reader;
-use rootbook_wire::{Peer, Transport};
+use rootbook_rpc::{Peer, Transport};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
-use rootbook_host::{Disk, Host, Job, Lane, Workers};
+use rootbook_io::{Disk, Host, Job, Lane, Workers};
 use rootbook_protocol::Header;
 use serde_json::json;
 use tokio::sync::{Notify, watch};

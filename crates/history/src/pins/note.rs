@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 
 const PREAMBLE: &[u8; 4] = b"RBn\x01";
 const COPY: &str = ".copy";

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rootbook_wire::{CallError, Caller, Method, Peer, Refusal, Request, Response, Role, Transport};
-use rootbook_wire::{parse, read_json, reply, segments};
+use rootbook_rpc::{CallError, Caller, Method, Peer, Refusal, Request, Response, Role, Transport};
+use rootbook_rpc::{parse, read_json, reply, segments};
 
 use super::serve::{ORDER_LIMIT_BYTES, READERS};
 use crate::catalog::PATH;

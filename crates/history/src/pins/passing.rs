@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use rootbook_host::{Disk, Lane};
+use rootbook_io::{Disk, Lane};
 use rootbook_protocol::{Amount, Path, Proof, ProofAnswer, Tag};
 
 use super::Pin;

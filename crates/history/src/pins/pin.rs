@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_host::Disk;
+use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, Cosignature, Crown, DecodeError, Encoded, Header, OpenRecord};
 use rootbook_protocol::{Path, PathProof, Published, Reader, SliceRange, Trust};
 use rootbook_replica::ProveError;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::ready;
 use futures::{StreamExt, TryFutureExt, stream};
 use rootbook_protocol::{Blinder, Encoded, SliceHead};
-use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role};
-use rootbook_wire::{parse, read_json, reply, segments};
+use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role};
+use rootbook_rpc::{parse, read_json, reply, segments};
 
 use super::{Pin, Pins};
 use crate::Order;

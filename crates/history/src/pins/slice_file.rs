@@ -12,8 +12,8 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_host::{Disk, File};
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::{Disk, File};
 use rootbook_protocol::{AssetList, Hash, Leaf, OpenRecord, Path, PathProof, Published};
 use rootbook_protocol::{Record, Subtree};
 

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_host::Knowledge;
-use rootbook_wire::Role;
+use rootbook_io::Knowledge;
+use rootbook_rpc::Role;
 
 use crate::Order;
 use crate::catalog::Catalogs;

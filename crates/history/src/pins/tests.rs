@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::*;
 
 use super::{Pin, check, folder};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::{FeedError, Piece};
-use rootbook_host::Lane;
+use rootbook_io::Lane;
 use rootbook_protocol::{Form, OpenRecord, Record};
 use rootbook_replica::PieceReader;
-use rootbook_wire::Peer;
+use rootbook_rpc::Peer;
 
 use crate::Past;
 use crate::catalog::slice_path;

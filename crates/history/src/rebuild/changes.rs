@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::Batch;
-use rootbook_host::Lane;
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
+use rootbook_io::Lane;
 use rootbook_protocol::{Form, OpenRecord, SliceRange, decode_slice};
 use tokio::time::timeout;
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_lanes::{Hashable, Lanes};
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{AssetList, OpenRecord, Record, Subtree};
 use rootbook_store::SubtreeHasher;
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
-use rootbook_host::Lane;
+use rootbook_io::Lane;
 use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;

@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rootbook_client::submit::{Kind, RowsChunk};
-use rootbook_consensus::LogId;
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::Header;
+use rootbook_raft::LogId;
 
 use crate::command::{Command, Open};
 use crate::execute::{Candidate, Executed, Execution};

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Digest, Encoded, SignedHeader, SliceRange, Slicing};
 use tokio::time::sleep;
 

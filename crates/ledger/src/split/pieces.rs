@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use rootbook_feed::{Chunks, Pieces};
 use rootbook_protocol::{Blinder, Form, LedgerId};
 use rootbook_replica::Blinders;
-use rootbook_wire::{Caller, Peer, Refusal, Response, Role, Transport, parse, reply};
+use rootbook_rpc::{Caller, Peer, Refusal, Response, Role, Transport, parse, reply};
 
 use crate::node::Node;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Counter, Metrics};
+use rootbook_io::{Counter, Metrics};
 use tokio::time::Instant;
 
 /// Workers that have all reached some batch this recently are about to be level.

@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use rootbook_host::Knowledge::{Has, HasNone, Unknown};
-use rootbook_host::{Lane, reached};
+use rootbook_io::Knowledge::{Has, HasNone, Unknown};
+use rootbook_io::{Lane, reached};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{CallError, Peer, Refusal, Role, State, StatusCode};
+use rootbook_rpc::{CallError, Peer, Refusal, Role, State, StatusCode};
 use tokio::time::Instant;
 
 use super::contradiction::{Finding, Signature, examine, signature};

@@ -1,10 +1,10 @@
 //! Holding a header against this node's history, and halting every ledger node if it is not there.
 
 use futures::future::join_all;
-use rootbook_host::Knowledge::Has;
-use rootbook_host::{Lane, reached};
+use rootbook_io::Knowledge::Has;
+use rootbook_io::{Lane, reached};
 use rootbook_protocol::{Encoded, SignedHeader, TrustError};
-use rootbook_wire::{Peer, Refusal, Role};
+use rootbook_rpc::{Peer, Refusal, Role};
 
 use super::memory::CONTRADICTION_FILE;
 use super::routes::CONTRADICTION_PATH;

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use futures::future::join_all;
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::Refusal;
+use rootbook_rpc::Refusal;
 use tokio::sync::watch;
 
 use super::contradiction::{Signature, examine, hear_exchange, signature};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::{Disk, Knowledge};
+use rootbook_io::{Disk, Knowledge};
 use rootbook_protocol::{Encoded, SignedHeader};
 
 use super::rule::Reach;

@@ -17,9 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::Knowledge::{self, Has, HasNone, Unknown};
+use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Caller, Method, Refusal, Role};
+use rootbook_rpc::{Caller, Method, Refusal, Role};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 

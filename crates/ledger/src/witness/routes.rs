@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rootbook_host::Knowledge::HasNone;
+use rootbook_io::Knowledge::HasNone;
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
+use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, read_json, reply};
 use serde::{Deserialize, Serialize};
 
 use super::contradiction::hear_peer;

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use rootbook_host::Knowledge::{self, Has, HasNone, Unknown};
+use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::Trust;
-use rootbook_wire::{Member, Role, Roster};
+use rootbook_rpc::{Member, Role, Roster};
 use serde::{Deserialize, Serialize};
 
 /// How far the ledger's history is known to have spread. An old disk may know too little.

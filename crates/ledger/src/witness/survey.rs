@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rootbook_feed::hub::{Reported, newest_seen};
-use rootbook_host::Knowledge::{self, Has, HasNone, Unknown};
+use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
-use rootbook_wire::{Member, Role, State, StatusCode, Transport};
+use rootbook_rpc::{Member, Role, State, StatusCode, Transport};
 
 /// No header in it is checked.
 pub struct Survey {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TIME_HEADER};
 use rootbook_client::submit::{Batch, Dated, Outcome, Submitter};
-use rootbook_host::Clock;
-use rootbook_wire::{Body, StatusCode};
+use rootbook_io::Clock;
+use rootbook_rpc::{Body, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::books::changes;

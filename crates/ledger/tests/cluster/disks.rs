@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rootbook_client::submit::api::{TICKET_PATH, TicketQuery};
 use rootbook_client::submit::{Batch, Outcome, Reason};
-use rootbook_host::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
+use rootbook_io::{Aftermath, DiskFault, DiskImage, Host, MemoryDisk};
 use rootbook_protocol::{Encoded, PROVABLE_ROOTS};
-use rootbook_wire::{NodeStatus, State, reply};
+use rootbook_rpc::{NodeStatus, State, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -264,7 +264,7 @@ async fn a_node_that_has_lost_its_mark_does_not_take_slow_peers_for_unfollowed()
     let mut cluster = once_followed().await;
     let newest = cluster.submitter.newest_header().unwrap();
     cluster.kill_all();
-    rootbook_host::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
+    rootbook_io::Disk::remove(&cluster.machines[0].disk, "relayed").unwrap();
     cluster.machines[0].settings.canvass_ms = 8;
     cluster.wires.delay_all(Duration::from_millis(5));
     cluster.nodes().for_each(|node| cluster.boot(node));

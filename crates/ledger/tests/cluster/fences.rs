@@ -9,7 +9,7 @@ use rootbook_client::submit::api::{
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{Batch, Outcome, Reason};
 use rootbook_protocol::Digest;
-use rootbook_wire::Body;
+use rootbook_rpc::Body;
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_host::MemoryDisk;
+use rootbook_io::MemoryDisk;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rootbook_host::{Listener, Network, Stream};
+use rootbook_io::{Listener, Network, Stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;

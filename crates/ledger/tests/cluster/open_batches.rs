@@ -14,7 +14,7 @@ use rootbook_client::submit::frames::{Close, Frame, Open, SubmitName};
 use rootbook_client::submit::{
     Batch, ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
 };
-use rootbook_wire::{Body, CallError, StatusCode};
+use rootbook_rpc::{Body, CallError, StatusCode};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 

@@ -10,7 +10,7 @@ use rootbook_client::submit::api::{Answer, OUTCOME_PATH, SUBMIT_PATH, TICKET_PAT
 use rootbook_client::submit::{Batch, Kind, Outcome, Reason, Rows, Sign};
 use rootbook_ledger::{Stage, Status};
 use rootbook_protocol::{AssetList, Digest, sha256};
-use rootbook_wire::{Body, StatusCode};
+use rootbook_rpc::{Body, StatusCode};
 use tokio::time::sleep;
 
 use crate::books::{Line, SECRET, asset, changes, rows, tag, wide_rows};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Inline, Job, Lane, Workers};
+use rootbook_io::{Inline, Job, Lane, Workers};
 
 /// How long each of a machine's disk jobs takes, if it starts now.
 pub type DiskTime = Arc<Mutex<Duration>>;

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rootbook_client::submit::{Kind, Outcome, Reason};
-use rootbook_host::DiskImage;
-use rootbook_wire::{NodeStatus, State, StatusCode};
+use rootbook_io::DiskImage;
+use rootbook_rpc::{NodeStatus, State, StatusCode};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rootbook_host::{Disk, File};
+use rootbook_io::{Disk, File};
 
 pub struct StuckDisk {
     inner: Arc<dyn Disk>,

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
-use rootbook_wire::{Body, CallError};
+use rootbook_rpc::{Body, CallError};
 use tokio::time::sleep;
 
 use crate::books::{Line, changes};

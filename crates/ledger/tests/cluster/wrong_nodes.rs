@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rootbook_client::submit::Outcome;
-use rootbook_wire::State;
+use rootbook_rpc::State;
 use tokio::time::sleep;
 
 use crate::books::{Line, asset, changes, tag};

@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_feed::Damage;
-use rootbook_host::{Disk, File, reached};
+use rootbook_io::{Disk, File, reached};
 use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
 
 use super::salvage::{Salvaged, salvage};

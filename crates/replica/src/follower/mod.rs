@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
-use rootbook_host::{Host, Lane, reached};
+use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Disk, Host, Lane};
+use rootbook_io::{Disk, Host, Lane};
 use rootbook_protocol::{Encoded, Evidence};
 use tokio::sync::watch;
 use tokio::time::sleep;

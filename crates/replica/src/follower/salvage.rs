@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_host::{Disk, reached};
+use rootbook_io::{Disk, reached};
 
 pub struct Salvaged {
     /// Empty if there is no such file. A record that cannot be read is all zeros.

@@ -5,7 +5,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_feed::{Batch, FeedError};
-use rootbook_host::reached;
+use rootbook_io::reached;
 use rootbook_protocol::{SignedHeader, SliceRange};
 
 use super::Follower;

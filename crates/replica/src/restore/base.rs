@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rootbook_feed::FeedError;
-use rootbook_host::{Lane, Workers};
+use rootbook_io::{Lane, Workers};
 use rootbook_protocol::Totals;
 use rootbook_store::{Error, Store};
 

@@ -22,7 +22,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, FeedClient, FeedError};
-use rootbook_host::{Lane, reached};
+use rootbook_io::{Lane, reached};
 use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
 use tokio::time::sleep;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rootbook_client::submit::{Kind, Malformed};
-use rootbook_host::Workers;
+use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Secret, SliceRange, Slicing};
 
 use super::StageError;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
 use rootbook_feed::Inserts;
-use rootbook_host::Workers;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
 

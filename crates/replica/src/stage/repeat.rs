@@ -1,8 +1,8 @@
 //! Knowing a saved batch's rows again.
 
 use rootbook_client::submit::{Kind, Malformed};
-use rootbook_host::Workers;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Workers;
 use rootbook_protocol::{Digest, Secret, Slicing};
 
 use super::rows::{Rows, join_digests};

@@ -1,8 +1,8 @@
 //! Giving rows their tags and paths, and dealing them out to slices.
 
 use rootbook_client::submit::{Malformed, Row, Sign};
-use rootbook_host::Workers;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::Workers;
 use rootbook_protocol::{Asset, AssetIndex, AssetList, DecodeError, Path, Reader, Secret};
 use rootbook_protocol::{SliceRange, Slicing, Tag};
 

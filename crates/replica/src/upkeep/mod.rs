@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Counter, Host, Lane, Workers};
+use rootbook_io::{Counter, Host, Lane, Workers};
 use rootbook_protocol::AssetList;
 use rootbook_store::{Error, Folder, Scrubber};
 use tokio::sync::watch;

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rootbook_client::submit::{Kind, Malformed, Reason, Row, Sign};
-use rootbook_host::Inline;
+use rootbook_io::Inline;
 use rootbook_model::{Draft, Model, Write};
 use rootbook_protocol::{Amount, Asset, Digest, Form, Path, Slicing, Total};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};

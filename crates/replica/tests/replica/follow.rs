@@ -1,6 +1,6 @@
 //! Following with a window, as a proof server does.
 
-use rootbook_host::MemoryDisk;
+use rootbook_io::MemoryDisk;
 use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
 use rootbook_replica::{Follower, Phase, Progress, ProveError, Reader, Settings};
 use tokio::sync::watch;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use rootbook_client::submit::{Kind, Reason, Row, Sign};
 use rootbook_feed::{Archive, Batch, Pieces as _, shorten};
-use rootbook_host::{Host, Job, Lane, MemoryDisk, Threads, Workers};
+use rootbook_io::{Host, Job, Lane, MemoryDisk, Threads, Workers};
 use rootbook_protocol::{Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
 use tokio::sync::watch;

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_cluster::Revoking;
+use rootbook_admin::Revoking;
 use rootbook_protocol::{Form, PublicKey, SliceRange};
-use rootbook_wire::{NodeKey, Part};
+use rootbook_rpc::{NodeKey, Part};
 use serde_json::json;
 
 use super::{ClusterFlag, heads};
@@ -69,7 +69,7 @@ pub struct Keygen {
 impl Keygen {
     fn run(self, output: Output) -> Result<ExitCode> {
         let (name, form) = (&self.identity.name, self.identity.form());
-        let key = rootbook_cluster::make_auditor(&self.folder, name, form, &NodeKey::generate())?;
+        let key = rootbook_admin::make_auditor(&self.folder, name, form, &NodeKey::generate())?;
         let (folder, open) =
             (self.folder.display(), if self.identity.open { " --open" } else { "" });
         let text = format!(

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use rootbook_admin::{Cluster, RealPlatform, Restoring, read_trust, verify_backup};
 use rootbook_books::read_batch;
-use rootbook_cluster::{Cluster, RealPlatform, Restoring, read_trust, verify_backup};
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
+use rootbook_admin::{Cluster, Founded, Plan, read_secret, stop_signal};
 use rootbook_books::{Commitment, Dump, Loading};
-use rootbook_cluster::{Cluster, Founded, Plan, read_secret, stop_signal};
 use serde_json::json;
 
 use super::NotationFlag;
@@ -44,7 +44,7 @@ impl Init {
         let (path, plan) = (self.path.clone(), Plan { secret, genesis_time_ms, ..self.plan });
         let input = self.notation.open(&self.genesis)?;
         let init =
-            move |loading| rootbook_cluster::init_with(&path, &plan, Dump::File(input), loading);
+            move |loading| rootbook_admin::init_with(&path, &plan, Dump::File(input), loading);
         let Founded { batch, root, entries } =
             interruptibly(init).await.map_err(|error| in_file(error, &self.genesis))?;
 
@@ -94,7 +94,7 @@ impl Genesis {
         let input = self.notation.open(&self.file)?;
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let make = move |loading| {
-            rootbook_cluster::make_genesis(&self.node, secret, Dump::File(input), loading)
+            rootbook_admin::make_genesis(&self.node, secret, Dump::File(input), loading)
         };
         print(interruptibly(make).await.map_err(|error| in_file(error, &self.file))?, output)
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 
 use super::ClusterFlag;
 use crate::output::Output;

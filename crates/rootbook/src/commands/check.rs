@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Args;
-use rootbook_cluster::Damage;
+use rootbook_admin::Damage;
 
 use crate::output::{Output, counted};
 
@@ -18,7 +18,7 @@ pub struct Check {
 
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        let checked = rootbook_cluster::check(&self.path)?;
+        let checked = rootbook_admin::check(&self.path)?;
         let spot = |Damage { file, offset, problem, .. }: &Damage| {
             format!("{} at byte {offset}: {problem}\n", file.display())
         };

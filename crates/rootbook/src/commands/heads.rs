@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_cluster::{Compared, Heads};
+use rootbook_admin::{Compared, Heads};
 use rootbook_protocol::SignedHeader;
 use serde::Deserialize;
 use serde_json::json;

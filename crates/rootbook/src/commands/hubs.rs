@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use serde_json::json;
 
 use super::ClusterFlag;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 
 use super::hubs::{Add, Remove};
 use super::split::{Split, Unsplit};

@@ -32,8 +32,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use rootbook_admin::Cluster;
 use rootbook_books::{DecimalMark, Input};
-use rootbook_cluster::Cluster;
 
 pub use self::table::Command;
 use crate::input::name_of;

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use rootbook_cluster::{Cluster, stop_signal};
-use rootbook_monitor::{ALERT_RULES, DEFAULT_ADDRESS, scrape_config};
+use rootbook_admin::monitor::{ALERT_RULES, DEFAULT_ADDRESS, scrape_config};
+use rootbook_admin::{Cluster, stop_signal};
 use serde_json::json;
 
 use crate::logging::LogFlag;
@@ -48,7 +48,7 @@ impl Monitor {
         self.log.start(output)?;
         let signal = stop_signal()?;
         let cluster = Cluster::open(&self.cluster.context("-c DIR is missing")?)?;
-        let monitor = rootbook_monitor::Monitor::listen(cluster, &self.listen).await?;
+        let monitor = rootbook_admin::monitor::Monitor::listen(cluster, &self.listen).await?;
         let host = self.listen.rsplit_once(':').map_or("", |(host, _)| host);
         let url = format!("http://{host}:{}", monitor.port()?);
         output.print(

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
+use rootbook_admin::{Cluster, read_trust};
 use rootbook_client::prove::{ProofClient, ProofServer, ProvenJointly};
-use rootbook_cluster::{Cluster, read_trust};
-use rootbook_host::Tcp;
+use rootbook_io::Tcp;
 use rootbook_protocol::{Account, Asset, Credential};
 use serde_json::Value;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_cluster::{Cluster, Supervisor, stop_signal};
-use rootbook_wire::Role;
+use rootbook_admin::{Cluster, Supervisor, stop_signal};
+use rootbook_rpc::Role;
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -86,15 +86,15 @@ pub struct Node {
 
 impl Node {
     pub fn run(self, output: Output) -> Result<ExitCode> {
-        self.play(rootbook_cluster::Node::open(&self.path)?, output)
+        self.play(rootbook_admin::Node::open(&self.path)?, output)
     }
 
     pub fn run_tortured(self, output: Output) -> Result<ExitCode> {
-        let node = rootbook_cluster::Node::open(&self.path)?;
+        let node = rootbook_admin::Node::open(&self.path)?;
         self.play(node.on(std::sync::Arc::new(rootbook_torture::Sabotaged)), output)
     }
 
-    fn play(&self, node: rootbook_cluster::Node, output: Output) -> Result<ExitCode> {
+    fn play(&self, node: rootbook_admin::Node, output: Output) -> Result<ExitCode> {
         if self.settings {
             let settings = node.settings()?;
             return output.print(&settings, &settings);

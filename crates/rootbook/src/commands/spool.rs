@@ -6,10 +6,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use rootbook_admin::stop_signal;
 use rootbook_books::{Input, read_batch};
-use rootbook_cluster::stop_signal;
 use rootbook_exchange::spool::{self, Adding, Drain, Event, Format, Name, Stop, Until};
-use rootbook_host::{Clock, SystemClock};
+use rootbook_io::{Clock, SystemClock};
 use serde_json::json;
 use tracing::Level;
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use console::{Term, style, truncate_str};
+use rootbook_admin::monitor::Survey;
 use rootbook_client::status::{ClusterStatus, auditors};
-use rootbook_monitor::Survey;
 use rootbook_protocol::Slicing;
-use rootbook_wire::{NodeStatus, Role, State};
+use rootbook_rpc::{NodeStatus, Role, State};
 use tokio::time::sleep;
 
 use super::ClusterFlag;

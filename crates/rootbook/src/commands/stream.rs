@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
-use rootbook_cluster::stop_signal;
+use rootbook_admin::stop_signal;
 use rootbook_exchange::Exchange;
 use rootbook_exchange::stream::{self, End, Event};
 use tracing::Level;

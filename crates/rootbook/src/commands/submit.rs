@@ -10,9 +10,9 @@ use rootbook_books::BatchReader;
 use rootbook_books::Error::Line;
 use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
 use rootbook_exchange::Exchange;
-use rootbook_host::{Clock, SystemClock};
+use rootbook_io::{Clock, SystemClock};
 use rootbook_protocol::Root;
-use rootbook_wire::Role;
+use rootbook_rpc::Role;
 use serde_json::json;
 use tokio::time::Instant;
 

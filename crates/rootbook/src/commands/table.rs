@@ -246,10 +246,10 @@ pub enum Test {
     #[command(hide = true)]
     TorturedNode(run::Node),
     /// Run any verifier or auditor through the conformance suite
-    Conform(rootbook_conform::Conform),
+    Conform(rootbook_conformance::Conform),
     /// Put this program's own verifier and auditor behind the conformance line protocol
     #[command(hide = true)]
-    Subject(rootbook_conform::Production),
+    Subject(rootbook_conformance::Production),
 }
 
 impl Test {

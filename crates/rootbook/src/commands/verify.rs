@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use rootbook_cluster::read_trust;
+use rootbook_admin::read_trust;
 use rootbook_protocol::{JointReceipt, Receipt, Statement, Strict};
 use serde::Deserialize;
 use serde::de::IgnoredAny;

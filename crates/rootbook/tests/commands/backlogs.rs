@@ -1,6 +1,6 @@
 //! An auditor is far behind the ledger.
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rustix::process::Signal;
 use serde_json::Value;
 

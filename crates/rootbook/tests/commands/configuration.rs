@@ -1,6 +1,6 @@
 //! Files as operators edit them: a fault names its file and its field, and an editor's habits are none.
 
-use rootbook_cluster::Node;
+use rootbook_admin::Node;
 use rustix::process::Signal;
 use serde_json::Value;
 

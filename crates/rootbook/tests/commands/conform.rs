@@ -22,6 +22,10 @@ fn every_back_end_and_tuning_passes_the_vectors_and_random_chains() {
         let chains = format!("--seed {seed} --scale {scale} --changes {}", 20_000 * scale);
         let subject = format!("./rootbook subject --hashing {hashing} {tuning}");
         let summary = shell.run(&format!("conform --json {chains} -- {subject}")).json(0);
-        assert_eq!(summary["passed"], rootbook_conform::vectors::released().count(), "{subject}");
+        assert_eq!(
+            summary["passed"],
+            rootbook_conformance::vectors::released().count(),
+            "{subject}"
+        );
     }
 }

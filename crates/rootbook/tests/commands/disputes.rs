@@ -2,7 +2,7 @@
 
 use rootbook_model::{LEDGER_SEEDS, Model, SECRET, Write, trust};
 use rootbook_protocol::{Amount, Encoded, Form, Header, Path, SignedHeader, SigningKey};
-use rootbook_wire::NodeKey;
+use rootbook_rpc::NodeKey;
 use serde_json::{Value, json};
 
 use crate::forgery::{commit_hiding, evidence};

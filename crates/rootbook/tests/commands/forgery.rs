@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use rootbook_conform::{Answer, Hex, Process, Request, Subject};
+use rootbook_conformance::{Answer, Hex, Process, Request, Subject};
 use rootbook_model::{Draft, Model, Write, trust};
 use rootbook_protocol::{Encoded, Form};
 

@@ -7,7 +7,7 @@ use crate::shell::{Shell, eventually, own_ports};
 const FILES: usize = 1024;
 
 fn hold(port: u16) -> Vec<TcpStream> {
-    rootbook_cluster::raise_file_limit();
+    rootbook_admin::raise_file_limit();
     (0..FILES + 100).map(|_| TcpStream::connect(("127.0.0.1", port)).unwrap()).collect()
 }
 

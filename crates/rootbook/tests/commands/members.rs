@@ -105,7 +105,7 @@ fn no_default_leaves_two_separate_sets_of_auditors_enough_to_cosign() {
         let flags = format!("--ledgers 1 --provers 0 --relays 0 --auditors {founders}");
         let shell = Shell::with_cluster(&flags);
         let demanded = || {
-            let trust = rootbook_cluster::read_trust(&shell.path("c/trust.json")).unwrap();
+            let trust = rootbook_admin::read_trust(&shell.path("c/trust.json")).unwrap();
             let serving = trust.auditors.iter().filter(|one| one.last_batch.is_none()).count();
             assert!(2 * trust.require[0].at_least > serving, "{trust:?}");
             trust.require[0].at_least

@@ -4,7 +4,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rootbook_protocol::{Credential, Encoded, Evidence, Secret, SigningKey, Trust};
-use rootbook_wire::NodeKey;
+use rootbook_rpc::NodeKey;
 use serde_json::json;
 
 use crate::shell::{BOOKS, ROOT, SECRET, Shell};

@@ -5,8 +5,8 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::Barrier;
 
+use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
-use rootbook_cluster::{Cluster, SeenKeeper};
 use rootbook_exchange::Exchange;
 use rustix::process::Signal;
 use serde_json::{Value, json};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rootbook_history::{Past, PastError};
-use rootbook_host::Threads;
+use rootbook_io::Threads;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 

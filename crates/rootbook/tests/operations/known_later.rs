@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -1,6 +1,6 @@
 //! Commands that act on "the newest batch" get it from a majority of ledger nodes, or fail.
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually, own_ports};

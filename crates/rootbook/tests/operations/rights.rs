@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rootbook_protocol::{Header, SignedHeader, SigningKey};
-use rootbook_wire::{BACKUP, MONITOR, NodeKey, StatusCode};
+use rootbook_rpc::{BACKUP, MONITOR, NodeKey, StatusCode};
 use serde_json::{Value, json};
 
 use crate::released;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use rootbook_cluster::Cluster;
-use rootbook_wire::ROSTER_PATH;
+use rootbook_admin::Cluster;
+use rootbook_rpc::ROSTER_PATH;
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually, own_ports};

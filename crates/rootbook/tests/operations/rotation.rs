@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_wire::{Authority, NodeKey};
+use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
 
 use crate::shell::{Shell, eventually};

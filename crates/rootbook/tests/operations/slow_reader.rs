@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::StreamExt;
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rootbook_history::{Entry, Past, Sink};
-use rootbook_host::Threads;
+use rootbook_io::Threads;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 

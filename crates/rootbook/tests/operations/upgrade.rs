@@ -3,10 +3,10 @@
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
+use rootbook_admin::Cluster;
 use rootbook_client::submit::api::{SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Kind, RowsBuilder};
-use rootbook_cluster::Cluster;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Runtime;

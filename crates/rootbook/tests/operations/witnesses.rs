@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_cluster::Cluster;
+use rootbook_admin::Cluster;
 use rootbook_protocol::{Encoded, Published};
 use rustix::process::Signal;
 use serde_json::Value;

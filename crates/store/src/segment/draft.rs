@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use rootbook_host::{Disk, File};
+use rootbook_io::{Disk, File};
 use rootbook_protocol::Record;
 
 use super::Piece;

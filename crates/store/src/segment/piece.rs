@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_host::{Disk, File};
+use rootbook_io::{Disk, File};
 use rootbook_protocol::{Record, Slicing};
 
 use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};

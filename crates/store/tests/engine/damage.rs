@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::Rng;
-use rootbook_host::{Disk, MemoryDisk, OsDisk};
+use rootbook_io::{Disk, MemoryDisk, OsDisk};
 use rootbook_protocol::{BlindRecord, OpenRecord, Path};
 use rootbook_store::{Damage, Error, check};
 

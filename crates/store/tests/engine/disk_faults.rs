@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::OpenRecord;
 use rootbook_store::{Error, check};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_host::{Disk, MemoryDisk, Threads};
+use rootbook_io::{Disk, MemoryDisk, Threads};
 use rootbook_protocol::{BlindRecord, OpenRecord, Record};
 use rootbook_store::Folder;
 

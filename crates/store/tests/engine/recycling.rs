@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use rootbook_host::{Aftermath, Disk, DiskFault, MemoryDisk};
+use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::BlindRecord;
 use rootbook_store::{Error, check};
 
@@ -113,7 +113,7 @@ mod on_real_files {
     use std::os::unix::fs::MetadataExt;
     use std::path::Path;
 
-    use rootbook_host::OsDisk;
+    use rootbook_io::OsDisk;
 
     use super::*;
 

@@ -4,7 +4,7 @@ use fuel_merkle::sparse::{MerkleTreeKey, in_memory::MerkleTree};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{Amount, BlindRecord, Crown, OpenRecord, Path, Record, Slicing};
 use rootbook_store::{ApplyError, Error, Flaw, SubtreeHasher};
 

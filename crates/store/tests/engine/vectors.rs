@@ -1,6 +1,6 @@
 //! Roots that were worked out elsewhere.
 
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{BlindRecord, OpenRecord, Path, Secret, ValueHash, sha256};
 
 use crate::rig::*;

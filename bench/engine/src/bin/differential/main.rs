@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use clap::Parser;
-use rootbook_host::{OsDisk, Threads};
+use rootbook_io::{OsDisk, Threads};
 use rootbook_protocol::{BlindRecord, OpenRecord};
 
 use crate::trial::{Counts, Plan, Trial};

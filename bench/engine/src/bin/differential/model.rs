@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use rootbook_lanes::Hashable;
+use rootbook_hash::Hashable;
 use rootbook_protocol::{Amount, AssetList, BlindRecord, Leaf, OpenRecord, Path, Subtree};
 use rootbook_protocol::{Tag, ValueHash};
 

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use rootbook_host::{Disk, Workers};
-use rootbook_lanes::Lanes;
+use rootbook_hash::Lanes;
+use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{AssetList, Path, Slicing};
 use rootbook_store::{ApplyError, Settings, Slice, Store};
 

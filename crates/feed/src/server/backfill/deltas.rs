@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rootbook_host::{Lane, Workers};
+use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{AssetList, Digest, Encoded, Form, FrameKind, Published, SignedHeader};
-use rootbook_wire::{CallError, Peer, Refusal, Response, reply};
+use rootbook_rpc::{CallError, Peer, Refusal, Response, reply};
 
 use crate::batch::slice_count;
 use crate::frames::{Frames, frame, malformed};

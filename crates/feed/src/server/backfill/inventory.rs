@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rootbook_host::Knowledge;
+use rootbook_io::Knowledge;
 use serde::{Deserialize, Serialize};
 
 /// The answer to `GET /v1/inventory`.

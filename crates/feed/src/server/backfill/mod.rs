@@ -11,8 +11,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_host::{Host, reached};
-use rootbook_wire::{Refusal, Transport};
+use rootbook_io::{Host, reached};
+use rootbook_rpc::{Refusal, Transport};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_host::{Host, Knowledge, Workers, reached};
+use rootbook_io::{Host, Knowledge, Workers, reached};
 use rootbook_protocol::{Cosignature, Encoded, SignedHeader, Trust};
-use rootbook_wire::{CallError, Peer, Role, StatusCode, Transport};
+use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
 use tokio::time::{Instant, sleep_until};
 
 use super::deltas;

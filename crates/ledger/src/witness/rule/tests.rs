@@ -1,7 +1,7 @@
 //! Every input of the rule, for two servers and three auditors of which one is split in two.
 
 use rootbook_protocol::{Auditor, Form, LedgerId, PublicKey, Requirement, SliceRange};
-use rootbook_wire::Part;
+use rootbook_rpc::Part;
 
 use super::*;
 

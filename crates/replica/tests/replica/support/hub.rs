@@ -9,8 +9,8 @@ use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_feed::hub::Report;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
-use rootbook_wire::{Refusal, Request, Response, StatusCode, Transport};
-use rootbook_wire::{parse, query, read_body, read_json, reply, segments};
+use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
+use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_feed::{FeedClient, LiveTrust, Sources};
-use rootbook_host::{Host, MemoryDisk, Network, Pipes};
+use rootbook_io::{Host, MemoryDisk, Network, Pipes};
 use rootbook_protocol::{Keyring, Trust};
 use rootbook_replica::Settings;
-use rootbook_wire::{Member, Role, Roster, Transport};
+use rootbook_rpc::{Member, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};

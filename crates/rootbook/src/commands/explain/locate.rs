@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use rootbook_cluster::read_secret;
+use rootbook_admin::read_secret;
 use rootbook_protocol::{Account, Amount, Asset, BlindRecord, OpenRecord, Path, SliceDispute};
 use rootbook_protocol::{SliceFault, ValueHash, Witness, decode_slice};
 use serde::Serialize;

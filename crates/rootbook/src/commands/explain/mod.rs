@@ -9,7 +9,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use rootbook_cluster::read_trust;
+use rootbook_admin::read_trust;
 use rootbook_protocol::{Encoded, Evidence, Fault, Finding, Keyring, Unfounded};
 use serde_json::json;
 

@@ -13,11 +13,11 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use jiff::Timestamp;
-use rootbook_cluster::{Cluster, OpenAuditor};
+use rootbook_admin::{Cluster, OpenAuditor};
 use rootbook_history::{Past, Rebuild as Rebuilding};
-use rootbook_host::Threads;
+use rootbook_io::Threads;
 use rootbook_protocol::{Header, SigningKey, Trust};
-use rootbook_wire::Transport;
+use rootbook_rpc::Transport;
 use tokio::sync::watch;
 
 pub use self::calendar::ClosedAtFlag;

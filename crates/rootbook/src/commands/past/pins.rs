@@ -6,9 +6,9 @@ use anyhow::{Result, anyhow};
 use clap::Args;
 use indicatif::DecimalBytes;
 use jiff::{Span, Timestamp};
-use rootbook_cluster::{Pinned, Survey};
+use rootbook_admin::{Pinned, Survey};
 use rootbook_history::{Listed, Order};
-use rootbook_host::Knowledge;
+use rootbook_io::Knowledge;
 use serde_json::json;
 
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};

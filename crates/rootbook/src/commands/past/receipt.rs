@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rootbook_admin::Cluster;
 use rootbook_client::prove::{ProofClient, ProvenJointly};
-use rootbook_cluster::Cluster;
-use rootbook_host::OsDisk;
+use rootbook_io::OsDisk;
 use rootbook_protocol::{Asset, Credential, JointReceipt, Trust};
 
 use super::{Asker, BatchFlags};

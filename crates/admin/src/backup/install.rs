@@ -1,0 +1,210 @@
+//! The steps of a restore that change the cluster folder: new keys, and new ledger nodes and
+//! workers.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use rootbook_io::reached;
+use rootbook_protocol::Header;
+use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
+use rootbook_rpc::{Member, NodeKey, Role};
+
+use crate::Cluster;
+use crate::addresses::{listen_address, parse_address};
+use crate::cluster::EXCHANGE;
+use crate::config::Config;
+use crate::files::{self, Draft};
+use crate::folder::{self, Folder};
+use crate::rosters::push;
+
+const NEW_KEYS: &str = "keys";
+/// Beside them, the exchange's old key. No member has this name.
+const FORMER_EXCHANGE: &str = "exchange.old";
+const ARCHIVE: &str = "archive";
+/// With a number, names a folder that holds what a restore replaced.
+const OLD_DATA: &str = "data.old-";
+
+pub struct NewLedger<'a> {
+    pub cluster: &'a Cluster,
+    /// Holds the batches that the nodes start with, and their keys until they are installed.
+    pub bench: &'a Folder,
+    /// Workers come first, so that a head with a log never meets one with an old disk.
+    pub members: &'a [Member],
+}
+
+impl NewLedger<'_> {
+    /// Whether an earlier run has begun to shut out the old ledger.
+    pub fn has_keys(&self) -> Result<bool> {
+        files::is_there(&self.bench.file(NEW_KEYS))
+    }
+
+    /// Replaces the keys of the ledger nodes, their workers and the exchange, with no overlap. An old node can then
+    /// reach no follower, and this exchange can ask it to sign nothing.
+    pub fn shut_out_old_ledger(&self) -> Result<()> {
+        let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
+        let old = cluster.roster()?;
+        cluster.require_up_to_date(&old, &cluster.trust()?)?;
+        if !self.has_keys()? {
+            files::make_private_folder(&keys.0)?;
+        }
+        let former = Folder(keys.file(FORMER_EXCHANGE)).made()?;
+        if !former.has(folder::KEY)? {
+            former.write_credentials(&cluster.folder(EXCHANGE).credentials()?)?;
+        }
+        let mut members = old.members().to_vec();
+        for member in &mut members {
+            if matches!(member.role, Role::Ledger | Role::Worker) || member.name == EXCHANGE {
+                let key = cluster.next_key(&keys, &member.name)?;
+                member.key = key.public();
+                if member.name == EXCHANGE {
+                    cluster
+                        .folder(EXCHANGE)
+                        .write_credentials(&cluster.credentials_for(member, &key)?)?;
+                }
+            }
+        }
+        cluster.publish(&old.with_members(members)?, &cluster.trust()?)
+    }
+
+    /// Pushes the new roster with the exchange's old key, the only one that a follower knows.
+    pub async fn tell_followers(&self) -> Result<()> {
+        let (exchange, keys) = (self.cluster.folder(EXCHANGE), Folder(self.bench.file(NEW_KEYS)));
+        let (former, edition) = (Folder(keys.file(FORMER_EXCHANGE)), exchange.edition()?);
+        let roster = exchange.as_dialled(&edition.roster)?;
+        let transport =
+            self.cluster.platform().transport(EXCHANGE, &former.credentials()?, roster)?;
+        push(&transport, &edition).await;
+        Ok(())
+    }
+
+    /// The new keys leave the workbench first, so no later restore takes them for unused.
+    pub fn install(&self, newest: &Header) -> Result<()> {
+        let (cluster, keys) = (self.cluster, Folder(self.bench.file(NEW_KEYS)));
+        let read = |member: &Member| keys.key(&member.name);
+        let node_keys = self.members.iter().map(read).collect::<Result<Vec<_>>>()?;
+        fs::remove_dir_all(&keys.0)?;
+
+        let folders = self.members.iter().map(|member| self.furnish(member));
+        let folders = folders.collect::<Result<Vec<_>>>()?;
+        let places = Vec::from_iter(folders.iter().map(|folder| folder.file(folder::DATA)));
+        let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
+            let draft = Draft::joining(data)?;
+            self.copy_share(member, draft.path()).map(|()| draft)
+        });
+        let drafts = drafts.collect::<Result<Vec<_>>>()?;
+
+        let voters = self.members.iter().filter(|member| member.role == Role::Ledger);
+        let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
+        for (((member, key), folder), draft) in
+            self.members.iter().zip(&node_keys).zip(&folders).zip(drafts)
+        {
+            if member.role == Role::Ledger {
+                let disk = cluster.platform().lock(draft.path())?;
+                rootbook_ledger::start_log(&disk, newest, cluster.max_rows()?, &voters)?;
+            }
+            set_aside(folder, draft.path())
+                .with_context(|| format!("cannot set {}'s old data aside", member.name))?;
+            draft.finish()?;
+            reached!("restore: a node has its data, and not yet its key");
+            // Last, so that a node never joins with the new key and the old disk.
+            self.admit(member, key, folder)?;
+        }
+        Ok(fs::remove_dir_all(&self.bench.0)?)
+    }
+
+    /// A worker gets the segments of its slices, a head the archive, and any other node both.
+    fn copy_share(&self, member: &Member, to: &Path) -> Result<()> {
+        let from = self.bench.file(folder::DATA);
+        if let Some(range) = member.slices() {
+            let names = Vec::from_iter(range.slices().map(segment_name));
+            let is_own = |name: &OsStr| names.iter().any(|own| name == &**own);
+            files::copy_some(&from.join(SEGMENTS_FOLDER), &to.join(SEGMENTS_FOLDER), is_own)
+        } else if self.members.iter().any(|other| other.head() == Some(&member.name)) {
+            files::copy_folder(&from.join(ARCHIVE), &to.join(ARCHIVE))
+        } else {
+            copy_batches(&from, to)
+        }
+    }
+
+    /// The node's folder, which is made afresh if that was lost too.
+    fn furnish(&self, member: &Member) -> Result<Folder> {
+        let (folder, exchange) = (self.cluster.folder(&member.name), self.cluster.folder(EXCHANGE));
+        if !files::is_there(&folder.0)? {
+            files::make_private_folder(&folder.0)?;
+        }
+        if !files::is_there(&folder.file(folder::CONFIG))? {
+            let (host, port) = parse_address(member.address.as_deref().unwrap_or_default())?;
+            let listen = Some(listen_address(host, port));
+            Config { listen, ..Config::new(&member.name, member.role, host) }.write(&folder)?;
+        }
+        if member.role == Role::Worker {
+            return Ok(folder);
+        }
+        folder.write_secret(&exchange.secret()?)?;
+        for (number, key) in self.cluster.signing_keys()? {
+            folder.write_signing_key(number, &key)?;
+        }
+        Ok(folder)
+    }
+
+    fn admit(&self, member: &Member, key: &NodeKey, folder: &Folder) -> Result<()> {
+        folder.write_trust(&self.cluster.trust()?)?;
+        folder.write_roster(&self.cluster.folder(EXCHANGE).edition()?)?;
+        folder.write_credentials(&self.cluster.credentials_for(member, key)?)
+    }
+}
+
+/// Moves out all that `data/` holds but `draft`. The folder itself stays, since it may be a volume or
+/// a link to one.
+fn set_aside(folder: &Folder, draft: &Path) -> Result<()> {
+    let data = folder.file(folder::DATA);
+    if !files::is_there(&data)? {
+        return Ok(());
+    }
+    let mut names = Vec::new();
+    for entry in fs::read_dir(&data)? {
+        let name = entry?.file_name();
+        let stays = Some(&*name) == draft.file_name()
+            || name == files::LOST_AND_FOUND
+            || name.as_encoded_bytes().starts_with(OLD_DATA.as_bytes());
+        names.extend((!stays).then_some(name));
+    }
+    let move_to = |old: &Path| {
+        names.iter().try_for_each(|name| fs::rename(data.join(name), old.join(name)))?;
+        fs::File::open(old)?.sync_all()
+    };
+    if names.is_empty() {
+        return Ok(());
+    }
+    let beside = make_old_folder(&folder.0)?;
+    match move_to(&beside) {
+        // The old data may not fit anywhere but on its own volume.
+        Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+            fs::remove_dir(beside)?;
+            Ok(move_to(&make_old_folder(&data)?)?)
+        }
+        moved => {
+            moved.and_then(|()| fs::File::open(&folder.0)?.sync_all()).map_err(io::Error::into)
+        }
+    }
+}
+
+fn make_old_folder(place: &Path) -> Result<PathBuf> {
+    let mut number = 1;
+    while files::is_there(&place.join(format!("{OLD_DATA}{number}")))? {
+        number += 1;
+    }
+    let old = place.join(format!("{OLD_DATA}{number}"));
+    files::make_private_folder(&old).map(|()| old)
+}
+
+/// Copies the segments and the archive of one data folder into another.
+pub fn copy_batches(from: &Path, to: &Path) -> Result<()> {
+    [SEGMENTS_FOLDER, ARCHIVE]
+        .iter()
+        .try_for_each(|part| files::copy_folder(&from.join(part), &to.join(part)))
+}

@@ -1,0 +1,231 @@
+//! A tree and an archive in a folder, held to the ledger's signed headers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_client::submit::Rows;
+use rootbook_feed::{
+    Archive, ArchiveSettings, Batch, FeedClient, MAX_HEADERS, Sources, WriteError,
+};
+use rootbook_io::{Disk, Host};
+use rootbook_ledger::{Reenactor, Sealed};
+use rootbook_protocol::{Published, Secret, SignedHeader, SigningKey, Trust};
+use rootbook_replica::{Replica, Stuck};
+use rootbook_rpc::{Role, Roster, Transport};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Platform;
+use crate::config::Machine;
+use crate::folder::Folder;
+
+const POLL: Duration = Duration::from_millis(20);
+
+pub struct Mirror {
+    pub archive: Archive,
+    host: Host,
+    trust: Arc<Trust>,
+    replica: Replica,
+    stop: CancellationToken,
+    writing: AbortOnDropHandle<Result<(), WriteError>>,
+}
+
+impl Mirror {
+    /// Locks the folder's `data/`, and changes nothing in it that a restart of a node would not.
+    pub async fn open(platform: &dyn Platform, folder: &Folder, trust: Trust) -> Result<Self> {
+        Self::on(platform, folder.claim_data(|data| platform.lock(data))?, trust).await
+    }
+
+    /// Changes nothing at all, so it cannot advance.
+    pub async fn open_to_read(
+        platform: &dyn Platform,
+        folder: &Folder,
+        trust: Trust,
+    ) -> Result<Self> {
+        Self::on(platform, folder.claim_data(|data| platform.lock_to_read(data))?, trust).await
+    }
+
+    async fn on(platform: &dyn Platform, disk: Arc<dyn Disk>, trust: Trust) -> Result<Self> {
+        let machine = Machine::default();
+        let host = Host {
+            disk,
+            network: platform.network(),
+            clock: platform.clock(),
+            workers: platform.workers(machine.compute_threads(Role::Ledger))?,
+            entropy: platform.entropy(),
+            metrics: Default::default(),
+        };
+        // It keeps the deltas that its oldest segment needs, and no others.
+        let settings = ArchiveSettings { keep_bytes: 0, ..ArchiveSettings::default() };
+        let (archive, stop) = (Archive::open(&host, settings).await?, CancellationToken::new());
+        let (writer, stopped) = (archive.clone(), stop.clone());
+        let writing =
+            AbortOnDropHandle::new(tokio::spawn(async move { writer.run(stopped).await }));
+
+        let mut settings =
+            rootbook_replica::Settings { scrub_records_per_s: 0, ..Default::default() };
+        settings.store.memory_mib = machine.memory_mib() / 2;
+        settings.store.serves_proofs = false;
+        let replica = Replica::new(host.clone(), settings);
+        Ok(Self { archive, host, trust: Arc::new(trust), replica, stop, writing })
+    }
+
+    pub fn feed(&self, transport: Transport, sources: Sources) -> FeedClient {
+        let trust = watch::channel(self.trust.clone()).1;
+        FeedClient::new(&self.host, transport, trust, sources, Default::default())
+    }
+
+    /// The newest batch in the archive, which the tree may not have reached.
+    pub fn newest(&self) -> Option<Arc<Published>> {
+        self.archive.head()
+    }
+
+    /// Fetches and replays up to `batch` or further, and every header before it.
+    pub async fn advance(
+        &mut self,
+        feed: &FeedClient,
+        batch: u64,
+        patience: Duration,
+    ) -> Result<Arc<Published>> {
+        let batch = self.newest().map_or(batch, |own| own.batch().max(batch));
+        let (fold_limit, fold_limits) = watch::channel(0);
+        let folding = self.replica.upkeep(Some(fold_limits), self.stop.clone());
+        let mut durable = self.archive.durable();
+        // A segment is checked against its batch, so that must be on disk first.
+        let limiting = async {
+            while durable.changed().await.is_ok() {
+                fold_limit.send_replace(durable.borrow_and_update().unwrap_or(0));
+            }
+        };
+        let reached = tokio::select! {
+            reached = self.replica.restore_within(feed, &self.archive, batch, patience) => reached,
+            _ = async { tokio::join!(folding, limiting) } => bail!("the copy was closed"),
+        };
+        self.archive.flush().await?;
+        if let Err(Stuck::Outdated) = reached {
+            bail!(
+                "it is older than any delta that the cluster keeps, so take a new one in an empty folder"
+            );
+        }
+        reached?;
+        self.archive.set_floor(self.replica.reader().oldest_segment().unwrap_or(0));
+        tokio::select! {
+            checked = self.check_headers(patience) => checked,
+            never = self.archive.mend(feed) => match never {},
+        }
+    }
+
+    /// Reads every byte, and rebuilds the newest batch from them alone.
+    pub async fn verify(mut self) -> Result<Arc<Published>> {
+        let disk = &*self.host.disk;
+        let damage = [rootbook_feed::check(disk)?, rootbook_replica::check(disk)?].concat();
+        if let Some(first) = damage.first() {
+            bail!("data/{} at byte {}: {}", first.file, first.offset, first.problem);
+        }
+        let newest = self.check_headers(Duration::ZERO).await?;
+        let nowhere = Transport::plain(self.host.network.clone(), "offline", Roster::default());
+        let feed = self.feed(nowhere, Sources::Ledgers);
+        match self
+            .replica
+            .restore_within(&feed, &self.archive, newest.batch(), Duration::ZERO)
+            .await
+        {
+            Err(Stuck::Final(fault)) => Err(fault.into()),
+            Err(_) => bail!("a segment or a delta is missing, or is not what the ledger signed"),
+            Ok(_) => self.close().await.map(|()| newest),
+        }
+    }
+
+    /// Each header names the one before, so the newest one's signature vouches for them all.
+    async fn check_headers(&self, patience: Duration) -> Result<Arc<Published>> {
+        let newest = self.newest().context("it holds no batch")?;
+        let (mut before, mut since) = (None::<SignedHeader>, Instant::now());
+        while before.map(|signed| signed.header.batch) != Some(newest.batch()) {
+            let next = before.map_or(0, |signed| signed.header.batch + 1);
+            let run = match self.archive.headers(next, MAX_HEADERS).await {
+                Ok(run) => run,
+                Err(_being_fetched) if since.elapsed() < patience => {
+                    sleep(POLL).await;
+                    continue;
+                }
+                Err(error) => return Err(error).context("a header is missing"),
+            };
+            for signed in run {
+                if let Some(before) = before.replace(signed) {
+                    let link = signed.header.check_follows(&before.header);
+                    link.with_context(|| format!("at batch {}", signed.header.batch))?;
+                }
+            }
+            since = Instant::now();
+        }
+        ensure!(before == Some(newest.signed), "the newest batch has two headers");
+        self.trust.keyring().after(&self.archive.handovers().await?)?.check(&newest.signed)?;
+        Ok(newest)
+    }
+
+    /// Fails unless `signed` is in this history.
+    pub async fn require(&self, signed: &SignedHeader) -> Result<()> {
+        let batch = signed.header.batch;
+        let own = self.archive.header(batch).await?;
+        ensure!(own.header == signed.header, "the ledger has signed two headers for batch {batch}");
+        Ok(())
+    }
+
+    /// With another secret, the next batch would credit accounts that nobody has.
+    pub fn require_secret(&self, secret: &Secret) -> Result<()> {
+        let is_ours = self.replica.is_made_with(secret);
+        ensure!(is_ours, "exchange/secret is not this ledger's secret: find a sound copy");
+        Ok(())
+    }
+
+    /// Adds the next batch from its rows. The tree must be at the newest batch.
+    pub async fn reenact(
+        &mut self,
+        secret: &Secret,
+        signed: SignedHeader,
+        rows: Rows,
+    ) -> Result<()> {
+        let batch = self.reenactor(secret)?.submitted(signed, rows);
+        let (number, id) = (signed.header.batch, signed.header.id);
+        let batch =
+            batch.with_context(|| format!("these are not the rows of batch {number}, id {id}"))?;
+        self.append(batch).await
+    }
+
+    /// Adds the next batch from an old log. The tree must be at the newest batch.
+    pub async fn reenact_sealed(
+        &mut self,
+        secret: &Secret,
+        sealed: &Sealed,
+        keys: &BTreeMap<usize, SigningKey>,
+    ) -> Result<()> {
+        let reenactor = self.reenactor(secret)?;
+        let wanted = reenactor.previous.next_key;
+        let key = keys.values().find(|key| key.public() == wanted);
+        let key = key.with_context(|| format!("offline/ lacks the signing key {wanted}"))?;
+        let batch = reenactor.sealed(sealed, key);
+        self.append(batch.context("its rows do not give the header that was sealed")?).await
+    }
+
+    fn reenactor<'a>(&'a mut self, secret: &'a Secret) -> Result<Reenactor<'a>> {
+        let previous = *self.newest().context("it holds no batch")?.header();
+        Ok(Reenactor { workers: &*self.host.workers, secret, replica: &mut self.replica, previous })
+    }
+
+    async fn append(&self, batch: Batch) -> Result<()> {
+        self.archive.append(batch).await?;
+        Ok(self.archive.flush().await?)
+    }
+
+    /// Once this returns, all is on disk and nothing more is written.
+    pub async fn close(self) -> Result<()> {
+        self.archive.flush().await?;
+        self.replica.stop_upkeep().await;
+        self.stop.cancel();
+        Ok(self.writing.await??)
+    }
+}

@@ -1,0 +1,151 @@
+//! What the lost ledger's surviving disks add to a restore. None of them is written to.
+
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_io::Knowledge::{Has, HasNone, Unknown};
+use rootbook_ledger::{Memory, OldLog, Sealed};
+use rootbook_protocol::{Form, Header, SignedHeader};
+
+use super::mirror::Mirror;
+use super::witnesses::Testimony;
+use crate::Cluster;
+use crate::folder::Folder;
+
+/// Each disk's log, with the disk's name. The first is the one that Raft would elect.
+#[derive(Default)]
+pub struct OldLogs(Vec<(String, OldLog)>);
+
+impl OldLogs {
+    /// Gives `mirror` the later batches in a disk's archive, and `testimony` all that it knows.
+    pub async fn salvage(
+        &mut self,
+        (name, folder): (String, Folder),
+        cluster: &Cluster,
+        mirror: &Mirror,
+        testimony: &mut Testimony,
+    ) -> Result<()> {
+        let read = async {
+            let mut headers = Vec::from_iter(salvage_archive(&folder, cluster, mirror).await?);
+            let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
+            match Memory::read(&*data)?.contradiction {
+                Has(shown) => headers.push(shown),
+                HasNone => {}
+                Unknown => bail!(
+                    "`contradiction` is damaged, and held a header that may be the newest. Copy it from another node, or remove it"
+                ),
+            }
+            Ok((headers, OldLog::read(&*data)?))
+        };
+        let (headers, log) =
+            read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
+        let who = format!("{name}'s disk");
+        testimony.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
+        testimony.numbers.push((who, log.checkpoint_batch));
+        self.0.push((name, log));
+        self.0.sort_by_key(|(_, log)| Reverse(log.last));
+        Ok(())
+    }
+
+    /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it may
+    /// be from before an earlier restore, after which terms start again.
+    pub fn require_whole(&self) -> Result<()> {
+        if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > log.last) {
+            bail!(
+                "{name}'s log is damaged, and batches may have been published past the damage. Bring every disk that is left, and then go on with --accept-damaged-log"
+            );
+        }
+        Ok(())
+    }
+
+    /// The seals that follow `newest`, and whose they are. Of the logs that no known header
+    /// overrules and that reach that far, the latest decides: it knows which seals were voided.
+    pub fn after(&self, newest: &Header, testimony: &Testimony) -> Option<(&str, &[Sealed])> {
+        let standing = self.standing(newest, testimony).into_iter();
+        let standing = standing.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
+        let furthest = testimony.furthest().map_or(0, |(batch, _)| batch);
+        // Among equals `min_by_key` takes the first, which is the latest.
+        let (name, log) =
+            standing.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
+        Some((name, &log.sealed[log.sealed.partition_point(|it| it.batch <= newest.batch)..]))
+    }
+
+    /// Fails if any log has seals after the last known header. A later log that lacks them is no
+    /// proof that they were voided: each restore begins a new log, whose terms start again.
+    pub fn require_none_unproven(&self, newest: &Header, testimony: &Testimony) -> Result<()> {
+        let shown = testimony.furthest_header().unwrap_or(0).max(newest.batch);
+        for (name, log) in self.standing(newest, testimony) {
+            let unproven = log.sealed.iter().filter(|one| one.batch > shown);
+            let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));
+            ensure!(
+                ids.is_empty(),
+                "only {name}'s log holds the ids {}, and it cannot show whether they were saved or rejected. Give the last id that the exchange was told is saved, with --last-saved-id",
+                ids.join(", ")
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if another log has a rival to one of `name`'s seals that no header proves. Terms cannot
+    /// settle that, for the same reason.
+    pub fn require_no_rival(
+        &self,
+        (name, unproven): (&str, &[Sealed]),
+        newest: &Header,
+        testimony: &Testimony,
+    ) -> Result<()> {
+        for (other, log) in self.standing(newest, testimony) {
+            let is_rival = |one: &&Sealed| {
+                unproven.iter().any(|own| own.batch == one.batch && own.header != one.header)
+            };
+            if let Some(Sealed { batch, .. }) = log.sealed.iter().find(is_rival) {
+                bail!(
+                    "{name} and {other} sealed batch {batch} differently. Bring the exchange's `seen`. Or take away the disk that is from before an earlier restore, and if neither is, that of {other}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a log holds the saved `id`, which `name`'s lacks though it passes for the latest. That
+    /// seal was voided and the id sent again, unless `name`'s is from before an earlier restore.
+    pub fn require_none_hidden(
+        &self,
+        (name, id): (&str, u64),
+        newest: &Header,
+        testimony: &Testimony,
+    ) -> Result<()> {
+        let holds_it = |(_, log): &&(_, OldLog)| log.sealed.iter().any(|one| one.id == id);
+        let holder = self.standing(newest, testimony).into_iter().find(holds_it);
+        if let Some((other, _)) = holder.filter(|(_, log)| log.checkpoint_batch <= newest.batch) {
+            bail!(
+                "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. If {name} is from before an earlier restore, move its data/raft away. If not, bring the exchange's `seen`, or a newer disk"
+            );
+        }
+        Ok(())
+    }
+
+    /// Those that no known header overrules.
+    fn standing(&self, newest: &Header, testimony: &Testimony) -> Vec<&(String, OldLog)> {
+        let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
+        let stands = |(_, log): &&(_, OldLog)| !known().any(|it| log.is_overruled_by(it));
+        self.0.iter().filter(stands).collect()
+    }
+}
+
+/// Gives the newest header in the disk's archive.
+async fn salvage_archive(
+    folder: &Folder,
+    cluster: &Cluster,
+    mirror: &Mirror,
+) -> Result<Option<SignedHeader>> {
+    let old = Mirror::open_to_read(&**cluster.platform(), folder, cluster.trust()?).await?;
+    while let Some(own) = mirror.newest()
+        && let Ok(next) = old.archive.batch(own.batch() + 1, Form::Open, None).await
+        && next.header().check_follows(own.header()).is_ok()
+    {
+        mirror.archive.append(next).await?;
+    }
+    let newest = old.newest().map(|newest| newest.signed);
+    old.close().await.map(|()| newest)
+}

@@ -1,0 +1,99 @@
+//! Asking everybody who may hold a header how far the lost ledger had got.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join;
+use rootbook_client::status::status;
+use rootbook_io::Knowledge;
+use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
+use rootbook_protocol::SignedHeader;
+use rootbook_rpc::{NodeStatus, State};
+
+use super::mirror::Mirror;
+use crate::Cluster;
+
+/// For a follower's answer, and the most that an auditor's report may have aged.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Testimony {
+    /// Each with who showed it. Their signatures are not checked yet.
+    pub headers: Vec<(String, SignedHeader)>,
+    /// Batches that were published, though no header comes with the word. Each with whose word.
+    pub numbers: Vec<(String, u64)>,
+    /// Of the nodes that answered.
+    pub positions: Vec<NodeStatus>,
+    /// Those who may know of more, by the rule of a cold start.
+    pub awaited: Awaited,
+}
+
+impl Testimony {
+    /// The backup holds batch `newest`. `absent` members are not awaited, and are believed only if
+    /// they show a later header that the ledger signed.
+    pub async fn gather(cluster: &Cluster, absent: &BTreeSet<String>, newest: u64) -> Result<Self> {
+        let (transport, seen) = (cluster.transport()?, cluster.seen()?);
+        let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
+        let (Survey { followers, mut headers, mut numbers, refusing }, status) =
+            join(survey, status(&transport)).await;
+        let batch = |signed: SignedHeader| signed.header.batch;
+        let believed = followers.into_iter().filter(|(name, _)| !absent.contains(name));
+        let answers = Answers {
+            followers: believed.map(|(name, held)| (name, held.map(batch))).collect(),
+            shown: seen.map(batch).map_or(Knowledge::HasNone, Knowledge::Has),
+            silent_ledgers: BTreeSet::new(),
+            objections: refusing.into_iter().map(|name| (name, Why::RefusesOurKey)).collect(),
+        };
+        let trust = cluster.trust()?;
+        let rule = Rule {
+            roster: &transport.roster(),
+            trust: &trust,
+            // The disks that knew better are lost, and a backup is behind by its nature.
+            reach: Reach::Audited,
+            level: None,
+            newest,
+            dismissed: absent,
+        };
+        let mut keyring = trust.keyring();
+        cluster.signing_keys()?.values().for_each(|key| keyring.learn(key.public()));
+        let is_later = |signed: &_| keyring.check(signed).is_ok_and(|it| it.batch > newest);
+        headers.retain(|(name, signed)| !absent.contains(name) || is_later(signed));
+        headers.extend(seen.map(|seen| ("the exchange".to_owned(), seen)));
+        numbers.retain(|(name, _)| !absent.contains(name));
+        let mut positions = status.nodes;
+        positions.retain(|node| node.state != State::Down && !absent.contains(&node.name));
+        Ok(Self { headers, numbers, positions, awaited: rule.awaited(&answers) })
+    }
+
+    /// The newest batch that anybody shows a header of.
+    pub fn furthest_header(&self) -> Option<u64> {
+        self.headers.iter().map(|(_, signed)| signed.header.batch).max()
+    }
+
+    /// The newest batch that anybody speaks of, and who.
+    pub fn furthest(&self) -> Option<(u64, &str)> {
+        let shown = self.headers.iter().map(|(who, signed)| (signed.header.batch, &**who));
+        let held = self.positions.iter().filter_map(|node| Some((node.batch?, &*node.name)));
+        shown.chain(held).chain(self.numbers.iter().map(|(who, batch)| (*batch, &**who))).max()
+    }
+
+    /// Fails unless everybody is on the history in `mirror`, which must be as long as theirs.
+    pub async fn check_against(&self, mirror: &Mirror) -> Result<()> {
+        for (who, signed) in &self.headers {
+            let own = mirror.archive.header(signed.header.batch).await?.header;
+            ensure!(own == signed.header, "{who} has another header for batch {}", own.batch);
+        }
+        for NodeStatus { name, batch, root, time_ms, .. } in &self.positions {
+            if let (Some(batch), Some(root)) = (batch, root) {
+                let own = mirror.archive.header(*batch).await?.header;
+                ensure!(
+                    own.post_root.to_hex() == *root,
+                    "{name} has another root for batch {batch}"
+                );
+                let is_same = time_ms.is_none_or(|time_ms| time_ms == own.time_ms);
+                ensure!(is_same, "{name} has another header for batch {batch}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,254 @@
+//! Changing members' TLS keys and the cluster's authority, in three steps that are each safe to
+//! repeat. Old and new overlap between the first and the last, so files may reach machines in any
+//! order, and no node restarts.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Transport};
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use crate::Cluster;
+use crate::addresses::parse_address;
+use crate::chain;
+use crate::cluster::{AUTHORITY_KEY, EXCHANGE};
+use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
+use crate::files::{self, Readers};
+use crate::folder::{self, Folder, NEXT_KEY};
+
+const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
+/// Several of a node's looks at its files.
+const RELOAD_PATIENCE: Duration = Duration::from_secs(5);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// What one step covered.
+#[derive(Debug, Serialize)]
+pub struct Rotated {
+    pub members: Vec<String>,
+    pub authority: bool,
+    /// Nodes that did not answer, so could not be checked.
+    pub unchecked: Vec<String>,
+}
+
+impl Cluster {
+    /// The newest authority, which issues every certificate from the moment that it is added.
+    pub(crate) fn authority(&self) -> Result<Authority> {
+        let file = if self.has_next_authority()? { NEXT_AUTHORITY_KEY } else { AUTHORITY_KEY };
+        Ok(Authority::new(self.folder(EXCHANGE).key(file)?))
+    }
+
+    fn has_next_authority(&self) -> Result<bool> {
+        self.folder(EXCHANGE).has(NEXT_AUTHORITY_KEY)
+    }
+
+    /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
+    /// is every member but the auditors, whose keys also cosign.
+    pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {
+        let _alone = self.lock_if_up_to_date()?;
+        let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
+        let eligible = roster.members().iter().filter(|member| !member.role.is_auditor());
+        let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
+        ensure!(names.is_empty() || !with_authority, "a new authority is for every member");
+        let names = if names.is_empty() { &eligible } else { names };
+        for (name, folder) in names.iter().map(|name| (name, self.folder(name))) {
+            ensure!(
+                eligible.contains(name),
+                "{name} is not a ledger node, worker, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
+            );
+            ensure!(
+                files::is_there(&folder.0)?,
+                "{} is missing: copy it here, without data/",
+                folder.0.display()
+            );
+            ensure!(
+                roster.second_key(name).is_none() || folder.has(NEXT_KEY)?,
+                "{name} has an old key still: run `certificates retire` first"
+            );
+        }
+        if with_authority {
+            self.next_key(&exchange, NEXT_AUTHORITY_KEY)?;
+            let old = Authority::new(exchange.key(AUTHORITY_KEY)?).certificate_pem();
+            let both = old + &self.authority()?.certificate_pem();
+            exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
+        }
+        for name in names {
+            roster.set_second_key(name, self.next_key(&self.folder(name), NEXT_KEY)?.public())?;
+        }
+        self.publish(&roster, &self.trust()?)?;
+        self.rotated(&roster, Vec::new())
+    }
+
+    /// Puts the next keys in force, once every node that answers accepts them.
+    pub async fn use_certificates(&self) -> Result<Rotated> {
+        let _alone = self.lock_if_up_to_date()?;
+        let old = self.roster()?;
+        ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
+        self.spread().await?;
+        let mut next = Vec::new();
+        for member in changing(&old) {
+            let folder = self.folder(&member.name);
+            if folder.has(NEXT_KEY)? {
+                next.push((member, folder.key(NEXT_KEY)?));
+            }
+        }
+        let mut unchecked = Vec::new();
+        for (member, key) in &next {
+            let trial = self.credentials_for(member, key)?;
+            let trial = self.platform().transport(&member.name, &trial, old.clone())?;
+            let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
+            let silent = self.until_answered(&trial, asked.collect()).await.context(
+                "a node does not accept the next keys: copy ca.pem to it, and roster.toml if it is of 0.3.0",
+            )?;
+            unchecked.extend(silent);
+        }
+
+        let mut members = old.members().to_vec();
+        let mut second_keys: Vec<_> = old
+            .members()
+            .iter()
+            .filter_map(|one| Some((&one.name, old.second_key(&one.name)?)))
+            .collect();
+        for (member, key) in &next {
+            let folder = self.folder(&member.name);
+            folder.write_credentials(&self.credentials_for(member, key)?)?;
+            self.reissue_public_certificate(member, &folder)?;
+            if member.key != key.public() {
+                let listed = members.iter_mut().find(|listed| listed.name == member.name);
+                listed.expect("it came from this roster").key = key.public();
+                second_keys.retain(|(name, _)| **name != member.name);
+                second_keys.push((&member.name, member.key));
+            }
+        }
+        let mut roster = Roster::new(members)?;
+        second_keys.into_iter().try_for_each(|(name, key)| roster.set_second_key(name, key))?;
+        self.publish(&roster, &self.trust()?)?;
+        for (member, _) in next {
+            fs::remove_file(self.folder(&member.name).file(NEXT_KEY))?;
+        }
+        self.rotated(&roster, unchecked)
+    }
+
+    /// Shuts the old keys out, once every node that answers does so with its new one.
+    pub async fn retire_certificates(&self) -> Result<Rotated> {
+        let _alone = self.lock_if_up_to_date()?;
+        let (old, exchange) = (self.roster()?, self.folder(EXCHANGE));
+        for Member { name, .. } in changing(&old) {
+            let is_unused = self.folder(name).has(NEXT_KEY)?;
+            ensure!(!is_unused, "{name} is not using its next key: run `certificates use` first");
+        }
+        let old_keys = Vec::from_iter(changing(&old).filter_map(|one| old.second_key(&one.name)));
+        let (roster, mut trial) = (old.without_keys(&old_keys), exchange.credentials()?);
+        if self.has_next_authority()? {
+            trial.authority_pem = self.authority()?.certificate_pem();
+        }
+        let transport = self.platform().transport(EXCHANGE, &trial, roster.clone())?;
+        let unchecked = self.until_answered(&transport, listeners(&roster).collect()).await;
+        let unchecked =
+            unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
+
+        let rotated = self.rotated(&old, unchecked)?;
+        if self.has_next_authority()? {
+            exchange.write(folder::AUTHORITY, &trial.authority_pem, Readers::Anyone)?;
+            fs::rename(exchange.file(NEXT_AUTHORITY_KEY), exchange.file(AUTHORITY_KEY))?;
+        }
+        self.publish(&roster, &self.trust()?)?;
+        Ok(rotated)
+    }
+
+    /// A certificate from the newest authority, with every authority that is trusted now.
+    pub(crate) fn credentials_for(
+        &self,
+        member: &Member,
+        key: &NodeKey,
+    ) -> Result<rootbook_rpc::Credentials> {
+        let mut issued = self.authority()?.issue(&member.name, &hosts(member)?, key)?;
+        issued.authority_pem = self.folder(EXCHANGE).authorities()?;
+        Ok(issued)
+    }
+
+    /// HTTPS that the old authority vouched for must move to the new one.
+    fn reissue_public_certificate(&self, member: &Member, folder: &Folder) -> Result<()> {
+        if member.role != Role::Prover || !self.has_next_authority()? {
+            return Ok(());
+        }
+        let old_authority = Authority::new(self.folder(EXCHANGE).key(AUTHORITY_KEY)?);
+        let Some(mut public) = Config::read(folder)?.public else { return Ok(()) };
+        if public.certificate.as_deref() == Some(ISSUED_PUBLIC_CERTIFICATE.as_ref())
+            && has_issued(&old_authority, &files::read(&folder.file(ISSUED_PUBLIC_CERTIFICATE))?)?
+        {
+            public.write_certificate(
+                folder,
+                &self.credentials_for(member, &self.platform().new_key())?,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The key in that file, which is made if it is missing.
+    pub(crate) fn next_key(&self, folder: &Folder, name: &str) -> Result<NodeKey> {
+        if !folder.has(name)? {
+            folder.write(name, self.platform().new_key().to_pem(), Readers::Owner)?;
+        }
+        folder.key(name)
+    }
+
+    /// Gives the nodes that are down. Fails if any other still refuses after it has had time to reload.
+    async fn until_answered(
+        &self,
+        transport: &Transport,
+        nodes: Vec<&Member>,
+    ) -> Result<Vec<String>> {
+        let deadline = Instant::now() + RELOAD_PATIENCE;
+        let ask = async |node: &Member| loop {
+            let call = transport.peer(&node.name).get("/v1/status").timeout(ANSWER_PATIENCE);
+            let error: CallError = match call.send().await {
+                Ok(_) => return Ok(None),
+                Err(_) if !self.is_listening(node).await => return Ok(Some(node.name.clone())),
+                Err(error) => error,
+            };
+            ensure!(Instant::now() < deadline, "{}: {error}", node.name);
+            sleep(RETRY_PAUSE).await;
+        };
+        join_all(nodes.into_iter().map(ask))
+            .await
+            .into_iter()
+            .filter_map(Result::transpose)
+            .collect()
+    }
+
+    /// Whether anything has the member's port, whatever its keys.
+    pub(crate) async fn is_listening(&self, member: &Member) -> bool {
+        let Some(address) = &member.address else { return false };
+        let network = self.platform().network();
+        let connected = tokio::time::timeout(ANSWER_PATIENCE, network.connect(address));
+        connected.await.is_ok_and(|stream| stream.is_ok())
+    }
+
+    fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Result<Rotated> {
+        let members = changing(roster).map(|member| member.name.clone()).collect();
+        Ok(Rotated { members, authority: self.has_next_authority()?, unchecked })
+    }
+}
+
+/// The operator may have put a certificate of their own under the same file name.
+fn has_issued(authority: &Authority, certificate_pem: &str) -> Result<bool> {
+    Ok(chain::first(certificate_pem)?.issuer == chain::first(&authority.certificate_pem())?.issuer)
+}
+
+fn hosts(member: &Member) -> Result<Vec<String>> {
+    member.address.iter().map(|address| Ok(parse_address(address)?.0.to_owned())).collect()
+}
+
+/// An auditor's second key is for `auditor enrol` and `auditor revoke`.
+fn changing(roster: &Roster) -> impl Iterator<Item = &Member> {
+    let own = roster.members().iter().filter(|member| !member.role.is_auditor());
+    own.filter(|member| roster.second_key(&member.name).is_some())
+}
+
+fn listeners(roster: &Roster) -> impl Iterator<Item = &Member> {
+    roster.members().iter().filter(|member| member.address.is_some())
+}

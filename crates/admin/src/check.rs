@@ -1,0 +1,73 @@
+//! Looks for damage in a stopped node's data.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use rootbook_io::{Disk, ReadOnlyDisk};
+use rootbook_rpc::Role;
+use serde::Serialize;
+
+use crate::Cluster;
+use crate::config::Config;
+use crate::folder::{self, Folder};
+
+#[derive(Debug, Serialize)]
+pub struct Damage {
+    pub node: String,
+    pub file: PathBuf,
+    pub offset: u64,
+    pub problem: String,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Checked {
+    pub nodes: Vec<String>,
+    pub damage: Vec<Damage>,
+}
+
+/// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
+pub fn check(path: &Path) -> Result<Checked> {
+    let mut folders = vec![Folder(path.to_owned())];
+    if !folders[0].has(folder::CONFIG)? {
+        let cluster = Cluster::open(path)?;
+        folders = cluster.nodes()?.iter().map(|name| cluster.folder(name)).collect();
+    }
+    let found: Vec<_> = folders.par_iter().map(check_node).collect::<Result<_>>()?;
+    let (nodes, damage): (_, Vec<_>) = found.into_iter().unzip();
+    Ok(Checked { nodes, damage: damage.into_iter().flatten().collect() })
+}
+
+fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
+    let Config { name, role, .. } = Config::read(folder)?;
+    let data = folder.file(folder::DATA);
+    let spots = if folder.has(folder::DATA)? { damaged_spots(&data, role) } else { Ok(Vec::new()) };
+    let damage = |rootbook_io::Damage { file, offset, problem }| Damage {
+        node: name.clone(),
+        file: data.join(file),
+        offset,
+        problem,
+    };
+    let damage =
+        spots.with_context(|| format!("cannot check {name}"))?.into_iter().map(damage).collect();
+    Ok((name, damage))
+}
+
+fn damaged_spots(data: &Path, role: Role) -> Result<Vec<rootbook_io::Damage>> {
+    let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(data)?);
+    let mut spots = Vec::new();
+    if role == Role::Ledger {
+        spots.extend(rootbook_raft::check(&disk)?);
+    }
+    if !role.is_auditor() && role != Role::Worker {
+        spots.extend(rootbook_feed::check(&*disk)?);
+    }
+    if role != Role::Relay {
+        spots.extend(rootbook_replica::check(&*disk)?);
+    }
+    if matches!(role, Role::Ledger | Role::Worker | Role::Prover) {
+        spots.extend(rootbook_history::check(&*disk)?);
+    }
+    Ok(spots)
+}

@@ -1,0 +1,160 @@
+//! A roster as a file: numbered, signed by the cluster's authority, and naming its ancestors.
+//!
+//! All that is in comments, so that programs of 0.3.0 read the file as ever.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::{PublicKey, Signature, SigningKey};
+use rootbook_rpc::{NodeKey, Role, Roster};
+
+use crate::{chain, fields};
+
+const OPENING: &str = "# edition ";
+const MIDDLE: &str = ", signed ";
+const ANCESTORS: &str = "# follows: ";
+/// They take 170 KB. A member that has missed more needs the file copied to it.
+const MAX_ANCESTORS: usize = 10_000;
+const ID_DIGITS: usize = 16;
+const FORMER: &str = "# former ledger node: ";
+/// The authority also signs certificates, which begin with the byte 0x30.
+const PURPOSE: &[u8] = b"rootbook roster\0";
+
+#[derive(Clone)]
+pub struct Edition {
+    /// Later editions have higher ones. A file without the first line has 0.
+    pub number: u64,
+    pub roster: Roster,
+    pub text: String,
+}
+
+impl Edition {
+    pub fn sign(
+        roster: &Roster,
+        number: u64,
+        before: Option<&Self>,
+        authority: &NodeKey,
+    ) -> Result<Self> {
+        let names = before.into_iter().flat_map(Self::ledger_nodes_ever);
+        let former = names.filter(|name| roster.named(name).is_none());
+        let lineage =
+            Vec::from_iter(before.into_iter().flat_map(Self::lineage).take(MAX_ANCESTORS));
+        let ancestors =
+            (!lineage.is_empty()).then(|| format!("{ANCESTORS}{}\n", lineage.join(" ")));
+        let comments = ancestors.into_iter().chain(former.map(|name| format!("{FORMER}{name}\n")));
+        let body = String::from_iter(comments) + &toml::to_string(roster)?;
+        let signature = SigningKey::from_seed(authority.seed()).sign(&message(number, &body));
+        let text = format!("{OPENING}{number}{MIDDLE}{signature}\n{body}");
+        Ok(Self { number, roster: roster.clone(), text })
+    }
+
+    /// For a file in the member's own folder, which is believed as its keys are.
+    pub fn read(text: &str) -> Result<Self> {
+        let number = split(text).map_or(0, |(number, ..)| number);
+        Ok(Self { number, roster: fields::roster(text)?, text: text.to_owned() })
+    }
+
+    /// For one from another machine. `authorities` is the text of `ca.pem`.
+    pub fn verify(text: &[u8], authorities: &str) -> Result<Self> {
+        let text = str::from_utf8(text).context("the roster is not text")?;
+        let (number, signature, body) = split(text).context("the roster is not signed")?;
+        let message = message(number, body);
+        let has_signed = |key: Vec<u8>| {
+            key.try_into().is_ok_and(|key| PublicKey(key).verifies(&message, &signature))
+        };
+        ensure!(
+            chain::keys(authorities)?.into_iter().any(has_signed),
+            "the roster is not signed by an authority in ca.pem"
+        );
+        Self::read(text)
+    }
+
+    /// The log knows a voter by its name alone, so no second machine may ever get one of these.
+    pub fn ledger_nodes_ever(&self) -> BTreeSet<&str> {
+        let listed = self.roster.with_role(Role::Ledger).map(|member| member.name.as_str());
+        self.text.lines().filter_map(|line| line.strip_prefix(FORMER)).chain(listed).collect()
+    }
+
+    /// Whether this is `other`, or was derived from it. Numbers do not show that, since an old copy
+    /// of the cluster folder also signs by the clock. An unsigned roster comes before all others.
+    pub fn follows(&self, other: &Self) -> bool {
+        other.lineage().next().is_none_or(|id| self.lineage().any(|own| own == id))
+    }
+
+    /// Its own id and then its ancestors', newest first. An id is the start of the signature, so a
+    /// file that is edited by hand keeps its place.
+    fn lineage(&self) -> impl Iterator<Item = String> {
+        let own = split(&self.text)
+            .map(|(_, signature, _)| signature.to_string()[..ID_DIGITS].to_owned());
+        let ancestors = self.text.lines().filter_map(|line| line.strip_prefix(ANCESTORS));
+        own.into_iter().chain(ancestors.flat_map(str::split_whitespace).map(str::to_owned))
+    }
+
+    pub fn is_signed_by(&self, authorities: &str) -> bool {
+        Self::verify(self.text.as_bytes(), authorities).is_ok()
+    }
+}
+
+fn split(text: &str) -> Option<(u64, Signature, &str)> {
+    let (first_line, body) = text.split_once('\n')?;
+    let (number, signature) = first_line.strip_prefix(OPENING)?.split_once(MIDDLE)?;
+    Some((number.parse().ok()?, signature.trim_end().parse().ok()?, body))
+}
+
+fn message(number: u64, body: &str) -> Vec<u8> {
+    [PURPOSE, &number.to_be_bytes(), body.as_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_rpc::Authority;
+
+    use super::*;
+    use crate::identity::dialling_member;
+
+    #[test]
+    fn only_a_roster_that_the_authority_signed_as_one_is_verified() {
+        let [own, other] = [1, 2].map(|seed| Authority::new(NodeKey::from_seed([seed; 32])));
+        let roster = Roster::new(vec![dialling_member("exchange", Role::Exchange, [7; 32])]);
+        let (roster, pem) = (roster.unwrap(), own.certificate_pem());
+        let verify = |text: &str| Edition::verify(text.as_bytes(), &pem).map(|it| it.number).ok();
+        let text = Edition::sign(&roster, 7, None, own.key()).unwrap().text;
+        assert_eq!(verify(&text), Some(7));
+        assert_eq!(fields::roster(&text).unwrap(), roster);
+
+        let body = text.split_once('\n').unwrap().1;
+        let for_no_purpose = SigningKey::from_seed(own.key().seed()).sign(body.as_bytes());
+        for false_one in [
+            body,
+            &text[..text.len() - 1],
+            &text.replace("edition 7", "edition 8"),
+            &text.replace("name = \"exchange", "name = \"exchanger"),
+            &format!("{OPENING}7{MIDDLE}{for_no_purpose}\n{body}"),
+            &Edition::sign(&roster, 7, None, other.key()).unwrap().text,
+        ] {
+            assert_eq!(verify(false_one), None, "{false_one}");
+        }
+        let both = other.certificate_pem() + &pem;
+        assert!(Edition::verify(text.as_bytes(), &both).is_ok());
+    }
+
+    #[test]
+    fn an_edition_follows_its_ancestors_and_no_rival_whatever_the_numbers() {
+        let key = NodeKey::from_seed([1; 32]);
+        let roster =
+            |seed| Roster::new(vec![dialling_member("exchange", Role::Exchange, [seed; 32])]);
+        let next = |before: &Edition, number, seed| {
+            Edition::sign(&roster(seed).unwrap(), number, Some(before), &key).unwrap()
+        };
+        let unsigned = Edition::read(&toml::to_string(&roster(1).unwrap()).unwrap()).unwrap();
+        let first = next(&unsigned, 1, 1);
+        let second = next(&first, 2, 2);
+        let last = (3..100).fold(second.clone(), |before, number| next(&before, number, 2));
+        for earlier in [&unsigned, &first, &second] {
+            assert!(last.follows(earlier) && earlier.follows(earlier) && !earlier.follows(&last));
+        }
+        for rival in [next(&first, 2, 3), next(&first, 500, 3), next(&unsigned, 500, 3)] {
+            assert!(!rival.follows(&second) && !rival.follows(&last) && !last.follows(&rival));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Reading and durably writing the small files of a cluster folder.
+
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_io::inherit_owner;
+use tempfile::{Builder, TempDir};
+
+/// What an empty volume has at its top.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    Owner,
+    Anyone,
+}
+
+pub fn is_there(path: &Path) -> Result<bool> {
+    rootbook_io::is_there(path).with_context(|| format!("cannot reach {}", path.display()))
+}
+
+/// Whether `path` is missing, an empty folder or an empty volume.
+pub fn is_free(path: &Path) -> Result<bool> {
+    if !is_there(path)? {
+        return Ok(true);
+    }
+    let names = fs::read_dir(path).and_then(|all| all.map(|one| Ok(one?.file_name())).collect());
+    match names {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
+        names => {
+            let names: Vec<_> = names.with_context(|| format!("cannot list {}", path.display()))?;
+            Ok(names.iter().all(|name| name == LOST_AND_FOUND))
+        }
+    }
+}
+
+/// Without the byte-order mark that some editors add.
+pub fn read(path: &Path) -> Result<String> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Reads a file and makes sense of it, naming the file in any error.
+pub fn parse<T, E: Into<anyhow::Error>>(
+    path: &Path,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T> {
+    parse(&read(path)?).map_err(Into::into).with_context(|| format!("in {}", path.display()))
+}
+
+/// Replaces a file in one step, so that a running node never reads half of it.
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    let mode = match readers {
+        Readers::Owner => 0o600,
+        Readers::Anyone => 0o644,
+    };
+    let write = || -> std::io::Result<()> {
+        let mut draft =
+            Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+        inherit_owner(draft.as_file(), draft.path())?;
+        draft.write_all(contents.as_ref())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(parent(path))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn make_private_folder(path: &Path) -> Result<()> {
+    let made = DirBuilder::new().mode(0o700).create(path);
+    let made = made.and_then(|()| inherit_owner(&File::open(path)?, path));
+    made.with_context(|| format!("cannot make {}", path.display()))
+}
+
+/// Copies a folder's contents, sharing nothing with the original that a fault could reach.
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    copy_some(from, to, |_| true)
+}
+
+/// [`copy_folder`], of only those names in `from` that are wanted.
+pub fn copy_some(from: &Path, to: &Path, is_wanted: impl Fn(&OsStr) -> bool) -> Result<()> {
+    make_private_folder(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if !is_wanted(&entry.file_name()) {
+            continue;
+        } else if entry.file_type()?.is_dir() {
+            copy_folder(&entry.path(), &target)?;
+        } else {
+            let copied = fs::copy(entry.path(), &target).and_then(|_| {
+                // The original may be read-only, or readable by anyone.
+                fs::set_permissions(&target, Permissions::from_mode(0o600))?;
+                let copy = File::open(&target)?;
+                inherit_owner(&copy, &target).and_then(|()| copy.sync_all())
+            });
+            copied.with_context(|| format!("cannot write {}", target.display()))?;
+        }
+    }
+    Ok(File::open(to)?.sync_all()?)
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// A folder that is built under another name, and either appears whole or not at all.
+pub struct Draft<'a> {
+    target: &'a Path,
+    folder: TempDir,
+}
+
+impl<'a> Draft<'a> {
+    /// `target` must be missing or empty.
+    pub fn of(target: &'a Path) -> Result<Self> {
+        ensure!(is_free(target)?, "{} already exists and is not empty", target.display());
+        Self::joining(target)
+    }
+
+    /// Its contents join whatever `target` holds, and must have other names.
+    pub fn joining(target: &'a Path) -> Result<Self> {
+        // An existing folder may be a mount point or somebody's working directory, which a rename
+        // cannot replace. Then the draft is made inside it.
+        let place = if is_there(target)? { target } else { parent(target) };
+        let folder = fs::create_dir_all(place)
+            .and_then(|()| Builder::new().prefix(".draft-").tempdir_in(place));
+        let folder = folder.and_then(|folder| {
+            if place == target {
+                inherit_owner(&File::open(folder.path())?, folder.path())?;
+            }
+            Ok(folder)
+        });
+        let folder = folder.with_context(|| format!("cannot write in {}", place.display()))?;
+        Ok(Self { target, folder })
+    }
+
+    /// For a member's folder, in which an operator may later put keys of their own.
+    pub fn private(self) -> Result<Self> {
+        fs::set_permissions(self.path(), Permissions::from_mode(0o700))?;
+        Ok(self)
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let finish = || {
+            File::open(self.path())?.sync_all()?;
+            if !rootbook_io::is_there(self.target)? {
+                fs::rename(self.path(), self.target)?;
+                return File::open(parent(self.target))?.sync_all();
+            }
+            for entry in fs::read_dir(self.path())?.collect::<Result<Vec<_>, _>>()? {
+                fs::rename(entry.path(), self.target.join(entry.file_name()))?;
+            }
+            File::open(self.target)?.sync_all()
+        };
+        finish().with_context(|| format!("cannot write {}", self.target.display()))
+    }
+}

@@ -1,0 +1,253 @@
+//! One member's folder: a node's, or the exchange's.
+
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rootbook_protocol::{Digest, Secret, SigningKey, Trust};
+use rootbook_rpc::{Credentials, NodeKey, Roster, Transport};
+
+use crate::edition::Edition;
+use crate::files::{self, Readers};
+use crate::{Platform, chain, fields};
+
+pub const CONFIG: &str = "node.toml";
+pub const ROSTER: &str = "roster.toml";
+pub const ADDRESSES: &str = "addresses.toml";
+pub const TRUST: &str = "trust.json";
+pub const AUTHORITY: &str = "ca.pem";
+pub const CERTIFICATE: &str = "cert.pem";
+pub const KEY: &str = "key.pem";
+pub const NEXT_KEY: &str = "next-key.pem";
+pub const SECRET: &str = "secret";
+pub const SECRET_CHECK: &str = "secret-check";
+pub const DATA: &str = "data";
+const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
+
+/// What one of the ledger's own keys is for. Each kind is numbered from 1.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// Headers.
+    Signing,
+    /// Users' proof keys.
+    Certifying,
+}
+
+impl Purpose {
+    fn prefix(self) -> &'static str {
+        match self {
+            Self::Signing => "signing-key-",
+            Self::Certifying => "certifying-key-",
+        }
+    }
+
+    pub fn file(self, number: usize) -> String {
+        format!("{}{number}.pem", self.prefix())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub fn is_there(&self) -> Result<bool> {
+        files::is_there(&self.0)
+    }
+
+    pub fn has(&self, name: &str) -> Result<bool> {
+        files::is_there(&self.file(name))
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+        files::replace(&self.file(name), contents, readers)
+    }
+
+    pub fn edition(&self) -> Result<Edition> {
+        files::parse(&self.file(ROSTER), Edition::read)
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(self.edition()?.roster)
+    }
+
+    /// `roster` with the addresses by which this member reaches others, where those differ.
+    pub fn as_dialled(&self, roster: &Roster) -> Result<Roster> {
+        if !self.has(ADDRESSES)? {
+            return Ok(roster.clone());
+        }
+        files::parse(&self.file(ADDRESSES), |text| {
+            let mut members = roster.members().to_vec();
+            for (name, address) in fields::from_toml::<BTreeMap<String, String>>(text)? {
+                fields::check_address(&name, &address)?;
+                let named = members.iter_mut().find(|it| it.name == name && it.address.is_some());
+                named.into_iter().for_each(|member| member.address = Some(address.clone()));
+            }
+            anyhow::Ok(roster.with_members(members)?)
+        })
+    }
+
+    pub fn write_roster(&self, edition: &Edition) -> Result<()> {
+        self.write(ROSTER, &edition.text, Readers::Anyone)
+    }
+
+    /// Writes it unless the file follows it, or a command is at work here and may write a later one.
+    pub fn advance_roster(&self, edition: &Edition) -> Result<()> {
+        let folder = File::open(&self.0)?;
+        let is_busy = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+        if is_busy || self.edition().is_ok_and(|own| own.follows(edition)) {
+            return Ok(());
+        }
+        self.write_roster(edition)
+    }
+
+    /// The text of `ca.pem`.
+    pub fn authorities(&self) -> Result<String> {
+        files::read(&self.file(AUTHORITY))
+    }
+
+    pub fn trust(&self) -> Result<Trust> {
+        read_trust(&self.file(TRUST))
+    }
+
+    pub fn write_trust(&self, trust: &Trust) -> Result<()> {
+        self.write(TRUST, serde_json::to_string_pretty(trust)? + "\n", Readers::Anyone)
+    }
+
+    /// Any 64 digits pass for a secret, and keys from the wrong ones prove that nobody holds
+    /// anything. A folder of 0.3.0 has nothing to check them by.
+    pub fn secret(&self) -> Result<Secret> {
+        let (secret, check) = (read_secret(&self.file(SECRET))?, self.file(SECRET_CHECK));
+        if files::is_there(&check)? {
+            ensure!(
+                files::parse(&check, |text| text.trim().parse::<Digest>())?
+                    == Digest::of(&secret.0),
+                "{} does not match {SECRET_CHECK}: copy both from a ledger node",
+                self.file(SECRET).display()
+            );
+        }
+        Ok(secret)
+    }
+
+    pub fn write_secret(&self, secret: &Secret) -> Result<()> {
+        self.write_secret_check(secret)?;
+        self.write(SECRET, secret.to_hex() + "\n", Readers::Owner)
+    }
+
+    /// It gives nothing away, and whoever has been let read the secret must be able to read it.
+    pub fn write_secret_check(&self, secret: &Secret) -> Result<()> {
+        self.write(SECRET_CHECK, format!("{}\n", Digest::of(&secret.0)), Readers::Anyone)
+    }
+
+    pub fn key(&self, name: &str) -> Result<NodeKey> {
+        files::parse(&self.file(name), NodeKey::from_pem)
+    }
+
+    /// Oldest first. There is at least one, but old ones may have been destroyed.
+    pub fn signing_keys(&self) -> Result<Vec<SigningKey>> {
+        let keys = Vec::from_iter(self.keys(Purpose::Signing)?.into_values());
+        ensure!(!keys.is_empty(), "{} is missing", self.file(&Purpose::Signing.file(1)).display());
+        Ok(keys)
+    }
+
+    /// By their numbers. A folder that is not there has none.
+    pub fn keys(&self, purpose: Purpose) -> Result<BTreeMap<usize, SigningKey>> {
+        let entries = match std::fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
+            listing => listing.and_then(Iterator::collect::<io::Result<Vec<_>>>),
+        };
+        let entries = entries.with_context(|| format!("cannot list {}", self.0.display()))?;
+        let numbers = entries.iter().filter_map(|entry| {
+            let name = entry.file_name();
+            name.to_str()?.strip_prefix(purpose.prefix())?.strip_suffix(".pem")?.parse().ok()
+        });
+        let read = |number| Ok(SigningKey::from_seed(self.key(&purpose.file(number))?.seed()));
+        numbers.map(|number| read(number).map(|key| (number, key))).collect()
+    }
+
+    /// Returns the file's name.
+    pub fn write_key(&self, purpose: Purpose, number: usize, key: &SigningKey) -> Result<String> {
+        let (name, pem) = (purpose.file(number), NodeKey::from_seed(key.seed()).to_pem());
+        self.write(&name, pem, Readers::Owner).map(|()| name)
+    }
+
+    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<String> {
+        self.write_key(Purpose::Signing, number, key)
+    }
+
+    /// Makes the folder, for its owner alone, unless it is there.
+    pub fn made(self) -> Result<Self> {
+        if !self.is_there()? {
+            files::make_private_folder(&self.0)?;
+            File::open(self.0.join(".."))?.sync_all()?;
+        }
+        Ok(self)
+    }
+
+    pub fn credentials(&self) -> Result<Credentials> {
+        // Read in the opposite order to their writing, so a change of key never shows half made.
+        let next = self.key(NEXT_KEY).ok();
+        let key_pem = files::read(&self.file(KEY))?;
+        let certificate_pem = files::read(&self.file(CERTIFICATE))?;
+        let next = next.filter(|next| certifies(&certificate_pem, next));
+        Ok(Credentials {
+            authority_pem: self.authorities()?,
+            certificate_pem,
+            key_pem: next.map_or(key_pem, |next| next.to_pem()),
+        })
+    }
+
+    pub fn write_credentials(&self, credentials: &Credentials) -> Result<()> {
+        self.write(AUTHORITY, &credentials.authority_pem, Readers::Anyone)?;
+        self.write(CERTIFICATE, &credentials.certificate_pem, Readers::Anyone)?;
+        self.write(KEY, &credentials.key_pem, Readers::Owner)
+    }
+
+    /// Runs `lock` on `data/`, giving a process that is on its way out a moment to let go of it.
+    pub fn claim_data<T>(&self, lock: impl Fn(&Path) -> io::Result<T>) -> Result<T> {
+        let (data, deadline) = (self.file(DATA), Instant::now() + HAND_OVER_WAIT);
+        loop {
+            match lock(&data) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                    ensure!(Instant::now() < deadline, error);
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                locked => return locked.with_context(|| format!("cannot use {}", data.display())),
+            }
+        }
+    }
+
+    pub fn transport(&self, platform: &dyn Platform, name: &str) -> Result<Transport> {
+        platform
+            .transport(name, &self.credentials()?, self.as_dialled(&self.roster()?)?)
+            .with_context(|| format!("in {}", self.0.display()))
+    }
+}
+
+fn certifies(certificate_pem: &str, key: &NodeKey) -> bool {
+    chain::first(certificate_pem).is_ok_and(|certificate| certificate.key == key.public())
+}
+
+pub fn read_trust(path: &Path) -> Result<Trust> {
+    files::parse(path, |text| {
+        let trust: Trust = fields::from_json(text)?;
+        trust.validate()?;
+        anyhow::Ok(trust)
+    })
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    files::parse(path, |text| {
+        let mut secret = Secret::ZERO;
+        // The decoder's own error would quote a digit of the secret.
+        hex::decode_to_slice(text.trim(), &mut secret.0)
+            .map_err(|_| anyhow!("line 1: a ledger secret is 64 hex digits, and nothing else"))?;
+        anyhow::Ok(secret)
+    })
+}

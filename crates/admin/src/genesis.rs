@@ -1,0 +1,210 @@
+//! The first `data/` folder of a ledger node or a worker, made by `init` or later on its machine.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use rootbook_books::{Commitment, Dump, Error, Loading, Sorted, Summary, SummedSlice};
+use rootbook_io::{Disk, OsDisk};
+use rootbook_ledger::Genesis;
+use rootbook_protocol::{AssetList, LedgerId, Root, Secret, SliceRange, SliceSummary, Slicing};
+use rootbook_protocol::{Subtree, Totals};
+use rootbook_replica::GenesisSlice;
+use rootbook_rpc::{Member, NodeStatus, Peer, Role, Transport};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::config::Config;
+use crate::files::{self, Draft, Readers};
+use crate::folder::{self, Folder};
+
+const PENDING: &str = "genesis.json";
+/// Long enough that a service manager does not take the restarts for a crash loop, and give up.
+const PEERS_PATIENCE: Duration = Duration::from_secs(12);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_AGAIN: Duration = Duration::from_millis(200);
+
+/// With the node's keys and the books, all that the first header depends on.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    pub id: u64,
+    pub time_ms: u64,
+    pub slicing: Slicing,
+    pub max_rows: u32,
+    pub voters: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Pending {
+    charter: Charter,
+    /// For a worker, of the entries in its own range.
+    root: Root,
+}
+
+/// Leaves the making of `data/` to [`make_genesis`].
+pub(crate) fn defer(folder: &Folder, charter: &Charter, root: Root) -> Result<()> {
+    let pending = Pending { charter: charter.clone(), root };
+    folder.write(PENDING, serde_json::to_string_pretty(&pending)? + "\n", Readers::Anyone)
+}
+
+pub(crate) fn is_pending(folder: &Folder) -> Result<bool> {
+    Ok(files::is_there(&folder.file(PENDING))? && files::is_free(&folder.file(folder::DATA))?)
+}
+
+/// A folder that is still waiting for genesis may be a copy that replaces a lost machine. If the
+/// other nodes have the ledger, it gives up its own genesis, and so starts empty and copies theirs.
+///
+/// That is as safe as any empty disk, and safer than genesis, which would be a very old one.
+pub(crate) async fn forgo_if_founded(folder: &Folder, transport: &Transport) -> Result<()> {
+    if !is_pending(folder)? {
+        return Ok(());
+    }
+    tracing::warn!("this node has no data, and `rootbook genesis` has not run: asking its peers");
+    let until_founded = async {
+        while !is_founded(transport).await {
+            sleep(ASK_AGAIN).await;
+        }
+    };
+    if timeout(PEERS_PATIENCE, until_founded).await.is_ok() {
+        tracing::info!("the other nodes have the ledger, so this one will copy it");
+        let order = folder.file(PENDING);
+        std::fs::remove_file(&order)
+            .with_context(|| format!("cannot remove {}", order.display()))?;
+    }
+    Ok(())
+}
+
+/// Most disks of a new cluster must be made by genesis, or the roll call waits for an operator.
+async fn is_founded(transport: &Transport) -> bool {
+    let peers = transport.peers(Role::Ledger);
+    let ask = |peer: &Peer| peer.get("/v1/status").timeout(ANSWER_PATIENCE).json::<NodeStatus>();
+    let answers = join_all(peers.iter().map(ask)).await;
+    let batches: Vec<_> = answers.into_iter().flatten().filter_map(|peer| peer.batch).collect();
+    batches.iter().any(|&batch| batch > 0) || batches.len() > peers.len().div_ceil(2)
+}
+
+/// Makes the `data/` folder that `init --no-data` left out, from the same books. A worker gets
+/// only its own slices, and must be lent the `secret`, which its folder never holds.
+///
+/// It works once. A node that later loses its disk must learn the history from its peers.
+pub fn make_genesis(
+    node: &Path,
+    secret: Option<Secret>,
+    dump: Dump,
+    loading: Loading,
+) -> Result<Commitment> {
+    let folder = Folder(node.to_owned());
+    let (order, data) = (folder.file(PENDING), folder.file(folder::DATA));
+    ensure!(
+        files::is_there(&order)?,
+        "{} is not a ledger node or a worker that is waiting for genesis",
+        node.display()
+    );
+    let Pending { charter, root } = files::parse(&order, |text| serde_json::from_str(text))?;
+    let Config { name, role, .. } = Config::read(&folder)?;
+    let secret = match secret {
+        None if role == Role::Worker => bail!("a worker has no secret: give --secret-file"),
+        None => folder.secret()?,
+        Some(secret) => secret,
+    };
+    let range = folder.roster()?.named(&name).and_then(Member::slices);
+    let draft = Draft::of(&data)?;
+    let homes = [(range.unwrap_or(charter.slicing.all()), draft.path().to_owned())];
+    let loading = Loading { scratch: node.to_owned(), ..loading };
+    let books = Books::write(&homes, folder.trust()?.ledger, &charter, &secret, dump, &loading)?;
+    let made = books.commitment(homes[0].0);
+    ensure!(
+        made.root == root,
+        "these are not the books that init was given{}: their root is {}, not {root}",
+        if role == Role::Worker { ", or not its secret" } else { "" },
+        made.root,
+    );
+    if role == Role::Ledger {
+        books.found(&folder, draft.path(), &charter)?;
+    }
+    draft.finish()?;
+    std::fs::remove_file(&order).with_context(|| format!("cannot remove {}", order.display()))?;
+    Ok(made)
+}
+
+/// The books at genesis, as the first header binds them.
+pub(crate) struct Books {
+    slicing: Slicing,
+    assets: AssetList,
+    table: Vec<SliceSummary>,
+}
+
+impl Books {
+    /// Writes each slice in the data folder beside its range. The ranges follow one another, and
+    /// slices outside them are left empty.
+    pub fn write(
+        homes: &[(SliceRange, PathBuf)],
+        ledger: LedgerId,
+        &Charter { slicing, .. }: &Charter,
+        secret: &Secret,
+        dump: Dump,
+        loading: &Loading,
+    ) -> Result<Self> {
+        let (first, last) = (homes[0].0.first(), homes[homes.len() - 1].0.last());
+        let held = SliceRange::new(first as u8, last as u8)?;
+        let sorted = Sorted::of_slices(dump, secret, loading, (slicing, held))?;
+        let assets = Arc::new(sorted.assets().clone());
+        let disks = homes.iter().map(|(_, data)| OsDisk::lock(data));
+        let disks = disks.collect::<Result<Vec<_>, _>>()?;
+        let table = sorted.slices(slicing, |slice, runs| {
+            let Some(home) = homes.iter().position(|(range, _)| range.contains(slice)) else {
+                return Ok(SliceSummary::default());
+            };
+            let writer = GenesisSlice::create(&disks[home], slicing, slice, assets.clone());
+            let mut writer = writer.map_err(Error::Write)?;
+            for run in runs {
+                writer.push(&run?).map_err(Error::Write)?;
+            }
+            writer.finish(&secret.blinder(&ledger, 0, slice)).map_err(Error::Write)
+        })?;
+        Ok(Self { slicing, assets: Arc::unwrap_or_clone(assets), table })
+    }
+
+    pub fn of_summary(
+        summary: &Summary,
+        ledger: LedgerId,
+        &Charter { slicing, .. }: &Charter,
+        secret: &Secret,
+    ) -> Result<Self> {
+        ensure!(summary.slices.len() == slicing.count(), "the summary is of another slicing");
+        let mut assets = AssetList::default();
+        summary.assets.iter().try_for_each(|&asset| assets.insert(asset).map(drop))?;
+        let blinded = |(slice, summed): (usize, &SummedSlice)| SliceSummary {
+            subtree: summed.subtree(),
+            totals: Totals::commitment(&summed.totals, &secret.blinder(&ledger, 0, slice)),
+            ..SliceSummary::default()
+        };
+        let table = summary.slices.iter().enumerate().map(blinded).collect();
+        Ok(Self { slicing, assets, table })
+    }
+
+    /// Of the tree that has only the entries in `range`.
+    pub fn commitment(&self, range: SliceRange) -> Commitment {
+        let subtree = |(slice, summary): (usize, &SliceSummary)| match range.contains(slice) {
+            true => summary.subtree,
+            false => Subtree::EMPTY,
+        };
+        Commitment::of(self.slicing, self.table.iter().enumerate().map(subtree))
+    }
+
+    /// Adds the first header and the log to a ledger node's `data`. The same inputs give the same
+    /// header on any machine.
+    pub fn found(&self, node: &Folder, data: &Path, charter: &Charter) -> Result<()> {
+        let (ledger, key) = (node.trust()?.ledger, node.signing_keys()?.swap_remove(0));
+        let Charter { id, time_ms, slicing, max_rows, voters } = charter.clone();
+        let (assets, table) = (self.assets.clone(), self.table.clone());
+        let genesis = Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters };
+        let disk: Arc<dyn Disk> = Arc::new(OsDisk::lock(data)?);
+        rootbook_ledger::found(&disk, genesis, &key).map_err(Error::Write)?;
+        Ok(())
+    }
+}

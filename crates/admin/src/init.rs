@@ -1,0 +1,206 @@
+//! Writes a new cluster's folder, whole or not at all.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use rootbook_books::{Commitment, Dump, Loading, summarize};
+use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
+use rootbook_rpc::{Authority, NodeKey, Role, Roster};
+
+use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
+use crate::edition::Edition;
+use crate::files::{self, Draft, Readers};
+use crate::folder::{self, Folder};
+use crate::genesis::{self, Books, Charter};
+use crate::identity::{dialling_member, trusted_auditor};
+use crate::plan::Plan;
+use crate::seat::Seat;
+use crate::{Cluster, Platform, RealPlatform, vitals};
+
+/// A node's folder takes a dozen syncs, and a disk does many at once for the price of one.
+const FOLDERS_AT_ONCE: usize = 64;
+
+/// Genesis, as [`init`] made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Founded {
+    pub batch: u64,
+    pub root: Root,
+    pub entries: u64,
+}
+
+/// Makes a cluster in `path`, which must be missing or empty. It blocks, and uses every core.
+pub fn init(path: &Path, plan: &Plan, dump: Dump) -> Result<Founded> {
+    init_with(path, plan, dump, Loading { show_progress: true, ..Loading::default() })
+}
+
+/// Like [`init`], with a say in how the load runs. Rows spill inside the new folder.
+pub fn init_with(path: &Path, plan: &Plan, dump: Dump, loading: Loading) -> Result<Founded> {
+    init_on(Arc::new(RealPlatform), path, plan, dump, loading)
+}
+
+/// Like [`init_with`], with the keys and the time that `platform` gives. For fault tests.
+pub fn init_on(
+    platform: Arc<dyn Platform>,
+    path: &Path,
+    plan: &Plan,
+    dump: Dump,
+    loading: Loading,
+) -> Result<Founded> {
+    let seats = plan.seats()?;
+    let draft = Draft::of(path)?;
+    let mut founding = Founding::new(platform, plan, &seats, draft.path())?;
+    founding.write_exchange()?;
+    founding.split_keys()?;
+    let write_node = |(seat, key)| founding.write_node(seat, key);
+    let writers = rayon::ThreadPoolBuilder::new().num_threads(seats.len().min(FOLDERS_AT_ONCE));
+    writers.build()?.install(|| seats.par_iter().zip(&founding.keys).try_for_each(write_node))?;
+    for (seat, port) in seats.iter().zip(plan.monitor_port.into_iter().flat_map(|first| first..)) {
+        vitals::assign_port(&Folder(draft.path().join(&seat.name)), port)?;
+    }
+    let loading = Loading { scratch: draft.path().to_owned(), ..loading };
+    let Commitment { root, entries } = founding.write_genesis(dump, &loading)?;
+    draft.finish()?;
+    Ok(Founded { batch: 0, root, entries })
+}
+
+/// A new cluster's keys and lists, on their way to disk.
+struct Founding<'a> {
+    platform: Arc<dyn Platform>,
+    plan: &'a Plan,
+    path: &'a Path,
+    secret: Secret,
+    signing_key: SigningKey,
+    authority: Authority,
+    exchange_key: NodeKey,
+    /// One for each seat.
+    keys: Vec<NodeKey>,
+    edition: Edition,
+    trust: Trust,
+}
+
+impl<'a> Founding<'a> {
+    fn new(
+        platform: Arc<dyn Platform>,
+        plan: &'a Plan,
+        seats: &[Seat],
+        path: &'a Path,
+    ) -> Result<Self> {
+        let keys: Vec<_> = seats.iter().map(|_| platform.new_key()).collect();
+        let exchange_key = platform.new_key();
+        let mut members: Vec<_> =
+            seats.iter().zip(&keys).map(|(seat, key)| seat.member(key)).collect();
+        members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
+        let signing_key = SigningKey::from_seed(platform.random());
+        let auditors = members.iter().filter_map(trusted_auditor).collect();
+        let authority = Authority::new(platform.new_key());
+        Ok(Self {
+            edition: Edition::sign(&Roster::new(members)?, 1, None, authority.key())?,
+            plan,
+            path,
+            secret: plan.secret.unwrap_or_else(|| Secret(platform.random())),
+            trust: Trust::new(LedgerId(platform.random()), signing_key.public(), auditors),
+            signing_key,
+            authority,
+            exchange_key,
+            keys,
+            platform,
+        })
+    }
+
+    fn write_member(&self, name: &str) -> Result<Folder> {
+        let folder = Folder(self.path.join(name));
+        files::make_private_folder(&folder.0)?;
+        folder.write_roster(&self.edition)?;
+        Ok(folder)
+    }
+
+    fn write_ledger_keys(&self, folder: &Folder) -> Result<()> {
+        folder.write_secret(&self.secret)?;
+        folder.write_signing_key(1, &self.signing_key).map(drop)
+    }
+
+    fn write_exchange(&self) -> Result<()> {
+        Folder(self.path.to_owned()).write_trust(&self.trust)?;
+        let folder = self.write_member(EXCHANGE)?;
+        folder.write_credentials(&self.authority.issue(EXCHANGE, &[], &self.exchange_key)?)?;
+        self.write_ledger_keys(&folder)?;
+        folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
+        let mut urls = self.edition.roster.members().iter().flat_map(|member| &member.public_url);
+        let public_authority =
+            urls.any(|url| url.starts_with("https:")).then(|| folder::AUTHORITY.into());
+        let terms = Terms {
+            max_rows: self.plan.max_rows,
+            slice_bits: self.plan.slice_bits,
+            public_authority,
+        };
+        folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
+    }
+
+    /// Before the nodes' folders are there, so that each is written only once.
+    fn split_keys(&mut self) -> Result<()> {
+        let cluster = Cluster::open(self.path)?.on(self.platform.clone());
+        cluster.split_keys()?;
+        (self.edition, self.trust) = (cluster.folder(EXCHANGE).edition()?, cluster.trust()?);
+        Ok(())
+    }
+
+    fn write_node(&self, seat: &Seat, key: &NodeKey) -> Result<()> {
+        let folder = self.write_member(&seat.name)?;
+        folder.write_trust(&self.trust)?;
+        seat.furnish(&folder, key, &self.authority, self.plan.compute_threads, self.plan.max_rows)?;
+        if seat.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
+    }
+
+    fn write_genesis(&self, dump: Dump, loading: &Loading) -> Result<Commitment> {
+        let voters = self.edition.roster.with_role(Role::Ledger).map(|member| member.name.clone());
+        let charter = Charter {
+            id: self.plan.genesis_id,
+            time_ms: self.plan.genesis_time_ms.unwrap_or_else(|| self.platform.clock().unix_ms()),
+            slicing: Slicing::new(self.plan.slice_bits)?,
+            max_rows: self.plan.max_rows,
+            voters: voters.collect(),
+        };
+        let Self { plan, secret, trust, .. } = self;
+        let (folder, all) = (|name: &str| Folder(self.path.join(name)), charter.slicing.all());
+        let data = |name: &str| folder(name).file(folder::DATA);
+        // Who holds a ledger node's tree: its workers, or else itself.
+        let holders = |node: &str| {
+            let workers = self.edition.roster.workers_of(node);
+            let held =
+                Vec::from_iter(workers.filter_map(|it| Some((it.slices()?, it.name.clone()))));
+            if held.is_empty() { vec![(all, node.to_owned())] } else { held }
+        };
+        let (first, others) = charter.voters.split_first().expect("a plan has a ledger node");
+        let books = if plan.no_data {
+            let summary = match &plan.summary {
+                Some(known) => known,
+                None => &summarize(dump, secret, charter.slicing, loading)?,
+            };
+            Books::of_summary(summary, trust.ledger, &charter, secret)?
+        } else {
+            let homes = holders(first).into_iter().map(|(range, name)| (range, data(&name)));
+            Books::write(&Vec::from_iter(homes), trust.ledger, &charter, secret, dump, loading)?
+        };
+
+        // A head holds no slices, so its data is never put off.
+        let is_split = plan.ledger_ranges > 1;
+        let mut copies = Vec::new();
+        if is_split || !plan.no_data {
+            books.found(&folder(first), &data(first), &charter)?;
+            copies.extend(others.iter().map(|other| (data(first), data(other))));
+        }
+        if plan.no_data {
+            for (range, name) in charter.voters.iter().flat_map(|node| holders(node)) {
+                genesis::defer(&folder(&name), &charter, books.commitment(range).root)?;
+            }
+        } else if is_split {
+            let alike =
+                others.iter().flat_map(|other| holders(first).into_iter().zip(holders(other)));
+            copies.extend(alike.map(|((_, original), (_, copy))| (data(&original), data(&copy))));
+        }
+        copies.par_iter().try_for_each(|(from, to)| files::copy_folder(from, to))?;
+        Ok(books.commitment(all))
+    }
+}

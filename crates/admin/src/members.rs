@@ -1,0 +1,283 @@
+//! Changes to who is in a cluster, and where. Running nodes pick them up from their files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_feed::newest::{PATIENCE, newest};
+use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
+use rootbook_rpc::{Member, NodeKey, Part, Role, Roster};
+
+use crate::addresses::{address, listen_address, parse_address};
+use crate::cluster::EXCHANGE;
+use crate::config::Config;
+use crate::files::{self, Draft, Readers};
+use crate::folder::{self, Folder};
+use crate::identity::{dialling_member, role_of};
+use crate::split_keys::RESERVED;
+use crate::{Cluster, reload};
+
+/// Whom [`Cluster::revoke`] shuts out.
+#[derive(Clone, Debug, Default)]
+pub struct Revoking {
+    /// An auditor, or one of its nodes.
+    pub name: String,
+    /// Only this key of it.
+    pub key: Option<PublicKey>,
+    /// The name under which the same auditor was enrolled again. Its old keys move there.
+    pub same_as: Option<String>,
+    pub last_batch: Option<u64>,
+    pub require: Option<usize>,
+}
+
+/// Makes an outside auditor's node folder, with its own new key. Only the public key ever leaves it.
+pub fn make_auditor(path: &Path, name: &str, form: Form, key: &NodeKey) -> Result<PublicKey> {
+    Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
+    let draft = Draft::of(path)?.private()?;
+    let folder = Folder(draft.path().to_owned());
+    folder.write(folder::KEY, key.to_pem(), Readers::Owner)?;
+    folder.write(folder::CERTIFICATE, key.self_signed(name)?, Readers::Anyone)?;
+    Config::new(name, role_of(form), "localhost").write(&folder)?;
+    draft.finish()?;
+    Ok(PublicKey(key.public()))
+}
+
+impl Cluster {
+    /// Admits an auditor's node, and returns the folder with the three public files that it needs.
+    /// `auditor.name` names the node, whose cosignatures count under `part.of` if that is given.
+    /// A node that is a member already gets a second key, and goes on counting once.
+    ///
+    /// The trust file goes on asking for as many cosigners as before, unless `require` says
+    /// otherwise: asking for more would fail the receipts that users already hold. Once that would
+    /// be half of the auditors or fewer, `require` must be given.
+    pub fn enrol(
+        &self,
+        mut auditor: Auditor,
+        part: Option<Part>,
+        require: Option<usize>,
+    ) -> Result<PathBuf> {
+        let _alone = self.lock()?;
+        let Auditor { name, key, form, .. } = &auditor;
+        ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
+        let mut trust = self.trust()?;
+        let member = Member { part, ..dialling_member(name, role_of(*form), key.0) };
+        self.check_range(member.slices())?;
+        let (node, pack) = (name.clone(), self.folder(name));
+        auditor.name = member.auditor_name().to_owned();
+        let roster = self.roster_with(member)?;
+        if auditor.groups.is_empty() {
+            let own_key = roster.named(&node).map(|own| PublicKey(own.key));
+            let own = trust.auditors.iter().find(|known| Some(known.key) == own_key);
+            auditor.groups.extend(own.iter().flat_map(|own| own.groups.clone()));
+        }
+        // Running the same command again finishes one that was cut short.
+        trust.auditors.retain(|known| *known != auditor);
+        if let Some(known) = trust.auditors.iter().find(|known| known.key == auditor.key) {
+            bail!(
+                "that key has been enrolled before, as {}. Old receipts rest on it, so the auditor \
+                 must make a new one with `auditor keygen`",
+                known.name
+            );
+        }
+        trust.auditors.push(auditor);
+        if require.is_none() {
+            require_majority(&trust)?;
+        }
+        set_requirement(&mut trust, require, &roster, self.slicing()?)?;
+
+        if !files::is_there(&pack.0)? {
+            files::make_private_folder(&pack.0)?;
+        }
+        self.publish(&roster, &trust)?;
+        Ok(pack.0)
+    }
+
+    fn roster_with(&self, new: Member) -> Result<Roster> {
+        let (mut roster, name) = (self.roster()?, &new.name);
+        let Some(known) = roster.named(name) else {
+            let mut members = roster.members().to_vec();
+            ensure!(!RESERVED.contains(&name.as_str()), "{name} is the name of a folder of keys");
+            let is_taken = members.iter().any(|known| known.auditor_name() == name);
+            ensure!(!is_taken, "{name} is an auditor's name already");
+            add_member(&mut members, new);
+            return Ok(roster.with_members(members)?);
+        };
+        ensure!(
+            *known == Member { key: known.key, ..new.clone() },
+            "{name} is a member already. If this is its next key, give the form and the range that \
+             it has. If it is another auditor, choose another name"
+        );
+        if known.key != new.key {
+            ensure!(
+                roster.second_key(name).is_none_or(|second| second == new.key),
+                "{name} has two keys already: revoke one with `auditor revoke --key`"
+            );
+            roster.set_second_key(name, new.key)?;
+        }
+        Ok(roster)
+    }
+
+    /// Shuts out an auditor with all its parts, one part, or one key. Its cosignatures still count
+    /// up to `last_batch`, or else up to the last that it can have delivered. Returns that batch.
+    pub async fn revoke(&self, revoking: &Revoking) -> Result<u64> {
+        let _alone = self.lock()?;
+        let newest =
+            async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
+        // Only a roster names a part. A run that was cut short has left it in none but its own.
+        let (now, own) = (self.roster()?, self.folder(&revoking.name).roster().ok());
+        let names = own.filter(|_| now.named(&revoking.name).is_none()).unwrap_or(now);
+        let last_batch = match revoking.last_batch {
+            Some(batch) => batch,
+            None => {
+                // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
+                let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
+                self.require_up_to_date(&roster, &trust)?;
+                self.hand_out(&self.edition_of(&roster)?)?;
+                self.spread().await?;
+                // Hubs of 0.3.0 take no push, but look at their files.
+                tokio::time::sleep(2 * reload::PERIOD).await;
+                newest().await?
+            }
+        };
+        let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
+        self.publish(&roster, &trust).map(|()| last_batch)
+    }
+
+    fn without_auditor(
+        &self,
+        revoking: &Revoking,
+        names: &Roster,
+        last_batch: u64,
+    ) -> Result<(Roster, Trust)> {
+        let Revoking { name, key, same_as, require, .. } = revoking;
+        let (old, mut trust) = (self.roster()?, self.trust()?);
+        if let Some(other) = same_as {
+            let is_known = trust.auditors.iter().any(|auditor| auditor.name == *other);
+            ensure!(
+                is_known && other != name,
+                "--same-as: there is no other auditor named {other}"
+            );
+        }
+        let (mut gone, copies) = (Vec::new(), self.copies_of_trust(&old));
+        for auditor in &mut trust.auditors {
+            let is_named = auditor.name == *name
+                || names.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
+            if is_named && key.is_none_or(|key| key == auditor.key) {
+                // A run that was cut short may have handed out an earlier end.
+                let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);
+                let ends = listed.filter(|it| it.key == auditor.key).map(|it| it.last_batch);
+                auditor.last_batch =
+                    ends.chain([auditor.last_batch, Some(last_batch)]).flatten().min();
+                auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
+                gone.push(auditor.key.0);
+            }
+        }
+        let with_key = if key.is_some() { " with that key" } else { "" };
+        ensure!(!gone.is_empty(), "there is no auditor named {name}{with_key}");
+        let roster = old.without_keys(&gone);
+        set_requirement(&mut trust, *require, &roster, self.slicing()?)?;
+        Ok((roster, trust))
+    }
+
+    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then shut out,
+    /// so that one voter can never be in two places.
+    pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
+        let _alone = self.lock_if_up_to_date()?;
+        let (host, port) = parse_address(to)?;
+        let mut members = self.roster()?.members().to_vec();
+        let address = Some(address(host, port));
+        if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
+            bail!("{to} is the address of {}", other.name);
+        }
+        let member = members.iter_mut().find(|member| member.name == name);
+        let member = member
+            .filter(|member| matches!(member.role, Role::Ledger | Role::Worker | Role::Relay));
+        let member =
+            member.with_context(|| format!("{name} is not a ledger node, a worker or a relay"))?;
+        let key = self.platform().new_key();
+        (member.key, member.address) = (key.public(), address);
+
+        let folder = self.folder(name);
+        // Writing it again would make a whole line of one that was cut short.
+        let (mut config, _) = Config::read_to_run(&folder)?;
+        (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
+        folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
+        config.write(&folder)?;
+        self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
+    }
+
+    /// Keeps two changes from each overwriting the other.
+    pub(crate) fn lock(&self) -> Result<File> {
+        let path = self.folder(EXCHANGE).0;
+        let locked = File::open(&path).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}", path.display()))
+    }
+}
+
+/// The exchange stays last, which [shows a roster to be whole](crate::membership::require_whole).
+pub(crate) fn add_member(members: &mut Vec<Member>, member: Member) {
+    members.push(member);
+    members.sort_by_key(|member| member.name == EXCHANGE);
+}
+
+/// With half or fewer, two sets of honest auditors could each cosign a history of its own.
+///
+/// Revoking is not held to this. It only ever makes such sets harder to find, and may be urgent.
+fn require_majority(trust: &Trust) -> Result<()> {
+    let serving = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_none());
+    let auditors = BTreeSet::from_iter(serving.map(|auditor| &auditor.name)).len();
+    let general = trust.require.iter().filter(|one| !one.open && one.group.is_none());
+    let Some(demanded) = general.map(|one| one.at_least).max() else { return Ok(()) };
+    ensure!(
+        2 * demanded > auditors,
+        "a receipt would need only {demanded} of {auditors} auditors, so users could be shown different \
+         roots. If this is an auditor's next key, enrol it under the name that it has. Otherwise \
+         give --require {} for two thirds, which fails older receipts that have fewer, or \
+         --require {demanded} to leave it",
+        Trust::default_requirements(&trust.auditors)[0].at_least
+    );
+    Ok(())
+}
+
+/// Sets how many cosigners of any kind are needed, and refuses demands that nobody is left to meet.
+pub(crate) fn set_requirement(
+    trust: &mut Trust,
+    at_least: Option<usize>,
+    roster: &Roster,
+    slicing: Slicing,
+) -> Result<()> {
+    if let Some(at_least) = at_least {
+        let general = trust.require.iter_mut().find(|one| !one.open && one.group.is_none());
+        general.context("the trust file has no general requirement to change")?.at_least = at_least;
+    }
+    trust.validate()?;
+    for requirement in &trust.require {
+        let able = trust.auditors.iter().filter(|auditor| {
+            auditor.last_batch.is_none()
+                && (auditor.form == Form::Open || !requirement.open)
+                && requirement.group.iter().all(|group| auditor.groups.contains(group))
+        });
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        for auditor in able {
+            let range = roster.admit(&auditor.key.0).and_then(|member| member.slices());
+            ranges.entry(&auditor.name).or_default().push(range.unwrap_or(slicing.all()));
+        }
+        let covering = |slice| {
+            ranges.values().filter(|own| own.iter().any(|range| range.contains(slice))).count()
+        };
+        let (able, needed) =
+            ((0..slicing.count()).map(covering).min().unwrap_or(0), requirement.at_least);
+        let (kind, way_out) = match (requirement.open, &requirement.group) {
+            (false, None) => ("", ", or give --require"),
+            (true, _) => ("open ", ""),
+            (false, Some(_)) => ("grouped ", ""),
+        };
+        ensure!(
+            able >= needed,
+            "no proof would verify: the trust file demands {needed} {kind}auditors and there \
+             would be {able}; enrol another first{way_out}"
+        );
+    }
+    Ok(())
+}

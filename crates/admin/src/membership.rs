@@ -1,0 +1,230 @@
+//! Keeps a running member on the newest roster, and on the keys that are in its folder.
+//!
+//! A roster comes in three ways: as the folder's file, pushed by a command, or fetched from a server.
+//! The last two count only if the authority has signed them, and each must follow the one in force.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rootbook_io::reached;
+use rootbook_rpc::{
+    CallError, Credentials, MAX_ROSTER_BYTES, NodeKey, Peer, ROSTER_PATH, Roster, Transport,
+};
+use tokio::time::sleep;
+
+use crate::cluster::EXCHANGE;
+use crate::edition::Edition;
+use crate::folder::{self, Folder};
+use crate::reload::{contents, on_change_of};
+use crate::{Cluster, Platform};
+
+const FILES: [&str; 5] =
+    [folder::ROSTER, folder::ADDRESSES, folder::AUTHORITY, folder::CERTIFICATE, folder::KEY];
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Cluster {
+    /// Keeps a long-lived [transport](Self::transport) on the newest roster, and on the
+    /// certificates in its own folder. It never ends.
+    pub fn keep_current(&self, transport: Transport) -> impl Future<Output = ()> + Send + use<> {
+        keep(self.platform().clone(), self.folder(transport.name()), transport)
+    }
+
+    /// Whether the key that is in `transport`'s folder now is certainly in the roster that it holds.
+    pub fn is_key_known_to(&self, transport: &Transport) -> bool {
+        let credentials = self.folder(transport.name()).credentials();
+        credentials.is_ok_and(|own| {
+            NodeKey::from_pem(&own.key_pem)
+                .is_ok_and(|key| transport.roster().admit(&key.public()).is_some())
+        })
+    }
+}
+
+struct Membership {
+    folder: Folder,
+    transport: Transport,
+    credentials: Option<Credentials>,
+    edition: Option<Edition>,
+}
+
+/// It never ends.
+pub fn keep(
+    platform: Arc<dyn Platform>,
+    folder: Folder,
+    transport: Transport,
+) -> impl Future<Output = ()> + Send {
+    let (files, mut offers) =
+        (FILES.map(|name| folder.file(name)), transport.roster_desk().offers());
+    // Read now, since the key may be replaced before the task first runs.
+    let credentials = folder.credentials().ok();
+    let edition = folder.edition().ok();
+    let own = Membership { folder, transport: transport.clone(), credentials, edition };
+    own.show();
+    let own = Arc::new(Mutex::new(own));
+    async move {
+        let take = |text: Bytes| {
+            let own = own.clone();
+            platform.blocking(move || own.lock().take(&text)).map(Result::flatten).boxed()
+        };
+        let answering = async {
+            while let Some((text, verdict)) = offers.recv().await {
+                _ = verdict.send(take(text).await.map_err(|error| format!("{error:#}")));
+            }
+        };
+        let (reading, observed) = (own.clone(), transport.clone());
+        // With the edition, or a file that was advanced and put back between two looks would pass.
+        let observe = move || (contents(&files), observed.roster_desk().edition());
+        let first_turn = platform.entropy().next_u64() as u16;
+        tokio::select! {
+            biased;
+            () = on_change_of(platform.clone(), observe, move || reading.lock().read_files()) => {}
+            () = answering => {}
+            never = keep_asking(&transport, first_turn.into(), take) => match never {},
+        }
+    }
+}
+
+impl Membership {
+    fn number(&self) -> u64 {
+        self.edition.as_ref().map_or(0, |edition| edition.number)
+    }
+
+    fn take(&mut self, text: &[u8]) -> Result<()> {
+        let authorities = self.folder.authorities()?;
+        let offered = Edition::verify(text, &authorities)?;
+        if let Some(held) = self.edition.as_ref().filter(|held| !offered.follows(held)) {
+            ensure!(
+                held.follows(&offered),
+                "edition {} was not derived from edition {}, which is in force here: one of them is \
+                 from an old copy of the cluster folder",
+                offered.number,
+                held.number
+            );
+            return Ok(());
+        }
+        require_whole(&offered.roster, self.transport.name())?;
+        // With a folder that cannot be written, it is fetched again after a restart.
+        let saved = self.folder.advance_roster(&offered);
+        if offered.number > self.number() {
+            reached!("roster: a later one comes from another machine");
+            let _reading_the_files_says_why = self.renew_credentials(&offered.roster);
+            self.put_in_force(offered)?;
+        }
+        saved
+    }
+
+    fn read_files(&mut self) -> Result<()> {
+        let mut edition = self.folder.edition()?;
+        let mut saved = Ok(());
+        if let Some(later) = self.edition.clone().filter(|held| !edition.follows(held)) {
+            let older = || format!("{} does not follow the roster in force", folder::ROSTER);
+            saved = self.folder.advance_roster(&later).with_context(older);
+            edition = later;
+        }
+        require_whole(&edition.roster, self.transport.name())?;
+        // Credentials go first, so that whoever accepts a new key knows its authority too.
+        let renewed = self.renew_credentials(&edition.roster);
+        self.put_in_force(edition).and(renewed).and(saved)
+    }
+
+    fn renew_credentials(&mut self, roster: &Roster) -> Result<()> {
+        let holder = |key_pem: &str| roster.admit(&NodeKey::from_pem(key_pem).ok()?.public());
+        let is_own = |key_pem| holder(key_pem).is_some_and(|it| it.name == self.transport.name());
+        let new = self.folder.credentials()?;
+        let old = self.credentials.as_ref().unwrap_or(&new);
+        // `move` and `restore` shut a process out by replacing its key with no overlap.
+        ensure!(
+            old.key_pem == new.key_pem || (is_own(&old.key_pem) && is_own(&new.key_pem)),
+            "the roster does not list both the running key and the one in {}",
+            folder::KEY
+        );
+        self.transport.set_credentials(&new)?;
+        if old.certificate_pem != new.certificate_pem {
+            tracing::info!("the certificate has changed");
+        }
+        self.credentials = Some(new);
+        Ok(())
+    }
+
+    fn put_in_force(&mut self, edition: Edition) -> Result<()> {
+        let roster = self.folder.as_dialled(&edition.roster)?;
+        if roster != *self.transport.roster() {
+            let (edition, members) = (edition.number, roster.members().len());
+            tracing::info!(edition, members, "the roster has changed");
+            self.transport.set_roster(roster);
+        }
+        self.edition = Some(edition);
+        self.show();
+        Ok(())
+    }
+
+    /// A file that was edited here is of no use to anybody else.
+    fn show(&self) {
+        let authorities = self.folder.authorities().unwrap_or_default();
+        let signed = self.edition.as_ref().filter(|edition| edition.is_signed_by(&authorities));
+        self.transport.roster_desk().show(self.number(), signed.map(|it| it.text.clone().into()));
+    }
+}
+
+/// Asks one server after another. An auditor keeps to the hubs for as long as any of them answers.
+async fn keep_asking(
+    transport: &Transport,
+    mut turn: usize,
+    take: impl Fn(Bytes) -> BoxFuture<'static, Result<()>>,
+) -> Infallible {
+    let (mut failures, mut complaint) = (0, None);
+    loop {
+        let (roster, mut servers) = (transport.roster(), servers(transport));
+        let is_auditor = roster.named(transport.name()).is_some_and(|own| own.role.is_auditor());
+        if is_auditor && failures < roster.hubs().count() {
+            servers.retain(|server| roster.hubs().any(|hub| hub.name == server.name()));
+        }
+        turn += 1;
+        let answer = match turn.checked_rem(servers.len()) {
+            Some(place) => ask_for_later(&servers[place], transport.roster_desk().edition()).await,
+            None => Ok(None),
+        };
+        failures = if answer.is_err() { failures + 1 } else { 0 };
+        if let Ok(Some(text)) = answer {
+            let refusal = take(text).await.err().map(|error| format!("{error:#}"));
+            if let Some(refusal) = refusal.as_ref().filter(|_| refusal != complaint) {
+                tracing::error!("a later roster cannot be kept: {refusal:?}");
+            }
+            complaint = refusal;
+        }
+        sleep(if (1..servers.len()).contains(&failures) { ASK_ANOTHER_AFTER } else { ASK_EVERY })
+            .await;
+    }
+}
+
+/// Every other member that has a port.
+pub(crate) fn servers(transport: &Transport) -> Vec<Peer> {
+    let roster = transport.roster();
+    let others = roster.members().iter().filter(|member| member.name != transport.name());
+    others.filter(|member| member.address.is_some()).map(|it| transport.peer(&it.name)).collect()
+}
+
+/// What it gives is not checked.
+pub(crate) async fn ask_for_later(peer: &Peer, edition: u64) -> Result<Option<Bytes>, CallError> {
+    let call = peer.get(&format!("{ROSTER_PATH}?after={edition}")).timeout(ANSWER_PATIENCE);
+    Ok(Some(call.bytes(MAX_ROSTER_BYTES).await?).filter(|text| !text.is_empty()))
+}
+
+/// TOML that was cut short still parses. It would lack ledger nodes whose majority a proof server
+/// counts, or witnesses that a ledger node must hear. The exchange is listed after all of those.
+/// An auditor counts neither, and `conform --live` gives it a roster with just one relay.
+pub(crate) fn require_whole(roster: &Roster, own_name: &str) -> Result<()> {
+    let is_auditor = roster.named(own_name).is_some_and(|own| own.role.is_auditor());
+    for name in [own_name].into_iter().chain((!is_auditor).then_some(EXCHANGE)) {
+        let file = folder::ROSTER;
+        ensure!(roster.named(name).is_some(), "{file} does not list {name}: is it whole?");
+    }
+    Ok(())
+}

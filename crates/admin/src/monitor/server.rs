@@ -1,0 +1,135 @@
+//! The monitor's port. Nothing on it changes anything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Cluster, plain_port};
+use anyhow::Result;
+use rootbook_io::Metrics;
+use rootbook_rpc::{CallError, Member, Method, Probe, PublicServer, Refusal, Request, Response};
+use rootbook_rpc::{MONITOR, Transport, header, reply, segments};
+use serde_json::{Value, json};
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval};
+use tokio_util::sync::CancellationToken;
+
+use crate::monitor::{Survey, metrics};
+
+const SURVEY_PERIOD: Duration = Duration::from_secs(1);
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const MOST_METRICS_BYTES: usize = 16 << 20;
+const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+                           connect-src 'self'; img-src data:; frame-ancestors 'none'";
+
+pub struct Monitor {
+    port: PublicServer,
+    routes: Arc<Routes>,
+}
+
+struct Routes {
+    cluster: Cluster,
+    transport: Transport,
+    /// However many watch, the nodes are asked once a period.
+    survey: watch::Sender<Arc<Survey>>,
+}
+
+impl Monitor {
+    pub async fn listen(cluster: Cluster, address: &str) -> Result<Self> {
+        let (transport, port) = (cluster.transport_of(MONITOR)?, plain_port(address).await?);
+        let survey = watch::Sender::new(Arc::new(Survey::take(&transport).await));
+        Ok(Self { port, routes: Arc::new(Routes { cluster, transport, survey }) })
+    }
+
+    pub fn port(&self) -> std::io::Result<u16> {
+        self.port.port()
+    }
+
+    /// Serves until the future is dropped.
+    pub async fn serve(self) {
+        let Self { port, routes } = self;
+        let answering = routes.clone();
+        let answer = move |request| answering.clone().answer(request);
+        tokio::join!(
+            port.serve(answer, CancellationToken::new()),
+            routes.cluster.keep_current(routes.transport.clone()),
+            routes.keep_surveying(),
+        );
+    }
+}
+
+impl Routes {
+    async fn keep_surveying(&self) {
+        let mut ticks = interval(SURVEY_PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            self.survey.send_replace(Arc::new(Survey::take(&self.transport).await));
+        }
+    }
+
+    async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Refusal> {
+        if request.method() != Method::GET {
+            return Err(Refusal::no_route());
+        }
+        let survey = self.survey.borrow().clone();
+        let response = match segments(request.uri())[..] {
+            [""] => reply::typed(
+                "text/html; charset=utf-8",
+                include_str!("../../status-page/index.html"),
+            ),
+            ["page.css"] => reply::typed("text/css", include_str!("../../status-page/page.css")),
+            ["page.js"] => {
+                reply::typed("text/javascript", include_str!("../../status-page/page.js"))
+            }
+            ["status.json"] => reply::json(&*survey),
+            ["metrics"] => reply::typed(Metrics::CONTENT_TYPE, metrics::encode(&survey)),
+            ["healthz"] => reply::typed("text/plain", "alive\n"),
+            ["targets"] => reply::json(&self.targets(&request)?),
+            ["nodes", name, path] if let Some(probe) = Probe::at(&format!("/{path}")) => {
+                self.probe(name, probe, &survey).await?
+            }
+            _ => return Err(Refusal::no_route()),
+        };
+        let headers = [
+            (header::CONTENT_SECURITY_POLICY, PAGE_POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-store"),
+        ];
+        Ok(reply::with_headers(headers, response))
+    }
+
+    /// For Prometheus's HTTP service discovery. It reaches nodes the way that it reached this list.
+    fn targets(&self, request: &Request) -> Result<Vec<Value>, Refusal> {
+        let own = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
+        let own = own.ok_or_else(|| Refusal::bad_request("the Host header is missing"))?;
+        let target = |member: &Member| {
+            let (name, role) = (&member.name, member.role.kind());
+            let (address, path) = match member.address {
+                Some(_) => (own.to_owned(), format!("/nodes/{name}/metrics")),
+                None => (self.cluster.monitor_address(name)?, "/metrics".to_owned()),
+            };
+            let labels =
+                json!({ "__metrics_path__": path, "instance": name, "node": name, "role": role });
+            Some(json!({ "targets": [address], "labels": labels }))
+        };
+        Ok(self.transport.roster().members().iter().filter_map(target).collect())
+    }
+
+    async fn probe(&self, name: &str, probe: Probe, survey: &Survey) -> Result<Response, Refusal> {
+        let node = survey.status.nodes.iter().find(|node| node.name == name);
+        let node = node.ok_or_else(|| Refusal::not_found("the roster has no such node"))?;
+        if node.role.is_auditor() {
+            return match probe {
+                Probe::Readiness => node.readiness(),
+                _ => Err(Refusal::not_found("an auditor answers this on its own `monitor.listen`")),
+            };
+        }
+        let call = self.transport.peer(name).get(probe.path()).timeout(NODE_TIMEOUT);
+        match (call.bytes(MOST_METRICS_BYTES).await, probe) {
+            (Ok(text), Probe::Metrics) => Ok(reply::typed(Metrics::CONTENT_TYPE, text)),
+            (Ok(text), _) => Ok(reply::typed("text/plain", text)),
+            (Err(CallError::Refused(refusal)), _) => Err(refusal),
+            (Err(error), _) => Err(Refusal::unavailable(error)),
+        }
+    }
+}

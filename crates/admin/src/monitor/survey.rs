@@ -1,0 +1,98 @@
+//! One look at the whole cluster, in bounded time whatever is down.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use rootbook_client::status::{ClusterStatus, status};
+use rootbook_feed::recent::{Recent, RecentRoot};
+use rootbook_io::{Clock, SystemClock};
+use rootbook_rpc::{NodeStatus, Role, Roster, Transport};
+use serde::Serialize;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMED_BATCHES: u64 = 100;
+
+/// Serializes as `GET /status.json` gives it.
+#[derive(Debug, Serialize)]
+pub struct Survey {
+    #[serde(flatten)]
+    pub status: ClusterStatus,
+    /// When the survey began, so that waiting for a silent node makes no root look older.
+    pub time_ms: u64,
+    /// How long ago the newest batch was published, or closed if no hub saw that.
+    pub root_age_ms: Option<u64>,
+    /// Newest first, each with an age.
+    pub roots: Vec<RecentRoot>,
+    /// For each auditor's node, from a batch's arrival at a hub to its newest cosignature.
+    pub latencies_ms: BTreeMap<String, u64>,
+}
+
+impl Survey {
+    pub async fn take(transport: &Transport) -> Self {
+        let (roster, time_ms) = (transport.roster(), SystemClock.unix_ms());
+        let ask = |name| transport.peer(name).get("/v1/recent").timeout(TIMEOUT).json::<Recent>();
+        // Ledger nodes too, or roots that reach no relay would never show as lacking cosignatures.
+        let hubs = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
+        let hubs = join_all(hubs.map(|hub| ask(&hub.name)));
+        let (status, hubs) = join(status(transport), hubs).await;
+        let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
+        let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);
+        let closed_ago_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
+        let (roots, latencies_ms) =
+            (roots(&hubs, time_ms), latencies(&hubs, &roster, status.batch));
+        let root_age_ms =
+            roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
+        Self { status, time_ms, root_age_ms, roots, latencies_ms }
+    }
+
+    pub fn batches_behind(&self, node: &NodeStatus) -> Option<u64> {
+        Some(self.status.batch?.saturating_sub(node.batch?))
+    }
+}
+
+/// Proof servers listen to every hub, so for each batch the hub that did best is what users get.
+fn roots(hubs: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
+    let mut roots = BTreeMap::<u64, RecentRoot>::new();
+    for seen in hubs.iter().flat_map(|hub| &hub.roots) {
+        let best = roots.entry(seen.batch).or_insert(*seen);
+        best.cosigners = best.cosigners.max(seen.cosigners);
+        best.age_ms = best.age_ms.max(seen.age_ms);
+        best.is_cosigned |= seen.is_cosigned;
+        best.cosigned_ms = best.cosigned_ms.into_iter().chain(seen.cosigned_ms).min();
+    }
+    let shown = hubs.iter().map(|hub| hub.roots.len()).max().unwrap_or(0);
+    let with_age = |root: RecentRoot| RecentRoot {
+        age_ms: root.age_ms.or(Some(now_ms.saturating_sub(root.time_ms))),
+        ..root
+    };
+    roots.into_values().rev().take(shown).map(with_age).collect()
+}
+
+fn latencies(hubs: &[Recent], roster: &Roster, newest: Option<u64>) -> BTreeMap<String, u64> {
+    let mut times: Vec<_> = hubs.iter().flat_map(|hub| &hub.auditors).collect();
+    // The last for each name stays: the newest batch, at the hub that had it soonest.
+    times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
+    // Hubs time only recent batches, so an auditor that is further behind would keep a good figure.
+    let oldest = newest.unwrap_or(0).saturating_sub(TIMED_BATCHES - 1);
+    let times = times.into_iter().filter(|time| time.batch >= oldest);
+    times.filter_map(|it| Some((roster.admit(&it.key.0)?.name, it.latency_ms))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn an_auditor_that_is_far_behind_keeps_no_latency_from_before() {
+        let key = "01".repeat(32);
+        let member = json!({ "name": "auditor-1", "role": Role::OpenAuditor, "key": key });
+        let roster = Roster::new(vec![from_value(member).unwrap()]).unwrap();
+        let time = from_value(json!({ "key": key, "batch": 76, "latency_ms": 20 })).unwrap();
+        let hubs = [Recent { roots: Vec::new(), auditors: vec![time] }];
+        assert_eq!(latencies(&hubs, &roster, Some(175))["auditor-1"], 20);
+        assert!(latencies(&hubs, &roster, Some(800)).is_empty());
+    }
+}

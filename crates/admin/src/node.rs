@@ -1,0 +1,187 @@
+//! Runs one node from its folder.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_io::{Host, reached};
+use rootbook_rpc::{Role, Transport};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Config;
+use crate::folder::{self, Folder};
+use crate::process::{stop_signal, supervisor_gone};
+use crate::retention::Retention;
+use crate::roles::Part;
+use crate::{Platform, RealPlatform, genesis, membership, reload, service, vitals};
+
+/// All that a node has promised is on disk already, so a slow stop is simply cut short.
+const STOP_LIMIT: Duration = Duration::from_secs(5);
+/// On a shared machine, auditors give way to the nodes that people are waiting for.
+const AUDITOR_NICENESS: i32 = 5;
+
+pub struct Node {
+    folder: Folder,
+    config: Config,
+    retention: Retention,
+    absent_voters: Vec<String>,
+    platform: Arc<dyn Platform>,
+}
+
+impl Node {
+    pub fn open(path: &Path) -> Result<Self> {
+        let folder = Folder(path.to_owned());
+        ensure!(
+            folder.has(folder::CONFIG)?,
+            "{} is not a node's folder, such as DIR/ledger-1: it has no {}",
+            path.display(),
+            folder::CONFIG
+        );
+        let (config, retention) = Config::read_to_run(&folder)?;
+        Ok(Self {
+            config,
+            retention,
+            folder,
+            absent_voters: Vec::new(),
+            platform: Arc::new(RealPlatform),
+        })
+    }
+
+    pub fn role(&self) -> Role {
+        self.config.role
+    }
+
+    /// For fault tests. No configuration leads here.
+    pub fn on(self, platform: Arc<dyn Platform>) -> Self {
+        Self { platform, ..self }
+    }
+
+    /// The operator's override: finish this start's roll call without these ledger nodes.
+    pub fn without_voters(self, absent_voters: Vec<String>) -> Result<Self> {
+        for name in &absent_voters {
+            let roster = self.folder.roster()?;
+            ensure!(self.config.role == Role::Ledger, "--absent is for ledger nodes");
+            let is_voter = roster.named(name).is_some_and(|member| member.role == Role::Ledger);
+            ensure!(
+                is_voter && *name != self.config.name,
+                "--absent: {name} is not another ledger node"
+            );
+        }
+        Ok(Self { absent_voters, ..self })
+    }
+
+    /// The role's settings as they would apply on this machine, defaults included.
+    pub fn settings(&self) -> Result<toml::Table> {
+        Part::read(&self.folder, &self.config, Vec::new())?.settings()
+    }
+
+    /// Runs until SIGTERM or Ctrl-C, or until the node cannot go on.
+    pub fn run(self) -> Result<()> {
+        let Config { role, machine, .. } = &self.config;
+        if role.is_auditor() && machine.share < 1.0 {
+            let _best_effort = rustix::process::nice(AUDITOR_NICENESS);
+        }
+        // The other ledger nodes elect as soon as their connections to a dead leader close.
+        // A head gives up on a dead worker just as soon.
+        if matches!(role, Role::Ledger | Role::Worker) {
+            rootbook_io::close_sockets_first_at_death();
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(machine.network_threads(*role))
+            .thread_name("network")
+            .on_thread_start(rootbook_io::take_short_turns)
+            .enable_all()
+            .build()?;
+        // Spawned, so that the role runs beside its own tasks and not across a thread from them.
+        let ended = runtime.block_on(runtime.spawn(async {
+            let signal = stop_signal()?;
+            self.run_until(async {
+                tokio::select! {
+                    () = signal => tracing::info!("stopping"),
+                    () = supervisor_gone() => tracing::warn!("stopping, because the supervisor is gone"),
+                }
+            }).await
+        }));
+        runtime.shutdown_background();
+        ended?
+    }
+
+    /// Like [`Self::run`], on a runtime that is the node's alone and ends with it.
+    pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
+        let (platform, transport) = (&self.platform, self.transport()?);
+        genesis::forgo_if_founded(&self.folder, &transport).await?;
+        let part = Part::read(&self.folder, &self.config, self.absent_voters.clone())?;
+        let host = self.folder.claim_data(|data| {
+            platform.host(data, self.config.machine.compute_threads(self.config.role))
+        })?;
+        reached!("start: data claimed");
+        self.retention.note(&self.folder);
+        let mut host = Host { metrics: transport.vitals().metrics().clone(), ..host };
+        if self.config.role == Role::Prover {
+            // For the users' port. The members' is the transport's, and stays on this runtime.
+            host.network = platform.public_network(self.config.machine.public_loops());
+        }
+        vitals::start(platform.clone(), &self.folder, &self.config, transport.vitals()).await?;
+        let (trust, watched_trust) = watch::channel(Arc::new(self.folder.trust()?));
+        tokio::spawn(membership::keep(platform.clone(), self.folder.clone(), transport.clone()));
+        tokio::spawn(reload::trust(platform.clone(), self.folder.clone(), trust));
+        if let (Part::Prover(exposure, ..), Some(public)) = (&part, &self.config.public) {
+            let (folder, metrics) = (&self.folder, &host.metrics);
+            tokio::spawn(reload::public_certificate(
+                platform.clone(),
+                folder,
+                public,
+                exposure,
+                metrics,
+            ));
+        }
+        tokio::spawn(service::report(transport.vitals().clone()));
+
+        let shutdown = CancellationToken::new();
+        let overdue = async {
+            stop.await;
+            shutdown.cancel();
+            tokio::time::sleep(STOP_LIMIT).await;
+        };
+        tracing::info!(name = self.config.name, role = %self.config.role, "starting");
+        tracing::trace!("logging at every level");
+        let removal = host.disk.removal();
+        tokio::select! {
+            ended = part.play(host, transport, watched_trust, shutdown.clone()) => ended?,
+            // Roles wait for a failing disk, but only a new start can make a folder again.
+            reason = removal => bail!("{reason}: start the node again"),
+            () = overdue => tracing::warn!("some work was still running, and is abandoned"),
+        }
+        tracing::info!("stopped");
+        Ok(())
+    }
+
+    fn transport(&self) -> Result<Transport> {
+        let Config { name, role, listen, .. } = &self.config;
+        let roster_path = self.folder.file(folder::ROSTER);
+        ensure!(
+            self.folder.has(folder::ROSTER)? || !role.is_auditor(),
+            "{} is missing: copy in ca.pem, roster.toml and trust.json from the exchange's enrolment",
+            roster_path.display()
+        );
+        let transport = self.folder.transport(&*self.platform, name)?;
+        let roster = transport.roster();
+        let member = roster.named(name);
+        let member = member
+            .with_context(|| format!("`name`: {name} is not in {}", roster_path.display()))?;
+        membership::require_whole(&roster, name)?;
+        ensure!(member.role == *role, "`role`: {name} is enrolled as {}, not {role}", member.role);
+        let key = self.folder.key(folder::KEY)?.public();
+        ensure!(
+            member.key == key || roster.second_key(name) == Some(key),
+            "{} is not the key that the roster lists for {name}",
+            folder::KEY
+        );
+        Ok(match listen {
+            Some(address) => transport.with_listen_address(address),
+            None => transport,
+        })
+    }
+}

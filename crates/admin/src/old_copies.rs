@@ -1,0 +1,76 @@
+//! Keeps a trust file or roster that was put back from an old copy from being handed to everybody.
+
+use std::fs::File;
+
+use anyhow::{Result, bail};
+use rootbook_protocol::{Auditor, PublicKey, Trust};
+use rootbook_rpc::Roster;
+
+use crate::Cluster;
+use crate::cluster::EXCHANGE;
+use crate::issuing::ISSUER;
+
+impl Cluster {
+    /// The members' copies, by folder. One that cannot be read is in force nowhere, and the next
+    /// change is what mends it.
+    pub(crate) fn copies_of_trust(&self, roster: &Roster) -> Vec<(String, Trust)> {
+        let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
+        let copy = |name: &str| Some((name.to_owned(), self.folder(name).trust().ok()?));
+        names.filter(|name| *name != EXCHANGE).filter_map(copy).collect()
+    }
+
+    /// For a change that writes keys or folders before it publishes, and must be refused first.
+    pub(crate) fn lock_if_up_to_date(&self) -> Result<File> {
+        let alone = self.lock()?;
+        self.require_up_to_date(&self.roster()?, &self.trust()?).map(|()| alone)
+    }
+
+    pub(crate) fn require_up_to_date(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        for (name, copy) in self.copies_of_trust(roster) {
+            if let Some(key) = undone(&copy, trust, roster) {
+                bail!(
+                    "trust.json lacks what {name}/trust.json says of the key {key}, so it is an old \
+                     copy: put the newest in its place, or repeat the command that was cut short. \
+                     If you edited it on purpose, copy it over each subfolder's trust.json"
+                );
+            }
+        }
+        let later = self.later_copy(roster, &self.folder(EXCHANGE).edition()?);
+        if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
+            bail!(
+                "{name}/roster.toml has a change that {EXCHANGE}/roster.toml lacks, so that is an old \
+                 copy: put the newest in the place of both"
+            );
+        }
+        let mut revoked = trust.auditors.iter().filter(|auditor| auditor.last_batch.is_some());
+        if let Some(Auditor { name, key, .. }) =
+            revoked.find(|it| roster.admit(&it.key.0).is_some())
+        {
+            bail!(
+                "{EXCHANGE}/roster.toml admits a key that is revoked, so it is an old copy: put the \
+                 newest in its place, or repeat `auditor revoke --name {name} --key {key}`"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// A key whose listing, ending or merging under one name is in `old`, and would be lost with `new`.
+fn undone(old: &Trust, new: &Trust, roster: &Roster) -> Option<PublicKey> {
+    let end = |last_batch: Option<u64>| last_batch.unwrap_or(u64::MAX);
+    let ledger_key = old.ledger_keys.iter().find(|was| {
+        new.ledger_keys.iter().find(|now| now.key == was.key).is_none_or(|now| {
+            now.certifies && !was.certifies || end(now.last_batch) > end(was.last_batch)
+        })
+    });
+    let now = |was: &Auditor| new.auditors.iter().find(|now| now.key == was.key);
+    let auditor = old.auditors.iter().find(|was| match now(was) {
+        Some(listed) => {
+            let namesakes = old.auditors.iter().filter(|other| other.name == was.name);
+            end(listed.last_batch) > end(was.last_batch)
+                || namesakes.filter_map(now).any(|other| other.name != listed.name)
+        }
+        None => roster.admit(&was.key.0).is_some(),
+    });
+    ledger_key.map(|was| was.key).or(auditor.map(|was| was.key))
+}

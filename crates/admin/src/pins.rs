@@ -1,0 +1,201 @@
+//! Ordering batches pinned, and asking the nodes what they hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join, join_all};
+use rootbook_history::{Catalog, Listed, Order, Past};
+use rootbook_io::reached;
+use rootbook_protocol::{Root, Slicing};
+use rootbook_rpc::{Peer, Role, Roster, Transport};
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::Cluster;
+
+const POLL: Duration = Duration::from_millis(200);
+/// How long a pin may stay stuck, or short of cosignatures, before `pin` stops waiting.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+/// One pinned batch, over all the proof servers that answer.
+#[derive(Debug, Serialize)]
+pub struct Pinned {
+    pub batch: u64,
+    pub id: u64,
+    pub time_ms: u64,
+    pub root: Root,
+    pub until_ms: u64,
+    /// How many servers have the slice that fewest have.
+    pub copies: usize,
+    pub cosigners: usize,
+    pub is_cosigned: bool,
+    pub bytes: u64,
+    pub trouble: Option<String>,
+}
+
+/// What the nodes that answer say of their pins.
+pub struct Survey {
+    catalogs: Vec<(Peer, Catalog)>,
+    pub silent: Vec<String>,
+    /// Of the ledger nodes that answer, which keep bases and a copy of the orders.
+    pub ledgers: Vec<(Peer, Catalog)>,
+}
+
+impl Survey {
+    pub async fn take(transport: &Transport) -> Result<Self> {
+        let (mut catalogs, mut silent, mut cause) = (Vec::new(), Vec::new(), String::new());
+        let ask = |role| Catalog::of_each(transport, role);
+        let (provers, ledgers) = join(ask(Role::Prover), ask(Role::Ledger)).await;
+        for (server, answer) in provers {
+            match answer {
+                Ok(catalog) => catalogs.push((server, catalog)),
+                Err(error) => {
+                    cause = format!(": {}: {error}", server.name());
+                    silent.push(server.name().to_owned());
+                }
+            }
+        }
+        ensure!(!catalogs.is_empty(), "no proof server answers{cause}");
+        let heard = |(node, answer): (_, Result<_, _>)| Some((node, answer.ok()?));
+        Ok(Self { catalogs, silent, ledgers: ledgers.into_iter().filter_map(heard).collect() })
+    }
+
+    /// The batches of which every slice is on some node's disk, oldest first.
+    pub fn bases(&self, slicing: Slicing) -> BTreeSet<u64> {
+        let pins = || self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, it)| &it.pins);
+        let has = |batch, slice| pins().any(|pin| pin.batch == batch && pin.holds(slice));
+        let is_whole = |&batch: &u64| slicing.all().slices().all(|slice| has(batch, slice));
+        pins().map(|pin| pin.batch).filter(is_whole).collect()
+    }
+
+    pub fn pins(&self, slicing: Slicing) -> Vec<Pinned> {
+        let mut by_batch = BTreeMap::<_, Vec<(&str, &Listed)>>::new();
+        for (server, catalog) in &self.catalogs {
+            for pin in &catalog.pins {
+                by_batch.entry(pin.batch).or_default().push((server.name(), pin));
+            }
+        }
+        let row = |held: Vec<(&str, &Listed)>| {
+            let (pins, &Listed { batch, id, time_ms, root, .. }) =
+                (held.iter().map(|it| it.1), held[0].1);
+            let copies = |slice| pins.clone().filter(|pin| pin.holds(slice)).count();
+            let trouble =
+                |(name, pin): &(&str, &Listed)| Some(format!("{name}: {}", pin.trouble.as_ref()?));
+            Pinned {
+                batch,
+                id,
+                time_ms,
+                root,
+                until_ms: pins.clone().map(|pin| pin.until_ms).max().unwrap_or(0),
+                copies: slicing.all().slices().map(copies).min().unwrap_or(0),
+                cosigners: pins.clone().map(|pin| pin.cosigners).max().unwrap_or(0),
+                is_cosigned: pins.clone().any(|pin| pin.is_cosigned),
+                bytes: pins.clone().map(|pin| pin.bytes).sum(),
+                trouble: held.iter().find_map(trouble),
+            }
+        };
+        by_batch.into_values().map(row).collect()
+    }
+
+    /// Whether every slice has a proof server that answers.
+    fn covers(&self, roster: &Roster, slicing: Slicing) -> bool {
+        let members = self.catalogs.iter().filter_map(|(server, _)| roster.named(server.name()));
+        slicing.gap(members.map(|member| member.slices())).is_none()
+    }
+
+    fn order_for(&self, batch: u64) -> Option<Order> {
+        let orders =
+            self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, catalog)| &catalog.orders);
+        orders.filter(|order| order.batch == batch).max().copied()
+    }
+
+    /// One server is enough, since the others copy it. The ledger nodes keep it in case that one is lost.
+    async fn order(&self, batch: u64, until_ms: u64, now_ms: u64) -> Result<()> {
+        // The clock outranks an earlier order that only a silent server knows.
+        let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
+        let order = Order { batch, revision: next.max(now_ms), until_ms };
+        let answers = join_all(self.catalogs.iter().map(|(server, _)| order.give(server))).await;
+        match answers.into_iter().reduce(Result::or) {
+            Some(Err(error)) => bail!("no proof server took the order: {error}"),
+            _ => drop(join_all(self.ledgers.iter().map(|(node, _)| order.give(node))).await),
+        }
+        Ok(())
+    }
+}
+
+impl Cluster {
+    /// Keeps `batch` provable until `until_ms`, or for as long as it was promised already. Returns
+    /// once it is on some proof server's disk with its cosignatures.
+    pub async fn pin(&self, batch: u64, until_ms: u64) -> Result<Pinned> {
+        let (transport, trust) = (self.transport()?, watch::channel(Arc::new(self.trust()?)).1);
+        let past = Past::new(self.platform().workers(1)?, transport.clone(), trust);
+        // So that no order stands for a batch that is gone.
+        let slicing = past.rebuild(batch).await?.published().header().slicing;
+        let survey = Survey::take(&transport).await?;
+        let standing_ms = survey.order_for(batch).map_or(0, |order| order.until_ms);
+        survey.order(batch, until_ms.max(standing_ms), self.platform().clock().unix_ms()).await?;
+        reached!("pin: the order is given");
+
+        let mut last_hope = Instant::now();
+        loop {
+            let survey = Survey::take(&transport).await?;
+            let obstacle = match survey.pins(slicing).into_iter().find(|pin| pin.batch == batch) {
+                Some(pin) if pin.copies > 0 && pin.is_cosigned => return Ok(pin),
+                Some(Pinned { copies: 1.., cosigners, .. }) => {
+                    format!(
+                        "its entries are kept, but {cosigners} cosigners are too few for a receipt"
+                    )
+                }
+                Some(Pinned { trouble: Some(trouble), .. }) => trouble,
+                Some(_) if survey.covers(&transport.roster(), slicing) => {
+                    last_hope = Instant::now();
+                    "it is being written".into()
+                }
+                Some(_) => "no proof server answers for some key range".into(),
+                None => "no proof server has found it".into(),
+            };
+            ensure!(
+                last_hope.elapsed() < PATIENCE,
+                "batch {batch} is not provable yet: {obstacle}. The order stands until `rootbook unpin`"
+            );
+            sleep(POLL).await;
+        }
+    }
+
+    /// Withdraws the order for `batch`. Gives the proof servers that will hear of it from the others.
+    pub async fn unpin(&self, batch: u64) -> Result<Vec<String>> {
+        let survey = Survey::take(&self.transport()?).await?;
+        ensure!(
+            survey.order_for(batch).is_some() || !survey.silent.is_empty(),
+            "nobody ordered batch {batch} pinned. A scheduled pin goes when its time is up"
+        );
+        survey.order(batch, 0, self.platform().clock().unix_ms()).await?;
+        Ok(survey.silent)
+    }
+}
+
+/// Servers copy pins only from members, so a removal would end any that `name` alone has. Says
+/// whether it answered: a dead server must be removable.
+pub(crate) async fn require_pins_copied(transport: &Transport, name: &str) -> Result<bool> {
+    let answers = Catalog::of_each(transport, Role::Prover).await.into_iter();
+    let answers = answers.filter_map(|(server, catalog)| Some((server, catalog.ok()?)));
+    let (own, others): (Vec<_>, Vec<_>) = answers.partition(|(server, _)| server.name() == name);
+    let copies = Vec::from_iter(others.iter().map(|(_, catalog)| catalog));
+    if let Some(batch) = own.iter().find_map(|(_, catalog)| catalog.only_copy(&copies)) {
+        bail!(
+            "only {name} has all of pinned batch {batch}: wait until another proof server has copied it. To give the pin up, stop {name} first"
+        );
+    }
+    // Another server with an older order would end the pin once it no longer waits for this one.
+    for order in own.iter().flat_map(|(_, catalog)| &catalog.orders) {
+        for (server, _) in others.iter().filter(|(_, catalog)| !catalog.orders.contains(order)) {
+            order.give(server).await.with_context(|| {
+                format!("{} did not take the order for batch {}", server.name(), order.batch)
+            })?;
+        }
+    }
+    Ok(!own.is_empty())
+}

@@ -1,0 +1,47 @@
+//! Adding and removing proof servers while a cluster runs.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_protocol::SliceRange;
+use rootbook_rpc::Role;
+
+use crate::Cluster;
+use crate::pins::require_pins_copied;
+
+impl Cluster {
+    /// Admits a proof server, and returns its name and folder. `at` is its members' port, and
+    /// users get the next. Others route to it as soon as it has caught up.
+    pub fn add_prover(
+        &self,
+        at: &str,
+        slices: Option<SliceRange>,
+        behind_proxy: bool,
+    ) -> Result<(String, PathBuf)> {
+        self.add_server(Role::Prover, at, slices, behind_proxy, &[])
+    }
+
+    /// Shuts a proof server out, unless that would leave some slice with no other, or end a pin. Says
+    /// whether it answered, since otherwise it may have had the only copy of one.
+    pub async fn remove_prover(&self, name: &str) -> Result<bool> {
+        let has_answered = require_pins_copied(&self.transport()?, name).await?;
+        let _alone = self.lock()?;
+        let mut members = self.roster()?.members().to_vec();
+        let place = members.iter().position(|one| one.name == name && one.role == Role::Prover);
+        members.remove(place.with_context(|| format!("{name} is not a proof server"))?);
+        let roster = self.roster()?.with_members(members)?;
+        if let Some(gap) =
+            self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))
+        {
+            bail!("no proof server would hold slices {gap}; add another first");
+        }
+        self.publish(&roster, &self.trust()?).map(|()| has_answered)
+    }
+
+    pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {
+        let slicing = self.slicing()?;
+        let fits = range.is_none_or(|range| range.fits(slicing));
+        ensure!(fits, "--slices: this ledger has slices {}", slicing.all());
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! Whether a cluster can do its job yet.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use rootbook_client::prove::ProofServer;
+use rootbook_client::status::status;
+use rootbook_protocol::{Slicing, Trust};
+use rootbook_rpc::{Member, NodeStatus, Role, State, Transport};
+
+use crate::Cluster;
+
+pub enum Readiness {
+    /// It cannot, for this reason.
+    Waiting(String),
+    /// Batches can be submitted and proofs get cosigned, but some node is not there yet.
+    Working {
+        batch: u64,
+    },
+    Complete {
+        batch: u64,
+    },
+}
+
+pub struct Probe {
+    transport: Transport,
+    servers: Vec<(String, ProofServer)>,
+    trust: Trust,
+    slicing: Slicing,
+}
+
+impl Probe {
+    pub fn new(cluster: &Cluster) -> Result<Self> {
+        let (transport, servers) = (cluster.transport()?, cluster.proof_servers()?);
+        Ok(Self { transport, servers, trust: cluster.trust()?, slicing: cluster.slicing()? })
+    }
+
+    /// `awaited` are the nodes that ought to be running.
+    pub async fn look(&self, awaited: &[String]) -> Readiness {
+        let status = status(&self.transport).await;
+        let leader = status.nodes.iter().find(|node| node.leader);
+        if let Some(NodeStatus { name, state: State::Joining, detail: Some(why), .. }) = leader {
+            return Readiness::Waiting(format!("{name} leads but takes no batch yet: {why}"));
+        }
+        let Some(batch) = leader.and_then(|leader| leader.batch) else {
+            return Readiness::Waiting("no ledger node leads".to_owned());
+        };
+        let faults = self.servers.iter().map(|(name, server)| async move {
+            self.proves(server, batch).await.err().map(|fault| (name, fault))
+        });
+        let faults: Vec<_> = join_all(faults).await.into_iter().flatten().collect();
+        let roster = self.transport.roster();
+        let sound = roster
+            .with_role(Role::Prover)
+            .filter(|one| faults.iter().all(|(name, _)| **name != one.name));
+        if let Some((name, fault)) = faults.first()
+            && self.slicing.gap(sound.map(Member::slices)).is_some()
+        {
+            return Readiness::Waiting(format!("{name} cannot prove batch {batch}: {fault}"));
+        }
+        let mut nodes = status.nodes.iter().filter(|node| awaited.contains(&node.name));
+        let is_complete = nodes.all(|node| matches!(node.state, State::Ready | State::Halted))
+            && !faults.iter().any(|(name, _)| awaited.contains(name));
+        if is_complete { Readiness::Complete { batch } } else { Readiness::Working { batch } }
+    }
+
+    async fn proves(&self, server: &ProofServer, batch: u64) -> Result<()> {
+        server.ready().await?;
+        // Under load the newest root is never cosigned yet, so this one gets a moment.
+        let wanted = self.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
+        self.trust.check(&server.root(Some(batch), wanted, Duration::from_millis(500)).await?)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,142 @@
+//! Hands each role its keys and settings.
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_feed::{LiveTrust, relay};
+use rootbook_follower::auditor::Identity;
+use rootbook_io::Host;
+use rootbook_protocol::SigningKey;
+use rootbook_rpc::{Exposure, Role, Transport};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
+use toml::{Table, Value};
+
+use crate::config::Config;
+use crate::fields;
+use crate::folder::{self, Folder};
+use crate::genesis;
+use crate::identity::form_of;
+
+/// A role with all that it takes from its folder, checked before anything starts.
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
+pub enum Part {
+    Ledger(rootbook_ledger::Keys, rootbook_ledger::Settings),
+    Worker(rootbook_ledger::Settings),
+    Prover(Exposure, rootbook_follower::prover::Settings),
+    Relay(relay::Settings),
+    Auditor(Identity, rootbook_follower::auditor::Settings),
+}
+
+impl Part {
+    pub fn read(folder: &Folder, config: &Config, absent_voters: Vec<String>) -> Result<Self> {
+        let slices = folder.roster().ok().and_then(|roster| roster.named(&config.name)?.slices());
+        let size = |replica: &mut rootbook_replica::Settings| {
+            replica.slices = slices.or(replica.slices);
+            if replica.store.memory_mib == 0 {
+                replica.store.memory_mib = config.machine.memory_mib();
+            }
+        };
+        Ok(match (config.role, &config.public, form_of(config.role)) {
+            (Role::Ledger | Role::Worker, ..) => {
+                ensure!(
+                    !genesis::is_pending(folder)?,
+                    "this node has no data yet. In a new cluster, make it with `rootbook genesis`. \
+                     To replace a machine, start it while the other ledger nodes are running"
+                );
+                let mut settings: rootbook_ledger::Settings = settings(folder, config)?;
+                settings.consensus.absent_voters = absent_voters;
+                size(&mut settings.replica);
+                settings.replica.store.serves_proofs = false;
+                if config.role == Role::Worker {
+                    return Ok(Self::Worker(settings));
+                }
+                let roster = folder.roster()?;
+                let newest = roster.worker_sets(&config.name).pop().unwrap_or_default();
+                settings.workers = newest.iter().map(|worker| worker.name.clone()).collect();
+                let (secret, signing) = (folder.secret()?, folder.signing_keys()?);
+                Self::Ledger(rootbook_ledger::Keys { secret, signing }, settings)
+            }
+            (Role::Prover, Some(public), _) => {
+                let mut settings: rootbook_follower::prover::Settings = settings(folder, config)?;
+                settings.public_address = public.listen.clone();
+                size(&mut settings.replica);
+                ensure!(
+                    settings.replica.slices == slices,
+                    "`settings.replica.slices`: a proof server's range goes in the roster, which others route by"
+                );
+                Self::Prover(public.exposure(folder).with_context(|| in_config(folder))?, settings)
+            }
+            (Role::Relay, ..) => Self::Relay(settings(folder, config)?),
+            (_, _, Some(form)) => {
+                let mut settings: rootbook_follower::auditor::Settings = settings(folder, config)?;
+                size(&mut settings.replica);
+                let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
+                Self::Auditor(Identity { key, form }, settings)
+            }
+            (role, ..) => bail!("`role`: {role} cannot run as a node"),
+        })
+    }
+
+    /// Every setting, as `node.toml` would hold it.
+    pub fn settings(&self) -> Result<Table> {
+        let settings = match self {
+            Self::Ledger(_, settings) | Self::Worker(settings) => Value::try_from(settings),
+            Self::Prover(_, settings) => Value::try_from(settings),
+            Self::Relay(settings) => Value::try_from(settings),
+            Self::Auditor(_, settings) => Value::try_from(settings),
+        };
+        Ok(Table::from_iter([("settings".to_owned(), settings?)]))
+    }
+
+    pub async fn play(
+        self,
+        host: Host,
+        transport: Transport,
+        trust: LiveTrust,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        match self {
+            Self::Ledger(keys, settings) => {
+                rootbook_ledger::run(host, transport, keys, trust, settings, shutdown).await?
+            }
+            Self::Worker(settings) => {
+                rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
+            }
+            Self::Prover(exposure, settings) => {
+                rootbook_follower::prover::run(host, transport, trust, exposure, settings, shutdown)
+                    .await?
+            }
+            Self::Relay(settings) => relay::run(host, transport, trust, settings, shutdown).await?,
+            Self::Auditor(identity, settings) => {
+                rootbook_follower::auditor::run(
+                    host, transport, trust, identity, settings, shutdown,
+                )
+                .await?
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The role's defaults with `[settings]` laid over them, key by key. Reading the table directly
+/// would give a half-written section its own type's defaults, in place of this role's.
+fn settings<T: Default + Serialize + DeserializeOwned>(
+    folder: &Folder,
+    config: &Config,
+) -> Result<T> {
+    fn overlay(base: &mut Table, changes: &Table) {
+        for (key, change) in changes {
+            match (base.get_mut(key), change) {
+                (Some(Value::Table(base)), Value::Table(changes)) => overlay(base, changes),
+                _ => drop(base.insert(key.clone(), change.clone())),
+            }
+        }
+    }
+    let mut table = Table::try_from(T::default())?;
+    overlay(&mut table, &config.settings);
+    fields::from_settings(table).with_context(|| in_config(folder))
+}
+
+fn in_config(folder: &Folder) -> String {
+    format!("in {}", folder.file(folder::CONFIG).display())
+}

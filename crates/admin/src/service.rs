@@ -1,0 +1,45 @@
+//! Tells systemd how a node stands, if systemd started it.
+
+use std::time::Duration;
+
+use rootbook_rpc::{NodeStatus, Vitals};
+use sd_notify::{NotifyState, notify};
+use tokio::time::{Instant, sleep};
+
+const STARTING_PERIOD: Duration = Duration::from_millis(50);
+const RUNNING_PERIOD: Duration = Duration::from_secs(2);
+/// A node that takes longer to open its files counts as started, lest systemd kill it for that.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A node has started once its ports and files are open. Waiting for `ready` would hold up a boot for as
+/// long as some other machine is down.
+pub async fn report(vitals: Vitals) {
+    if std::env::var_os("NOTIFY_SOCKET").is_none() {
+        return;
+    }
+    let (began, mut period) = (Instant::now(), STARTING_PERIOD);
+    loop {
+        sleep(period).await;
+        let line = match vitals.status().await {
+            Some(status) => describe(&status),
+            None if began.elapsed() < PATIENCE => continue,
+            None => "starting or stopping".to_owned(),
+        };
+        tell(&[NotifyState::Ready, NotifyState::Status(&line)]);
+        period = RUNNING_PERIOD;
+    }
+}
+
+fn describe(NodeStatus { state, batch, leader, detail, .. }: &NodeStatus) -> String {
+    let at = batch.map(|batch| format!(" at batch {batch}")).unwrap_or_default();
+    let leading = if *leader { ", leading" } else { "" };
+    // A line break would begin another order to systemd.
+    let why = detail.as_ref().map(|detail| format!(": {}", detail.replace('\n', " ")));
+    format!("{state}{at}{leading}{}", why.unwrap_or_default())
+}
+
+fn tell(news: &[NotifyState]) {
+    if let Err(error) = notify(news) {
+        tracing::debug!(%error, "cannot tell the service manager");
+    }
+}

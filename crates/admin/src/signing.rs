@@ -1,0 +1,124 @@
+//! Changing the ledger's signing key, in three steps that are each safe to repeat.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use rootbook_protocol::{Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
+use rootbook_rpc::Role;
+
+use crate::Cluster;
+use crate::cluster::EXCHANGE;
+use crate::folder::Purpose;
+
+/// A spare of the signing keys, for the day when the ledger nodes' folders are lost.
+pub(crate) const OFFLINE: &str = "offline";
+const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
+
+impl Cluster {
+    /// Gives `offline/` and the ledger nodes' folders the next key, and returns its public half
+    /// and its file's name. A key that the trust file does not list yet is still the next.
+    pub fn add_signing_key(&self) -> Result<(PublicKey, String)> {
+        let _alone = self.lock()?;
+        let trust = self.trust()?;
+        let (number, newest) = self.newest_signing_key()?;
+        let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
+        let (number, key) = if is_listed {
+            (number + 1, SigningKey::from_seed(self.platform().random()))
+        } else {
+            (number, newest)
+        };
+        let spare = self.folder(if self.exchange_signs()? { EXCHANGE } else { OFFLINE }).made()?;
+        let file = spare.write_signing_key(number, &key)?;
+        for node in self.roster()?.with_role(Role::Ledger).map(|node| self.folder(&node.name)) {
+            if node.is_there()? {
+                node.write_signing_key(number, &key)?;
+            }
+        }
+        Ok((key.public(), file))
+    }
+
+    /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
+    /// Returns that key, and whether it is new: the trust file still has another in force.
+    pub async fn use_signing_key(&self) -> Result<(PublicKey, bool)> {
+        let key = self.newest_signing_key()?.1.public();
+        let trust = self.trust()?;
+        let is_new =
+            trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
+        self.submitter()?.change_signing_key(key).await?;
+        Ok((key, is_new))
+    }
+
+    /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
+    /// keys before it. Returns the batch of the handover. If any key `was_stolen`, all
+    /// certificates so far go too, and `issuer/` gets a new key: one for each signing key.
+    pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<u64> {
+        let (number, key) = self.newest_signing_key()?;
+        let key = key.public();
+        let mut handovers = None;
+        let to_newest = |signed: &&SignedHeader| signed.header.next_key == key;
+        for node in self.transport()?.peers(Role::Ledger) {
+            let Ok(joined) = node.get("/v1/handovers").bytes(HANDOVERS_LIMIT_BYTES).await else {
+                continue;
+            };
+            let found = SignedHeader::decode_joined(&joined)?;
+            let is_enough = found.iter().any(|signed| to_newest(&signed));
+            handovers = Some(found);
+            if is_enough {
+                break;
+            }
+        }
+        let handovers = handovers.context("no ledger node answers")?;
+        let handover = handovers.iter().rfind(to_newest).context(
+            "no header hands over to the newest key yet: run `signing-key use`, and submit a batch",
+        )?;
+
+        let _alone = self.lock()?;
+        let mut trust = self.trust()?;
+        let last = trust.keyring().after(&handovers)?.check(handover)?.batch;
+        trust.ledger_keys.retain(|known| known.key != key);
+        let renews = was_stolen && !self.exchange_signs()?;
+        let certifier = renews.then(|| self.furnish_issuer(number, &mut trust)).transpose()?;
+        for old in trust.ledger_keys.iter_mut().filter(|known| Some(known.key) != certifier) {
+            old.last_batch.get_or_insert(last);
+            old.certifies &= !was_stolen;
+        }
+        trust.ledger_keys.push(LedgerKey::new(key));
+        self.publish(&self.roster()?, &trust)?;
+        Ok(last)
+    }
+
+    /// The keys that sign headers, by their numbers, from wherever in the folder they are.
+    pub(crate) fn signing_keys(&self) -> Result<BTreeMap<usize, SigningKey>> {
+        let (roster, mut keys) = (self.roster()?, BTreeMap::<_, SigningKey>::new());
+        let ledgers = roster.with_role(Role::Ledger).map(|node| node.name.as_str());
+        for folder in [OFFLINE, EXCHANGE].into_iter().chain(ledgers).map(|name| self.folder(name)) {
+            for (number, key) in folder.keys(Purpose::Signing)? {
+                let public = key.public();
+                ensure!(
+                    keys.entry(number).or_insert(key).public() == public,
+                    "{} is not the key that has its name in the other folders",
+                    folder.file(&Purpose::Signing.file(number)).display()
+                );
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Whether the signing keys are in `exchange/` and certify too, as 0.3.0 had it.
+    fn exchange_signs(&self) -> Result<bool> {
+        Ok(!self.folder(EXCHANGE).keys(Purpose::Signing)?.is_empty())
+    }
+
+    /// From an outdated folder, `add` would write over the key in force, and `retire` would end it
+    /// in favour of a retired one.
+    pub(crate) fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
+        let trust = self.trust()?;
+        let is_retired = |key: &SigningKey| {
+            let mut known = trust.ledger_keys.iter();
+            known.any(|known| known.key == key.public() && known.last_batch.is_some())
+        };
+        self.signing_keys()?.pop_last().filter(|(_, key)| !is_retired(key)).with_context(|| {
+            format!("the signing key in force is not here: copy the newest to {OFFLINE}/ from a ledger node")
+        })
+    }
+}

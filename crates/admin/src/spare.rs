@@ -1,0 +1,147 @@
+//! Whether the cluster can do without one node, as during an upgrade.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use rootbook_client::status::status;
+use rootbook_feed::hub::{Backfilled, backfilled};
+use rootbook_feed::newest::newest;
+use rootbook_history::Catalog;
+use rootbook_rpc::{CallError, Member, Role, Roster, State, StatusCode, Transport};
+
+use crate::Cluster;
+use crate::members::set_requirement;
+
+const NEWEST_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    Brief,
+    /// The others are then all there are.
+    ForGood,
+}
+
+impl Cluster {
+    /// `Ok(Err(reason))` if stopping `name` now would hold up roots, cosignatures or proofs, or if
+    /// too few others have a copy of the history that it keeps.
+    pub async fn can_stop(&self, name: &str) -> Result<Result<()>> {
+        self.can_spare(name, Absence::Brief).await
+    }
+
+    pub(crate) async fn can_spare(&self, name: &str, absence: Absence) -> Result<Result<()>> {
+        let (transport, mut trust, slicing) = (self.transport()?, self.trust()?, self.slicing()?);
+        let roster = transport.roster();
+        let node = roster.named(name).filter(|member| member.role != Role::Exchange);
+        let node = node.with_context(|| format!("there is no node named {name}"))?;
+        // A ledger node that lacks one worker gives no results, just as if it had stopped.
+        let node = node.head().and_then(|head| roster.named(head)).unwrap_or(node);
+        let name = node.name.as_str();
+        // States are judged by the furthest node in reach, which may itself be cut off.
+        let newest = newest(&transport, NEWEST_PATIENCE).await;
+        let states = status(&transport).await.nodes;
+
+        let is_alike = |member: &&Member| member.role.kind() == node.role.kind();
+        let is_ready = |member: &&Member| {
+            states.iter().any(|one| one.name == member.name && one.state == State::Ready)
+        };
+        let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
+        let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
+        let is_hub = matches!(node.role, Role::Ledger | Role::Relay);
+        let ask = async |hub: &&Member| {
+            let answer = backfilled(&transport.peer(&hub.name)).await;
+            why_no_copy(name, answer).map(|why| format!("{} {why}", hub.name))
+        };
+        let hubs = if is_hub { &ready[..] } else { &[] };
+        let no_copies = Vec::from_iter(join_all(hubs.iter().map(ask)).await.into_iter().flatten());
+        let require_copies = |needed: usize| {
+            let why = no_copies.join("; ");
+            ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
+            Ok(())
+        };
+        let mut judge = || match node.role {
+            Role::Ledger => {
+                // That many also let the node rejoin: both others of three, or three of five.
+                let gone = usize::from(absence == Absence::ForGood);
+                let majority = (roster.with_role(Role::Ledger).count() - gone) / 2 + 1;
+                ensure!(ready.len() >= majority, "roots need {majority} other ledger nodes");
+                require_copies(majority)
+            }
+            Role::Relay => {
+                ensure!(!ready.is_empty(), "auditors need another relay");
+                require_copies(1)
+            }
+            Role::Prover => match slicing.gap(ready.iter().map(|member| member.slices())) {
+                Some(gap) => bail!("no other proof server is ready for slices {gap}"),
+                None => Ok(()),
+            },
+            _ => {
+                trust.auditors.retain(|auditor| ready.iter().any(|one| one.key == auditor.key.0));
+                let left = Roster::new(ready.iter().copied().cloned().collect())?;
+                let enough = set_requirement(&mut trust, None, &left, slicing).is_ok();
+                ensure!(
+                    enough,
+                    "the other auditors that are ready do not meet the trust file, so new \
+                     receipts would wait for this one"
+                );
+                Ok(())
+            }
+        };
+        let unready: Vec<_> = unready.iter().map(|member| member.name.as_str()).collect();
+        let verdict = match judge().and_then(|()| Ok(newest.map(drop)?)) {
+            Ok(()) => require_pins_copied(&transport, node).await,
+            refused => refused,
+        };
+        Ok(verdict.map_err(|reason| match unready.is_empty() {
+            true => reason,
+            false => anyhow::anyhow!("{reason}; not ready: {}", unready.join(", ")),
+        }))
+    }
+}
+
+/// Why a hub that gave this answer may lack history that the hub `leaving` has.
+fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> Option<String> {
+    match answer {
+        Err(error) => Some(format!("does not say what it lacks: {error}")),
+        Ok(Some(Backfilled { lack: Some(lack), .. })) => Some(lack),
+        Ok(Some(Backfilled { unheard, .. })) if unheard.iter().any(|hub| hub == leaving) => {
+            Some(format!("cannot tell what {leaving} holds, since it does not answer"))
+        }
+        Ok(Some(Backfilled { outlasted_by, .. }))
+            if outlasted_by.iter().any(|it| it == leaving) =>
+        {
+            Some(format!("is set to keep less than {leaving}, which alone has some old batches"))
+        }
+        // A hub of release 0.3.0 cannot say, and must count, or no upgrade could begin.
+        Ok(Some(_) | None) => None,
+    }
+}
+
+/// A new disk is ready before it has copied the pins, which no replay may be able to make again.
+async fn require_pins_copied(transport: &Transport, node: &Member) -> Result<()> {
+    if !matches!(node.role, Role::Ledger | Role::Prover) {
+        return Ok(());
+    }
+    let mut answers = Catalog::of_each(transport, node.role).await;
+    let own = answers.extract_if(.., |(peer, _)| peer.name() == node.name).next();
+    // Ledger nodes keep only the bases that proof servers lack, so a copy on those counts.
+    let provers = match node.role {
+        Role::Ledger => Catalog::of_each(transport, Role::Prover).await,
+        _ => Vec::new(),
+    };
+    let others = answers.iter().chain(&provers).filter_map(|(_, catalog)| catalog.as_ref().ok());
+    let others = Vec::from_iter(others);
+    // Ledger nodes of 0.3.0 keep no pins, and an upgrade must get past them.
+    let keeps_none = |answer: &Result<Catalog, CallError>| {
+        answer.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND))
+    };
+    let (name, own) = (&node.name, own.context("the node has left the roster")?.1);
+    if keeps_none(&own) || answers.iter().all(|(_, answer)| keeps_none(answer)) {
+        return Ok(());
+    }
+    let own = own.with_context(|| format!("{name} does not say which pins it has"))?;
+    match own.only_copy(&others) {
+        Some(batch) => bail!("history could be lost: only {name} has all of pinned batch {batch}"),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,72 @@
+//! Gives each of the exchange's jobs a key that can do that job and no other.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use rootbook_io::reached;
+use rootbook_rpc::{BACKUP, MONITOR, Role, Transport};
+
+use crate::Cluster;
+use crate::cluster::EXCHANGE;
+use crate::folder::{self, Purpose};
+use crate::identity::dialling_member;
+use crate::issuing::ISSUER;
+use crate::members::add_member;
+use crate::signing::OFFLINE;
+
+/// The exchange's own folders, whose names no auditor may take.
+pub(crate) const RESERVED: [&str; 4] = [MONITOR, BACKUP, ISSUER, OFFLINE];
+
+impl Cluster {
+    /// Writes `monitor/`, `backup/` and `issuer/`, and moves the signing keys from `exchange/` to
+    /// `offline/`. It is a step of `init`, and what a folder of 0.3.0 lacks. It is safe to repeat.
+    pub fn split_keys(&self) -> Result<()> {
+        let _alone = self.lock()?;
+        let (old, mut trust) = (self.roster()?, self.trust()?);
+        for name in RESERVED {
+            let is_taken = old.named(name).is_some_and(|member| member.role != Role::Exchange)
+                || self.folder(name).has(folder::DATA)?;
+            let path = self.folder(name).0;
+            ensure!(!is_taken, "{} is needed for keys: move what is there", path.display());
+        }
+        self.add_secret_checks()?;
+        let mut members = old.members().to_vec();
+        for name in [MONITOR, BACKUP].into_iter().filter(|name| old.named(name).is_none()) {
+            let key = self.platform().new_key();
+            let member = dialling_member(name, Role::Exchange, key.public());
+            self.folder(name).made()?.write_credentials(&self.credentials_for(&member, &key)?)?;
+            add_member(&mut members, member);
+        }
+        self.furnish_issuer(1, &mut trust)?;
+        reached!("split keys: the new keys are written, and not yet listed");
+        self.publish(&old.with_members(members)?, &trust)?;
+
+        // Last, since until now they were what certified.
+        let exchange = self.folder(EXCHANGE);
+        for (number, key) in exchange.keys(Purpose::Signing)? {
+            let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
+            fs::remove_file(exchange.file(&name))?;
+        }
+        Ok(fs::File::open(&exchange.0)?.sync_all()?)
+    }
+
+    fn add_secret_checks(&self) -> Result<()> {
+        let secret = self.secret()?;
+        let same = self.ledger_secrets()?.into_iter().filter(|(_, copy)| copy.0 == secret.0);
+        for folder in same.map(|(folder, _)| folder).chain([self.folder(EXCHANGE)]) {
+            if !folder.has(folder::SECRET_CHECK)? {
+                folder.write_secret_check(&secret)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A way in for [`MONITOR`] or [`BACKUP`]. With no key of its own, it has the exchange's.
+    pub fn transport_of(&self, name: &str) -> Result<Transport> {
+        let own = self.folder(name);
+        match own.has(folder::KEY)? {
+            true => own.transport(&**self.platform(), name),
+            false => self.transport(),
+        }
+    }
+}

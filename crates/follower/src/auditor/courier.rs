@@ -1,0 +1,242 @@
+//! Keeping each hub told: cosignatures, reports and evidence.
+//!
+//! Nothing is queued. Each hub's courier sends whatever its hub lacks of the present state, so a
+//! dead or slow hub costs no memory and delays no other.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use rootbook_feed::FeedClient;
+use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
+use rootbook_io::Host;
+use rootbook_protocol::{Cosignature, PROVABLE_ROOTS, SigningKey};
+use rootbook_replica::{Accepted, Phase, Progress};
+use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::auditor::Settings;
+use crate::auditor::backlog::Failure;
+
+/// An auditor that has seen a header further ahead than this calls itself stale.
+const FRESH_WITHIN_BATCHES: u64 = 2;
+/// A backlog of small batches can be replayed at thousands a second, while a distant hub answers
+/// one post. A hub of release 0.3.0 cannot say later what it lacks, so it must get them all now.
+pub const MOST_UNSENT: usize = 8192;
+
+/// All that the hubs should know.
+#[derive(Clone)]
+pub struct Outbox {
+    pub host: Host,
+    pub transport: Transport,
+    pub feed: FeedClient,
+    pub key: SigningKey,
+    pub progress: watch::Receiver<Progress>,
+    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a hub lacks them.
+    pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
+    pub settings: Settings,
+}
+
+impl Outbox {
+    /// Runs a courier for each hub, as the roster changes.
+    pub async fn serve_hubs(self) -> Infallible {
+        let mut couriers = BTreeMap::new();
+        loop {
+            let roster = self.transport.roster();
+            couriers.retain(|name, _| roster.hubs().any(|hub| hub.name == *name));
+            for hub in roster.hubs() {
+                couriers.entry(hub.name.clone()).or_insert_with(|| {
+                    let hub = self.transport.peer(&hub.name);
+                    let (is_back, has_gap) = Default::default();
+                    let courier = Courier { outbox: self.clone(), hub, is_back, has_gap };
+                    AbortOnDropHandle::new(tokio::spawn(courier.run()))
+                });
+            }
+            sleep(self.report_period()).await;
+        }
+    }
+
+    fn report_period(&self) -> Duration {
+        Duration::from_millis(self.settings.report_ms.max(1))
+    }
+
+    fn repost_period(&self) -> Duration {
+        Duration::from_millis(self.settings.repost_ms.max(1))
+    }
+
+    fn retry_pause(&self) -> Duration {
+        Duration::from_millis(self.settings.feed.retry_ms.max(1))
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let Report { state, batch, root, header, detail } = self.report();
+        let name = self.transport.name();
+        let role = self.transport.roster().named(name).map_or(Role::BlindAuditor, |own| own.role);
+        NodeStatus {
+            batch,
+            root: root.map(|root| root.to_hex()),
+            id: header.map(|signed| signed.header.id),
+            time_ms: header.map(|signed| signed.header.time_ms),
+            detail,
+            ..NodeStatus::new(name, role, state)
+        }
+    }
+
+    fn report(&self) -> Report {
+        let Progress { phase, accepted, detail, .. } = self.progress.borrow().clone();
+        let batch = accepted.map(|signed| signed.header.batch);
+        let seen = self.feed.newest_seen().map_or(0, |signed| signed.header.batch);
+        let behind = seen.saturating_sub(batch.unwrap_or(0));
+        let (state, detail) = match phase {
+            Phase::Joining => (State::Joining, detail),
+            Phase::Repairing => {
+                let step = detail.map_or(String::new(), |detail| format!(": {detail}"));
+                (State::Joining, Some(format!("repairing its own damage{step}")))
+            }
+            Phase::Following if behind > FRESH_WITHIN_BATCHES => {
+                // It reads only a few batches ahead, so only `status` can say by how many.
+                (State::Stale, detail.or_else(|| Some("catching up".into())))
+            }
+            Phase::Following => (State::Ready, detail),
+            Phase::Halted => (State::Halted, detail),
+        };
+        let root = accepted.map(|signed| signed.header.post_root);
+        Report { state, batch, root, header: accepted, detail }
+    }
+}
+
+struct Courier {
+    outbox: Outbox,
+    hub: Peer,
+    /// The hub answers again after a failure, and may have lost what it was sent.
+    is_back: Notify,
+    /// The hub may lack cosignatures that are no longer among the recent ones.
+    has_gap: Notify,
+}
+
+impl Courier {
+    async fn run(self) {
+        tokio::join!(
+            self.send_cosignatures(),
+            self.repost_recent(),
+            self.send_older(),
+            self.send_reports(),
+            self.send_evidence()
+        );
+    }
+
+    async fn send_cosignatures(&self) -> Infallible {
+        let mut recent = self.outbox.recent.clone();
+        // A shared pool may have no connection idle, and a new one costs two round trips.
+        let hub = self.hub.dedicated();
+        let mut delivered = None;
+        loop {
+            let unsent = lacking(&recent.borrow_and_update(), delivered);
+            if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
+                delivered = None;
+                sleep(self.outbox.retry_pause()).await;
+                continue;
+            }
+            if unsent
+                .first()
+                .is_some_and(|one| one.batch > delivered.map_or(one.since, |it| it + 1))
+            {
+                self.has_gap.notify_one();
+            }
+            delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
+            // The sender goes when the auditor halts, and the hubs still need what it signed.
+            if recent.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// On another connection than new cosignatures, which would otherwise wait a round trip for it.
+    async fn repost_recent(&self) -> Infallible {
+        loop {
+            let _or_it_is_time =
+                timeout(self.outbox.repost_period(), self.is_back.notified()).await;
+            let provable = || lacking(&self.outbox.recent.borrow(), None);
+            while is_worth_repeating(post_cosignatures(&self.hub, &provable()).await) {
+                sleep(self.outbox.retry_pause()).await;
+            }
+        }
+    }
+
+    /// Apart from the recent ones, so that a long absence does not delay the newest.
+    async fn send_older(&self) -> Infallible {
+        loop {
+            let _or_it_is_time =
+                timeout(self.outbox.repost_period(), self.has_gap.notified()).await;
+            match self.outbox.fill_gaps(&self.hub).await {
+                Ok(()) => {}
+                // The reports log a lost hub, and one of release 0.3.0 cannot be asked.
+                Err(Failure::Call(error)) => {
+                    tracing::debug!(%error, "older cosignatures must wait")
+                }
+                Err(error) => tracing::warn!(hub = self.hub.name(), %error, "cannot cosign again"),
+            }
+        }
+    }
+
+    async fn send_reports(&self) -> Infallible {
+        let mut progress = self.outbox.progress.clone();
+        let position = |progress: &Progress| (progress.phase, progress.accepted);
+        // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+        let may_speak = |now: &Progress| now.has_read_logbook || now.phase == Phase::Halted;
+        if progress.wait_for(may_speak).await.is_err() {
+            return std::future::pending().await;
+        }
+        let mut was_failing = false;
+        loop {
+            let reported = position(&progress.borrow());
+            let sent_at = Instant::now();
+            let posted = post_report(&self.hub, &self.outbox.report()).await;
+            match (&posted, was_failing) {
+                (Err(error), false) => tracing::info!(hub = self.hub.name(), %error, "lost a hub"),
+                (Ok(()), true) => self.is_back.notify_one(),
+                _ => {}
+            }
+            was_failing = posted.is_err();
+            tokio::select! {
+                biased;
+                () = sleep(self.outbox.report_period()) => {}
+                true = async { progress.wait_for(|now| position(now) != reported).await.is_ok() } => {}
+            }
+            // A backlog moves it many times a second, which the hub need not hear of.
+            sleep_until(sent_at + self.outbox.report_period() / 10).await;
+        }
+    }
+
+    async fn send_evidence(&self) {
+        let mut progress = self.outbox.progress.clone();
+        let halted = progress.wait_for(|progress| progress.evidence.is_some()).await;
+        let Some(evidence) = halted.ok().and_then(|progress| progress.evidence.clone()) else {
+            return;
+        };
+        while is_worth_repeating(post_evidence(&self.hub, &evidence).await) {
+            sleep(self.outbox.report_period()).await;
+        }
+    }
+}
+
+/// All after `delivered`. A hub that was out of touch gets only the provable roots', so that a long
+/// absence does not delay the newest.
+fn lacking(recent: &VecDeque<(Accepted, Cosignature)>, delivered: Option<u64>) -> Vec<Cosignature> {
+    let provable = recent.len().saturating_sub(PROVABLE_ROOTS as usize);
+    let new = delivered.map_or(provable, |last| recent.partition_point(|(_, it)| it.batch <= last));
+    recent.range(new..).map(|(_, one)| *one).collect()
+}
+
+/// A 403 is, since a hub may not have read the roster that admits this auditor yet.
+fn is_worth_repeating(posted: Result<(), CallError>) -> bool {
+    let Err(error) = posted else { return false };
+    let is_final =
+        matches!(error.status(), Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE));
+    if is_final {
+        tracing::warn!(%error, "a hub will not take what it was sent");
+    }
+    !is_final
+}

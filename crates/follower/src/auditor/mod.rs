@@ -1,0 +1,126 @@
+//! Replays every batch, then cosigns it or halts with evidence.
+//!
+//! Replay, repair and the halt are the [`Follower`]'s. This crate signs what it accepts, and keeps
+//! every hub told. An auditor only dials out, and no hub can hold it up.
+
+mod backlog;
+mod courier;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::ready;
+
+use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, Sources};
+use rootbook_io::Host;
+use rootbook_protocol::SigningKey;
+use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
+use rootbook_replica::{Accepted, Follower, Kept, Reader};
+use rootbook_rpc::Transport;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use courier::{MOST_UNSENT, Outbox};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How often each hub hears where the auditor stands.
+    pub report_ms: u64,
+    /// How often each hub is asked which cosignatures it lacks, and sent the recent ones again.
+    pub repost_ms: u64,
+    /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
+    pub short_slices: bool,
+    /// An auditor proves nothing, so it keeps one version, or two if open, whatever this says.
+    pub replica: rootbook_replica::Settings,
+    pub feed: ClientSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let (mut replica, feed) =
+            (rootbook_replica::Settings::retaining(1), ClientSettings::default());
+        // Blind records are larger, and this keeps 300 million of them under 30 MB written a batch.
+        replica.store.fold_cycle_batches = 700;
+        Self { report_ms: 500, repost_ms: 10_000, short_slices: true, replica, feed }
+    }
+}
+
+pub struct Identity {
+    pub key: SigningKey,
+    pub form: Form,
+}
+
+/// An auditor never gives up. Whatever stops its work, it goes on reporting that to the operator.
+pub type Error = Infallible;
+
+/// Audits until `shutdown`.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    identity: Identity,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let Identity { key, form } = identity;
+    match form {
+        Form::Open => {
+            Auditor::<OpenRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+        }
+        Form::Blind => {
+            Auditor::<BlindRecord>::new(host, transport, trust, key, settings).run(shutdown).await;
+        }
+    }
+    Ok(())
+}
+
+/// An auditor of one form, for a caller that wants to look inside while it runs.
+pub struct Auditor<R> {
+    follower: Follower<R>,
+    recent: watch::Sender<VecDeque<(Accepted, Cosignature)>>,
+    outbox: Outbox,
+}
+
+impl<R: Kept> Auditor<R> {
+    pub fn new(
+        host: Host,
+        transport: Transport,
+        trust: LiveTrust,
+        key: SigningKey,
+        mut settings: Settings,
+    ) -> Self {
+        // With two, folding stops a batch short, and a restart gets its blinders from that delta.
+        settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
+        settings.replica.store.serves_proofs = false;
+        let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
+        let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone())
+            .auditing()
+            .with_short_slices(settings.short_slices);
+        let (sender, recent) = watch::channel(VecDeque::new());
+        let progress = follower.progress();
+        let outbox = Outbox { host, transport, feed, key, progress, recent, settings };
+        Self { follower, recent: sender, outbox }
+    }
+
+    pub fn reader(&self) -> Reader<R> {
+        self.follower.reader()
+    }
+
+    pub async fn run(self, shutdown: CancellationToken) {
+        let Self { follower, recent, outbox } = self;
+        let key = outbox.key.clone();
+        // Ed25519 is deterministic, so after a restart this makes the very same cosignatures.
+        let cosign = move |accepted @ Accepted { signed, form, slices, since }| {
+            let cosignature = Cosignature::new(&signed.header, form, slices, since, &key);
+            recent.send_modify(|recent| {
+                recent.push_back((accepted, cosignature));
+                recent.drain(..recent.len().saturating_sub(MOST_UNSENT));
+            });
+        };
+        let watched = outbox.clone();
+        let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
+        let couriers = shutdown.run_until_cancelled(outbox.serve_hubs());
+        tokio::join!(follower.run(cosign, shutdown.clone()), couriers);
+    }
+}

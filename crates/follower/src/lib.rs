@@ -1,0 +1,4 @@
+//! The two roles that follow the ledger: each replays every published batch on a tree of its own.
+
+pub mod auditor;
+pub mod prover;

@@ -1,0 +1,203 @@
+//! Whether an answer may be called fresh.
+//!
+//! A batch is published when a majority of ledger nodes has logged its seal, and any two majorities
+//! share a node. So if a majority, asked after a request arrived, names no seal past some batch,
+//! nothing later had been published when the request arrived. That needs no leader and no clock:
+//! timers here only decide when to give up and say `stale`, which is always safe.
+
+mod rounds;
+
+use std::mem::take;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use rootbook_rpc::{Role, Transport};
+use thread_local::ThreadLocal;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
+
+use self::rounds::Rounds;
+use crate::prover::RoundSettings;
+
+/// How many batches behind a fresh answer may be.
+pub const ALLOWED_LAG: u64 = 2;
+
+/// After this many failed rounds in a row, requests stop waiting to be told `stale`.
+const FAILURES_BEFORE_GIVING_UP: u64 = 2;
+const TIMER_TICK: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing past this batch was published when the request arrived, and the server now holds a
+    /// batch within [`ALLOWED_LAG`] of it.
+    Fresh {
+        ledger_at_most: u64,
+    },
+    Stale,
+}
+
+impl Verdict {
+    /// The verdict on a server whose newest batch is `held`.
+    pub fn holding(self, held: u64) -> Self {
+        match self {
+            Self::Fresh { ledger_at_most }
+                if ledger_at_most.saturating_sub(held) <= ALLOWED_LAG =>
+            {
+                self
+            }
+            _ => Self::Stale,
+        }
+    }
+}
+
+/// Where requests wait for the next round.
+#[derive(Default)]
+pub struct Freshness {
+    /// How many rounds have begun. It changes only under the lock of `waiting`.
+    begun: AtomicU64,
+    waiting: Mutex<Waiting>,
+    threads: ThreadLocal<Thread>,
+    wanted: Notify,
+    is_out_of_touch: AtomicBool,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// One for each thread that has requests for the next round.
+    threads: Vec<oneshot::Sender<Verdict>>,
+    /// When that round may begin.
+    due: Option<Instant>,
+}
+
+/// A thread's requests share one wait, so that a round wakes each thread once. Each is on cache lines
+/// of its own.
+#[derive(Default)]
+#[repr(align(128))]
+struct Thread {
+    wait: Mutex<Option<Wait>>,
+    /// For the next round. Only the pace depends on it.
+    requests: AtomicU32,
+}
+
+struct Wait {
+    /// What `begun` was when it was made.
+    begun: u64,
+    /// When its round may begin, until a request has seen that time come.
+    due: Option<Instant>,
+    verdict: Shared<BoxFuture<'static, Verdict>>,
+}
+
+impl Freshness {
+    /// The verdict of a round that begins after this call.
+    pub async fn next_round(&self) -> Verdict {
+        let thread = self.threads.get_or_default();
+        thread.requests.fetch_add(1, Relaxed);
+        let verdict = {
+            let mut wait = thread.wait.lock();
+            wait.take_if(|wait| wait.begun != self.begun.load(SeqCst));
+            let wait = wait.get_or_insert_with(|| self.new_wait());
+            // A timer is up to 2 ms late, and on a busy server the next request is not.
+            if wait.due.take_if(|due| *due <= Instant::now()).is_some() {
+                self.wanted.notify_one();
+            }
+            wait.verdict.clone()
+        };
+        verdict.await
+    }
+
+    fn new_wait(&self) -> Wait {
+        let (sender, verdict) = oneshot::channel();
+        let mut waiting = self.waiting.lock();
+        if waiting.threads.is_empty() {
+            self.wanted.notify_one();
+        }
+        waiting.threads.push(sender);
+        // The round wakes this task, which wakes the requests from their own thread.
+        let relayed = tokio::spawn(verdict);
+        let verdict = async { relayed.await.ok().and_then(Result::ok).unwrap_or(Verdict::Stale) };
+        Wait { begun: self.begun.load(SeqCst), due: waiting.due, verdict: verdict.boxed().shared() }
+    }
+
+    /// Like [`Self::next_round`], but a server that is out of touch says so at once. Otherwise each
+    /// answer would take a whole time-out for as long as the ledger is down.
+    pub async fn verdict(&self) -> Verdict {
+        if self.is_out_of_touch() { Verdict::Stale } else { self.next_round().await }
+    }
+
+    pub fn is_out_of_touch(&self) -> bool {
+        self.is_out_of_touch.load(Relaxed)
+    }
+
+    /// Holds rounds for ever. `held` is the newest batch that the server can prove.
+    pub async fn hold_rounds(
+        &self,
+        transport: Transport,
+        held: watch::Receiver<Option<u64>>,
+        settings: RoundSettings,
+    ) -> ! {
+        let timeout = Duration::from_millis(settings.timeout_ms);
+        let mut rounds = Rounds::new(transport.clone(), held, timeout);
+        let (mut due, mut period) = (Instant::now(), Duration::ZERO);
+        // Rounds that overlap fail together, and count once.
+        let (mut failures, mut failed_at) = (0, Instant::now());
+        loop {
+            // A server that is failing keeps asking unprompted, to learn at once when it is back.
+            let (is_probing, has_room) = (failures > 0 && rounds.is_idle(), rounds.has_room());
+            let turn = async {
+                while !is_probing && self.waiting.lock().threads.is_empty() {
+                    self.wanted.notified().await;
+                }
+                // A shorter wait would be overslept, so it is owed until there is a whole tick of it.
+                if period >= TIMER_TICK || Instant::now() + TIMER_TICK < due {
+                    while Instant::now() < due {
+                        let _either = timeout_at(due, self.wanted.notified()).await;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                (round, verdict) = rounds.next_ended() => {
+                    if verdict != Verdict::Stale {
+                        failures = 0;
+                    } else if round.began >= failed_at {
+                        (failures, failed_at) = (failures + 1, Instant::now());
+                    }
+                    self.set_out_of_touch(failures >= FAILURES_BEFORE_GIVING_UP);
+                    round.waiting.into_iter().for_each(|thread| _ = thread.send(verdict));
+                }
+                () = turn, if has_room => {
+                    let servers = transport.roster().with_role(Role::Prover).count();
+                    let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));
+                    period = settings.period(servers, requests.fold(0, u32::saturating_add));
+                    due = (due + period).max(Instant::now());
+                    rounds.begin(self.close_door(due));
+                }
+            }
+        }
+    }
+
+    /// Whoever arrives after this waits for the next round: answers to this one may be older than
+    /// their request.
+    fn close_door(&self, next_due: Instant) -> Vec<oneshot::Sender<Verdict>> {
+        let mut waiting = self.waiting.lock();
+        self.begun.fetch_add(1, SeqCst);
+        waiting.due = Some(next_due);
+        take(&mut waiting.threads)
+    }
+
+    fn set_out_of_touch(&self, is_out_of_touch: bool) {
+        match (self.is_out_of_touch(), is_out_of_touch) {
+            (false, true) => tracing::warn!("stale: behind the ledger, or cut off from most of it"),
+            (true, false) => tracing::info!("fresh again"),
+            _ => return,
+        }
+        self.is_out_of_touch.store(is_out_of_touch, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,186 @@
+//! The rounds of questions to the ledger nodes that are under way.
+//!
+//! They overlap, so a request waits for one round trip and not also for the rest of the one before.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
+use rootbook_rpc::{Peer, Role, Transport};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Verdict;
+
+/// The most rounds under way, and the most questions to one node, each on a connection of its own.
+const AT_ONCE: usize = 8;
+/// A question outlives its round, so that a slow node keeps its connection.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
+
+pub struct Rounds {
+    transport: Transport,
+    held: watch::Receiver<Option<u64>>,
+    timeout: Duration,
+    last_number: u64,
+    /// The question, which names the ledger nodes that are counted, and the first round that put it.
+    question: (String, u64),
+    /// Who votes, as a ledger node last said. A majority of any list is safe to count, but only the
+    /// right one is answered without a trip to the leader.
+    voters: Vec<String>,
+    /// Oldest first.
+    under_way: VecDeque<Round>,
+    /// For each node, the newest round that had begun when each unanswered question was asked.
+    /// Its connections are ours alone, so that they live on this task's thread.
+    asked: BTreeMap<String, (Peer, Vec<u64>)>,
+    answers: FuturesUnordered<BoxFuture<'static, Answer>>,
+}
+
+pub struct Round {
+    pub began: Instant,
+    pub waiting: Vec<oneshot::Sender<Verdict>>,
+    number: u64,
+    /// What each ledger node has said, when asked after the round began.
+    seals: Vec<(String, Option<u64>)>,
+}
+
+struct Answer {
+    node: String,
+    round: u64,
+    seal: Option<u64>,
+    voters: Option<Vec<String>>,
+}
+
+impl Rounds {
+    pub fn new(
+        transport: Transport,
+        held: watch::Receiver<Option<u64>>,
+        timeout: Duration,
+    ) -> Self {
+        let (question, voters, under_way, asked, answers) = Default::default();
+        Self {
+            transport,
+            held,
+            timeout,
+            last_number: 0,
+            question,
+            voters,
+            under_way,
+            asked,
+            answers,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.under_way.len() < AT_ONCE
+    }
+
+    pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Verdict>>) {
+        let seals = self.recount();
+        self.last_number += 1;
+        let (began, number) = (Instant::now(), self.last_number);
+        self.under_way.push_back(Round { began, waiting, number, seals });
+    }
+
+    /// Settles whom to count, and gives a place for each one's answer.
+    fn recount(&mut self) -> Vec<(String, Option<u64>)> {
+        let roster = self.transport.roster();
+        let mut nodes = Vec::from_iter(roster.with_role(Role::Ledger).map(|node| &node.name));
+        if !self.voters.is_empty() && self.voters.iter().all(|voter| nodes.contains(&voter)) {
+            nodes.retain(|node| self.voters.contains(node));
+        }
+        let path = seal_path(nodes.iter().map(|name| name.as_str()));
+        let seals = Vec::from_iter(nodes.into_iter().map(|name| (name.clone(), None)));
+        if path != self.question.0 {
+            // An answer holds only among the nodes that its question named.
+            self.last_number += 1;
+            self.question = (path, self.last_number);
+            self.under_way.iter_mut().for_each(|round| round.seals.clone_from(&seals));
+        }
+        seals
+    }
+
+    /// A round ends as soon as any majority's seals are close enough to the batch that is held. So a
+    /// dead node costs nothing, nor does a deposed leader with seals that will never commit, and in a
+    /// burst the round waits for the batches on their way. Safe to cancel.
+    pub async fn next_ended(&mut self) -> (Round, Verdict) {
+        loop {
+            let held = *self.held.borrow_and_update();
+            let fresh = |(place, round): (usize, &Round)| Some((place, round.fresh(held?)?));
+            if let Some((place, verdict)) = self.under_way.iter().enumerate().find_map(fresh) {
+                return (self.under_way.remove(place).expect("it was just found"), verdict);
+            }
+            self.ask_the_unheard();
+            let deadline = self.under_way.front().map(|oldest| oldest.began + self.timeout);
+            tokio::select! {
+                biased;
+                Some(answer) = self.answers.next() => self.hear(answer),
+                Ok(()) = self.held.changed(), if deadline.is_some() => {}
+                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
+                    return (self.under_way.pop_front().expect("it had a deadline"), Verdict::Stale);
+                }
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// An answer counts for each round that had begun when it was asked for.
+    fn hear(&mut self, Answer { node, round, seal, voters }: Answer) {
+        let (_, asked) = self.asked.get_mut(&node).expect("it was asked");
+        asked.swap_remove(asked.iter().position(|it| *it == round).expect("in that round"));
+        if let Some(voters) = voters {
+            self.voters = voters;
+            self.recount();
+        }
+        let seal = seal.filter(|_| round >= self.question.1);
+        let begun = self.under_way.iter_mut().filter(|it| it.number <= round);
+        for (_, heard) in begun.flat_map(|it| &mut it.seals).filter(|(name, _)| *name == node) {
+            *heard = heard.iter().chain(&seal).min().copied();
+        }
+    }
+
+    fn ask_the_unheard(&mut self) {
+        let Some(newest) = self.under_way.back() else { return };
+        for (node, _) in newest.seals.iter().filter(|(_, seal)| seal.is_none()) {
+            let unasked = || (self.transport.peer(node).dedicated(), Vec::new());
+            let (peer, asked) = self.asked.entry(node.clone()).or_insert_with(unasked);
+            if asked.len() == AT_ONCE || asked.iter().any(|round| *round >= newest.number) {
+                continue;
+            }
+            let (node, round) = (node.clone(), self.last_number);
+            asked.push(round);
+            let question = peer.get(&self.question.0).timeout(QUESTION_TIMEOUT);
+            self.answers.push(Box::pin(async move {
+                let reply = question.send().await.ok();
+                let voters =
+                    reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
+                let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
+                let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
+                let bytes = bytes.and_then(Result::ok);
+                let seal = bytes.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);
+                if seal.is_none() {
+                    sleep(PAUSE_AFTER_ERROR).await;
+                }
+                Answer { node, round, seal, voters }
+            }));
+        }
+    }
+}
+
+impl Round {
+    /// By the lowest batch that some majority has no seal beyond.
+    fn fresh(&self, held: u64) -> Option<Verdict> {
+        let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
+        let is_bound =
+            |bound: &u64| heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2;
+        let ledger_at_most = heard().filter(is_bound).min()?;
+        Some(Verdict::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Verdict::Stale)
+    }
+}

@@ -1,0 +1,132 @@
+//! Serves proofs under the latest roots, and under pinned ones.
+//!
+//! A proof server is a follower with a port for users. It answers once it has caught up, checks
+//! each proof before sending it, and asks the ledger nodes whether it may call the answer fresh.
+
+mod api;
+mod freshness;
+mod gate;
+mod handovers;
+mod members;
+mod meters;
+mod page;
+mod proving;
+mod routing;
+mod server;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::{Either, ready};
+use rootbook_feed::witness::testify;
+use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
+use rootbook_history::{Duty, Keeper, Pins};
+use rootbook_io::{Host, reached};
+use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_replica::Follower;
+use rootbook_rpc::{Exposure, PublicServer, Transport};
+use thread_local::ThreadLocal;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use server::{Prover, catching_up};
+pub use settings::{RoundSettings, RoutingSettings, Settings};
+
+/// Runs a proof server until `shutdown`. It fails only if it cannot start.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    exposure: Exposure,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> io::Result<()> {
+    let members = transport.listen().await?;
+    let users =
+        PublicServer::listen(&*host.network, &settings.public_address, &exposure, settings.limits)
+            .await?
+            .counting_refusals_in(transport.vitals());
+    let board = Board::open(&host, trust.clone(), settings.board).await?;
+    let sources = Sources::RelaysThenLedgers;
+    let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
+    let follower =
+        Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
+    let pins = Pins::open(&host, trust.clone()).await?;
+    reached!("start: the proof server's pins are open");
+    let live = (follower.reader(), Duty::Proofs(settings.replica.slices));
+    let pinning = (settings.pins, settings.feed);
+    let keeper = Keeper::new(&host, transport.clone(), pins.clone(), live, board.clone(), pinning);
+    let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
+    let prover =
+        Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), pins, &settings));
+    let (watched, name) = (prover.clone(), transport.name().to_owned());
+    let _answering = transport.vitals().answer_from(move || {
+        let (prover, name) = (watched.clone(), name.clone());
+        async move { prover.status(&name).await }
+    });
+
+    // Every request waits on the rounds, so they have a task to themselves, and if possible a thread.
+    let _rounds = AbortOnDropHandle::new(users.side_runtime().spawn({
+        let (prover, transport) = (prover.clone(), transport.clone());
+        let rounds = settings.rounds;
+        async move {
+            let held = prover.reader.subscribe();
+            prover.freshness.hold_rounds(transport, held, rounds).await
+        }
+    }));
+    let reader = prover.reader.clone();
+    let oldest_wanted =
+        move || reader.window().map_or(0, |held| held.end().saturating_sub(PROVABLE_ROOTS));
+    let keeping_up = async {
+        let copying = || board.follow_hubs(&transport, settings.feed, oldest_wanted.clone());
+        let catching_up = async {
+            tokio::select! {
+                biased;
+                () = prover.catch_up(&feed) => {}
+                never = copying() => match never {},
+            }
+            // Over again, since only now does the board know which batches it must not let go.
+            copying().await
+        };
+        tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
+    };
+    let answer_user = {
+        // Each thread counts its own references, or every request would write to one cache line.
+        let (prover, own) = (prover.clone(), ThreadLocal::new());
+        move |request| {
+            let own = own.get_or(|| Arc::new(prover.clone())).clone();
+            async move { api::handle(&own, request).await }
+        }
+    };
+    let answer_member = {
+        let (prover, transport) = (prover.clone(), transport.clone());
+        let (feed, progress) = (feed.clone(), follower.progress());
+        move |caller, request| {
+            // Any sooner, a ledger on old disks would take it for a witness that holds no header.
+            let may_testify = progress.borrow().has_read_logbook;
+            match testify(&request, || feed.newest_seen()) {
+                Some(answer) => {
+                    Either::Left(ready(may_testify.then_some(answer).ok_or_else(catching_up)))
+                }
+                None => Either::Right(members::handle(
+                    prover.clone(),
+                    transport.clone(),
+                    caller,
+                    request,
+                )),
+            }
+        }
+    };
+    // On a task of its own, so that a storm of new connections cannot hold up the follower.
+    let users = AbortOnDropHandle::new(tokio::spawn(users.serve(answer_user, shutdown.clone())));
+    tokio::join!(
+        follower.run(|_| {}, shutdown.clone()),
+        shutdown.run_until_cancelled(keeping_up),
+        board.run(shutdown.clone()),
+        members.serve(answer_member, shutdown.clone()),
+    );
+    Ok(users.await?)
+}

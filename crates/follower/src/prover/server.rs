@@ -1,0 +1,252 @@
+//! What a running proof server holds, and whether it is fit to answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rootbook_feed::{Board, FeedClient, LiveTrust};
+use rootbook_history::{Pins, Standing};
+use rootbook_io::{Host, Lane, Turns, reached};
+use rootbook_protocol::{SliceRange, Tag};
+use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
+use rootbook_rpc::{NodeStatus, Refusal, Role, State, Transport};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::prover::Settings;
+use crate::prover::freshness::{ALLOWED_LAG, Freshness, Verdict};
+use crate::prover::gate::Gate;
+use crate::prover::handovers::Handovers;
+use crate::prover::meters::Meters;
+use crate::prover::proving::{Proved, prove, prove_slowly};
+use crate::prover::routing::{Holders, PinnedProofs};
+
+/// A batch further ahead than this is refused without a wait.
+const JUST_AHEAD: u64 = 10;
+/// A few proofs take less time than handing them to another thread would.
+const INLINE_TAGS: usize = 16;
+/// Fewer than the lane has threads, so that the sync of the next batch always finds one free.
+const LONG_PROOFS_AT_ONCE: usize = 6;
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Prover {
+    pub reader: Reader,
+    pub board: Board,
+    pub handovers: Handovers,
+    pub freshness: Freshness,
+    pub holders: Holders,
+    pub pinned: PinnedProofs,
+    pub trust: LiveTrust,
+    pub requests: Gate,
+    pub large_requests: Arc<Gate>,
+    pub root_waits: Gate,
+    pub batch_wait: Duration,
+    pub meters: Meters,
+    slices: Option<SliceRange>,
+    long_proofs: Turns,
+    progress: watch::Receiver<Progress>,
+    has_caught_up: AtomicBool,
+}
+
+impl Prover {
+    pub fn new(
+        host: &Host,
+        transport: &Transport,
+        trust: LiveTrust,
+        follower: &Follower,
+        board: Board,
+        pins: Pins,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            reader: follower.reader(),
+            board,
+            handovers: Handovers::default(),
+            freshness: Freshness::default(),
+            holders: Holders::new(transport.clone(), settings.routing),
+            pinned: PinnedProofs::new(host, pins, settings.pinned_requests_at_once),
+            trust,
+            slices: settings.replica.slices,
+            long_proofs: Turns::new(host.workers.clone(), Lane::Disk, LONG_PROOFS_AT_ONCE),
+            requests: Gate::new(settings.requests_at_once, "requests"),
+            large_requests: Gate::new(settings.large_requests_at_once, "large requests").into(),
+            root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
+            batch_wait: Duration::from_millis(settings.batch_wait_ms),
+            meters: Meters::new(&host.metrics),
+            progress: follower.progress(),
+            has_caught_up: AtomicBool::new(false),
+        }
+    }
+
+    /// Opens the server once it has reached the feed's head. The feed decides, not the ledger nodes,
+    /// so that a server can start while they are down and answer `stale`.
+    ///
+    /// Its window is full by then, unless its segments were folded by a node that retained fewer
+    /// versions. Only new batches can fill it, and they may never come.
+    pub async fn catch_up(&self, feed: &FeedClient) {
+        loop {
+            if self.reader.window().is_some()
+                && let Ok(head) = feed.head().await
+                && let Some(held) = self.reader.window()
+                && head.batch().saturating_sub(*held.end()) <= ALLOWED_LAG
+            {
+                self.until_held(head.batch()).await;
+                self.handovers.leading_to(head.header()).await;
+                self.has_caught_up.store(true, Ordering::Release);
+                return tracing::info!(batch = head.batch(), "caught up, and serving proofs");
+            }
+            sleep(CATCH_UP_PAUSE).await;
+        }
+    }
+
+    pub fn require_caught_up(&self) -> Result<(), Refusal> {
+        if self.has_caught_up.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        Err(if self.is_halted() { halted() } else { catching_up() })
+    }
+
+    /// Whether a load balancer should send users here.
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        self.require_caught_up()?;
+        match (self.is_halted(), self.reader.holds_full_window()) {
+            (true, _) => Err(halted()),
+            (false, false) => Err(catching_up()),
+            (false, true) => Ok(()),
+        }
+    }
+
+    /// A `patient` caller waits for a round even while the last ones failed.
+    pub async fn verdict(&self, patient: bool) -> Verdict {
+        // After a fork, the ledger's batch numbers say nothing about our batches.
+        if self.is_halted() {
+            Verdict::Stale
+        } else if patient {
+            self.freshness.next_round().await
+        } else {
+            self.freshness.verdict().await
+        }
+    }
+
+    pub fn newest(&self) -> Result<Pinned, Refusal> {
+        self.reader.newest().ok_or_else(catching_up)
+    }
+
+    /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be had.
+    pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
+        self.wait_if_just_ahead(batch, deadline).await;
+        if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
+            let _ = timeout_at(deadline, self.pinned.pins.until_asked()).await;
+        }
+        self.pin(batch)
+    }
+
+    pub fn pin(&self, batch: u64) -> Result<Pinned, Refusal> {
+        self.reader.pin(batch).map_err(|error| self.refuse(batch, error))
+    }
+
+    pub async fn wait_if_just_ahead(&self, batch: u64, deadline: Instant) {
+        let ahead = self.reader.window().map_or(0, |held| batch.saturating_sub(*held.end()));
+        if (1..=JUST_AHEAD).contains(&ahead) && !self.is_halted() {
+            let _ = timeout_at(deadline, self.until_held(batch)).await;
+        }
+    }
+
+    /// Whether this server's own slices are enough to prove `tag`.
+    pub fn holds(&self, pinned: &Pinned, tag: &Tag) -> bool {
+        self.slices.is_none_or(|range| range.contains(pinned.slice_to_prove(&tag.path())))
+    }
+
+    fn refuse(&self, batch: u64, error: PinError) -> Refusal {
+        match error {
+            PinError::NotYet { .. } => {
+                Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
+            }
+            PinError::TooOld { .. } if self.reader.holds_full_window() => {
+                match self.pinned.pins.standing(batch) {
+                    Standing::Unpinned => Refusal::gone(format!(
+                        "batch {batch} is too old to prove, and not pinned: {error}"
+                    )),
+                    Standing::Pinned => Refusal::unavailable(format!(
+                        "this server has no copy of pinned batch {batch} yet"
+                    )),
+                    Standing::Unknown => Refusal::unavailable(format!(
+                        "batch {batch} is too old for the latest roots, and until every proof server answers, this one cannot tell whether it is pinned"
+                    )),
+                }
+            }
+            // It may well be among the latest roots, and another server will have it.
+            PinError::TooOld { .. } | PinError::Empty => catching_up(),
+        }
+    }
+
+    /// Runs a `job` whose cost grows with its number of `tags`.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        tags: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        // Not the compute lane: a flood of these must not delay the next batch.
+        if tags <= INLINE_TAGS { job() } else { Box::pin(self.long_proofs.run(job)).await }
+    }
+
+    /// From this server's own slices.
+    pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<Proved, Refusal> {
+        let (batch, count) = (pinned.published().batch(), tags.len());
+        let from_memory = move || (prove(&pinned, &tags), pinned, tags);
+        let (mut proved, pinned, tags) = self.work(count, from_memory).await;
+        if let Err(ProveError::Slow) = proved {
+            reached!("prover: a recent root is proved from its records");
+            proved = Box::pin(self.pinned.in_turn(move || prove_slowly(&pinned, &tags))).await?;
+        }
+        proved.map_err(|error| match (error, self.reader.pin(batch)) {
+            (ProveError::Pruned, Err(unheld)) => self.refuse(batch, unheld),
+            _ => Refusal::unavailable(format!("{error}: ask another proof server")),
+        })
+    }
+
+    pub async fn until_held(&self, batch: u64) {
+        let _ = self.reader.subscribe().wait_for(|held| *held >= Some(batch)).await;
+    }
+
+    pub async fn status(&self, name: &str) -> NodeStatus {
+        let state = match self.readiness() {
+            Err(_) if self.is_halted() => State::Halted,
+            Err(_) => State::Joining,
+            Ok(()) if self.verdict(false).await == Verdict::Stale => State::Stale,
+            Ok(()) => State::Ready,
+        };
+        let header = self.reader.newest().map(|pinned| *pinned.published().header());
+        NodeStatus {
+            batch: header.map(|header| header.batch),
+            root: header.map(|header| header.post_root.to_hex()),
+            id: header.map(|header| header.id),
+            time_ms: header.map(|header| header.time_ms),
+            detail: self
+                .progress
+                .borrow()
+                .detail
+                .clone()
+                .or_else(|| self.shortage())
+                .or_else(|| self.pinned.pins.trouble()),
+            ..NodeStatus::new(name, Role::Prover, state)
+        }
+    }
+
+    fn shortage(&self) -> Option<String> {
+        let held = self.reader.window().filter(|_| !self.reader.holds_full_window())?.count();
+        Some(format!("it holds only the latest {held} roots, until more batches come"))
+    }
+
+    fn is_halted(&self) -> bool {
+        self.progress.borrow().phase == Phase::Halted
+    }
+}
+
+pub fn catching_up() -> Refusal {
+    Refusal::unavailable("the proof server is catching up with the ledger")
+}
+
+fn halted() -> Refusal {
+    Refusal::unavailable("the proof server has halted: the ledger signed a contradiction")
+}

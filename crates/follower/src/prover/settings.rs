@@ -1,0 +1,109 @@
+//! Every size and period of a proof server.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use rootbook_feed::{BoardSettings, ClientSettings};
+use rootbook_history::PinSettings;
+use rootbook_rpc::Limits;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// `host:port` of the users' port.
+    pub public_address: String,
+    /// How long a request waits for a batch that the server is about to get.
+    pub batch_wait_ms: u64,
+    /// Requests for proofs under way, of any size. More get 503.
+    pub requests_at_once: usize,
+    /// Of those, requests with bodies over 2 KiB, counted until their answers have been read.
+    pub large_requests_at_once: usize,
+    /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
+    pub root_waits_at_once: usize,
+    /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no room
+    /// for. More get 503.
+    pub pinned_requests_at_once: usize,
+    pub pins: PinSettings,
+    pub rounds: RoundSettings,
+    pub routing: RoutingSettings,
+    pub limits: Limits,
+    pub feed: ClientSettings,
+    pub board: BoardSettings,
+    pub replica: rootbook_replica::Settings,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            public_address: "127.0.0.1:7100".into(),
+            batch_wait_ms: 1_000,
+            requests_at_once: 8_192,
+            large_requests_at_once: 128,
+            root_waits_at_once: 4_096,
+            pinned_requests_at_once: 256,
+            pins: PinSettings::default(),
+            rounds: RoundSettings::default(),
+            routing: RoutingSettings::default(),
+            limits: Limits::default(),
+            feed: ClientSettings::default(),
+            board: BoardSettings::default(),
+            replica: rootbook_replica::Settings::default(),
+        }
+    }
+}
+
+/// The rounds of questions to the ledger nodes, by which a server knows that it is fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoundSettings {
+    /// The most rounds a second of this server. Fewer cost the ledger less, and users more time.
+    pub per_s: NonZero<u32>,
+    /// The most of all the roster's proof servers together, shared equally. It keeps any number of
+    /// them, however flooded, from taking the processors that roots need.
+    pub cluster_per_s: NonZero<u32>,
+    /// The most of this server once it answers 2,000 requests a second. Fewer rounds leave it
+    /// more time for proofs.
+    pub busy_per_s: NonZero<u32>,
+    /// How long a round waits for a majority, and for this server to come within 2 batches of it.
+    pub timeout_ms: u64,
+}
+
+impl Default for RoundSettings {
+    fn default() -> Self {
+        let per_s = const { NonZero::new(10_000).unwrap() };
+        let cluster_per_s = const { NonZero::new(10_000).unwrap() };
+        let busy_per_s = const { NonZero::new(1_000).unwrap() };
+        Self { per_s, cluster_per_s, busy_per_s, timeout_ms: 500 }
+    }
+}
+
+impl RoundSettings {
+    /// From a round that answers `requests` to the next, on one of `servers`.
+    pub(crate) fn period(&self, servers: usize, requests: u32) -> Duration {
+        /// Requests that come faster than this make each period longer than the last.
+        const A_REQUEST: Duration = Duration::from_micros(500);
+        let busy = A_REQUEST * requests.saturating_sub(1);
+        let busy = busy.min(Duration::from_secs(1) / self.busy_per_s.get());
+        let own = busy.max(Duration::from_secs(1) / self.per_s.get());
+        own.max(Duration::from_secs(servers as u64) / self.cluster_per_s.get())
+    }
+}
+
+/// How a server that holds a key range asks the holders of other ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoutingSettings {
+    /// How long one holder may take before the next is asked as well.
+    pub hedge_ms: u64,
+    /// How long a holder that failed or was slow is asked last.
+    pub shun_ms: u64,
+    /// How long a holder may be silent. One that is at work on its share says so.
+    pub timeout_ms: u64,
+}
+
+impl Default for RoutingSettings {
+    fn default() -> Self {
+        Self { hedge_ms: 50, shun_ms: 1_000, timeout_ms: 2_000 }
+    }
+}

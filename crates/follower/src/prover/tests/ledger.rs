@@ -1,0 +1,274 @@
+//! One ledger node as a proof server sees it, with a plain map for a tree.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rootbook_feed::{Archive, Batch, Board, Chunks, FeedServer, LiveTrust, Pieces};
+use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream, Tcp};
+use rootbook_protocol::*;
+use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub const LEDGER: LedgerId = LedgerId([1; 32]);
+pub const SECRET: Secret = Secret([2; 32]);
+pub const ACCOUNTS: u64 = 200;
+
+pub fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+pub fn asset() -> Asset {
+    "BTC".parse().unwrap()
+}
+
+pub fn account(number: u64) -> Account {
+    number.to_string().parse().unwrap()
+}
+
+pub fn tag(number: u64) -> Tag {
+    SECRET.tag(&account(number), &asset())
+}
+
+/// Genesis gives every account its own number, so account 0 is absent. Batch `b` sets account 1 to
+/// `1000 + b`, and drains or refills account 2.
+pub fn balance(number: u64, batch: u64) -> Amount {
+    Amount(match number {
+        1 if batch > 0 => 1000 + u128::from(batch),
+        2 if batch % 2 == 1 => 0,
+        ACCOUNTS.. => 0,
+        _ => number.into(),
+    })
+}
+
+/// Gives each made-up address a free port on loopback.
+#[derive(Default)]
+pub struct FreePorts(Mutex<BTreeMap<String, u16>>);
+
+impl Network for FreePorts {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        let port = self.0.lock().get(address).copied().ok_or(io::ErrorKind::ConnectionRefused);
+        Box::pin(async move { Tcp.connect(&format!("127.0.0.1:{}", port?)).await })
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async move {
+            let listener = Tcp.listen("127.0.0.1:0").await?;
+            self.0.lock().insert(address.into(), listener.port()?);
+            Ok(listener)
+        })
+    }
+}
+
+/// What a test may make the node do.
+#[derive(Default)]
+pub struct Switches {
+    /// Added to the newest batch in answers to `/v1/seal`: batches that the feed has not carried.
+    pub seals_ahead: AtomicU64,
+    pub seals_are_down: AtomicBool,
+}
+
+pub struct Ledger {
+    pub network: Arc<FreePorts>,
+    pub trust: LiveTrust,
+    pub switches: Arc<Switches>,
+    pub headers: Vec<Header>,
+    /// The seed of the key that the next header hands over to.
+    pub next_key: u8,
+    signing_key: u8,
+    archive: Archive,
+    board: Board,
+    _stop: DropGuard,
+}
+
+impl Ledger {
+    pub async fn start() -> Self {
+        Self::start_on(Arc::default()).await
+    }
+
+    /// With an empty board, and the same batches for the same calls.
+    pub async fn start_on(network: Arc<FreePorts>) -> Self {
+        let auditor = Auditor {
+            name: "auditor-1".into(),
+            key: key(100).public(),
+            form: Form::Open,
+            groups: Vec::new(),
+            last_batch: None,
+        };
+        let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(0).public(), vec![auditor]))).1;
+        let host = Host::inline(MemoryDisk::new());
+        let genesis = batch(None, 0, 0);
+        Archive::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
+        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        let board = Board::open(&host, trust.clone(), Default::default()).await.unwrap();
+        let feed = FeedServer::new(
+            &host,
+            archive.clone(),
+            board.clone(),
+            Arc::new(Genesis),
+            Default::default(),
+        );
+
+        let (switches, stop) = (Arc::<Switches>::default(), CancellationToken::new());
+        let (watched, head) = (switches.clone(), archive.watch_head());
+        let handler = move |caller, request: Request| {
+            let seal = head.borrow().as_ref().unwrap().batch() + watched.seals_ahead.load(SeqCst);
+            let (feed, is_down) = (feed.clone(), watched.seals_are_down.load(SeqCst));
+            async move {
+                match request.uri().path() {
+                    "/v1/seal" if is_down => std::future::pending().await,
+                    "/v1/seal" => Ok(reply::bytes(seal.to_be_bytes().to_vec())),
+                    _ => feed.handle(caller, request).await,
+                }
+            }
+        };
+        let server = transport(&network, "ledger-1").listen().await.unwrap();
+        tokio::spawn(server.serve(handler, stop.clone()));
+        let (writer, stopped) = (archive.clone(), stop.clone());
+        tokio::spawn(async move { writer.run(stopped).await.unwrap() });
+        let (headers, _stop) = (vec![*genesis.header()], stop.drop_guard());
+        Self {
+            network,
+            trust,
+            switches,
+            headers,
+            next_key: 0,
+            signing_key: 0,
+            archive,
+            board,
+            _stop,
+        }
+    }
+
+    pub async fn publish(&mut self, count: usize) {
+        for _ in 0..count {
+            let batch = batch(self.headers.last(), self.signing_key, self.next_key);
+            self.signing_key = self.next_key;
+            self.headers.push(*batch.header());
+            self.archive.append(batch).await.unwrap();
+        }
+    }
+
+    /// Signs a batch whose deltas do not give the totals that it commits to.
+    pub async fn publish_false_totals(&mut self) {
+        let sound = batch(self.headers.last(), self.signing_key, self.signing_key);
+        let (mut header, mut table) = (*sound.header(), sound.published.table.clone());
+        table[0].totals = Digest::ZERO;
+        header.table = SliceSummary::table_digest(&table);
+        let published = Arc::new(Published { signed: header.sign(&key(self.signing_key)), table });
+        self.archive.append(Batch { published, ..sound }).await.unwrap();
+    }
+
+    pub async fn cosign(&self, batch: usize) {
+        let header = &self.headers[batch];
+        let cosignature = Cosignature::new(header, Form::Open, header.slicing.all(), 0, &key(100));
+        self.board.add(vec![cosignature]).await.unwrap();
+    }
+}
+
+pub fn transport(network: &Arc<FreePorts>, name: &str) -> Transport {
+    let member = |name: &str, role, key| Member {
+        name: name.into(),
+        role,
+        key: [key; 32],
+        address: Some(format!("{name}:1")),
+        public_url: None,
+        part: None,
+    };
+    let mut members = vec![member("ledger-1", Role::Ledger, 1)];
+    members.extend(
+        (1..=3).map(|number| member(&format!("prover-{number}"), Role::Prover, 1 + number)),
+    );
+    Transport::plain(network.clone(), name, Roster::new(members).unwrap())
+}
+
+pub fn slicing() -> Slicing {
+    Slicing::new(1).unwrap()
+}
+
+fn assets() -> AssetList {
+    let mut assets = AssetList::default();
+    assets.insert(asset()).unwrap();
+    assets
+}
+
+/// The records of one slice at `batch`, for the accounts that `wanted` picks, in path order.
+fn records(slice: usize, batch: u64, wanted: impl Fn(u64) -> bool) -> Vec<OpenRecord> {
+    let record = |number| OpenRecord { tag: tag(number), asset: 0, amount: balance(number, batch) };
+    let all = (0..ACCOUNTS).filter(|&number| wanted(number)).map(record);
+    let by_path: BTreeMap<_, _> = all.map(|record| (record.tag.path(), record)).collect();
+    by_path
+        .iter()
+        .filter(|(path, _)| slicing().slice_of(path) == slice)
+        .map(|(_, record)| *record)
+        .collect()
+}
+
+fn entries(slice: usize, batch: u64) -> Vec<OpenRecord> {
+    records(slice, batch, |number| !balance(number, batch).is_zero())
+}
+
+fn batch(before: Option<&Header>, signing_key: u8, next_key: u8) -> Batch {
+    let (number, assets) = (before.map_or(0, |before| before.batch + 1), assets());
+    let blind = |records: &[OpenRecord]| -> Vec<_> {
+        records.iter().map(|record| record.blind(&assets).unwrap()).collect()
+    };
+    let (mut table, mut slices) = (Vec::new(), Vec::new());
+    for slice in 0..slicing().count() {
+        let (entries, blinder) = (entries(slice, number), SECRET.blinder(&LEDGER, number, slice));
+        let mut totals = Totals::default();
+        entries.iter().for_each(|record| totals.add(record));
+        let mut summary = SliceSummary {
+            subtree: Subtree::of(&blind(&entries), slicing().bits()),
+            totals: Totals::commitment(&totals.digest(), &blinder),
+            ..SliceSummary::default()
+        };
+        if number > 0 {
+            let changes = records(slice, number, |account| matches!(account, 1 | 2));
+            let open = encode_slice(number, slice, blinder, changes.iter().copied());
+            summary.open = Digest::of(&open);
+            summary.blind =
+                Digest::of(&encode_slice(number, slice, blinder, blind(&changes).into_iter()));
+            slices.push(Bytes::from(open));
+        }
+        table.push(summary);
+    }
+    let header = Header {
+        ledger: LEDGER,
+        batch: number,
+        id: number,
+        time_ms: number,
+        previous: before.map_or(HeaderHash::ZERO, Header::hash),
+        pre_root: before.map_or(Root::ZERO, |before| before.post_root),
+        post_root: Crown::new(slicing(), table.iter().map(|summary| summary.subtree)).root(),
+        slicing: slicing(),
+        table: SliceSummary::table_digest(&table),
+        asset_count: assets.count(),
+        assets: assets.digest(),
+        rows_mark: Digest::ZERO,
+        key_id: key(signing_key).public().id(),
+        next_key: key(next_key).public(),
+    };
+    let published = Published { signed: header.sign(&key(signing_key)), table };
+    Batch::whole(Arc::new(published), Arc::new(assets), slices)
+}
+
+struct Genesis;
+
+impl Pieces for Genesis {
+    fn piece(&self, _: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
+        let piece = encode_slice(
+            0,
+            slice,
+            SECRET.blinder(&LEDGER, 0, slice),
+            entries(slice, 0).into_iter(),
+        );
+        Box::pin(async move { Ok(stream::iter([Ok(piece.into())]).boxed()) })
+    }
+}

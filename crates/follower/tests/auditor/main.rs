@@ -1,0 +1,107 @@
+//! A whole auditor, in each form, against mock hubs and a ledger that can be told to lie.
+
+mod backlogs;
+mod comparing;
+mod crashes;
+mod damage;
+mod forgeries;
+mod hubs;
+mod short_slices;
+#[path = "../../../replica/tests/replica/support/mod.rs"]
+mod support;
+
+use rootbook_follower::auditor::{Auditor, Settings};
+use rootbook_io::{Disk, MemoryDisk};
+use rootbook_protocol::{
+    BlindRecord, Encoded, Evidence, Finding, Form, OpenRecord, Path, SigningKey,
+};
+use rootbook_replica::{EVIDENCE_FILE, Kept};
+use rootbook_rpc::State;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use support::{Chain, World, host, keyring, trust, until};
+
+const FORMS: [Form; 2] = [Form::Blind, Form::Open];
+
+type FlipBit = Box<dyn Fn(&Path, usize, usize)>;
+
+/// An auditor with its disk and its hubs.
+struct Rig {
+    world: World,
+    disk: MemoryDisk,
+    form: Form,
+    settings: Settings,
+    running: Option<(FlipBit, DropGuard)>,
+}
+
+impl Rig {
+    /// Not yet started, and with four slices of about 50 entries.
+    async fn new(form: Form, hubs: u8) -> Self {
+        let world = World::new(Chain::new(2, 200), hubs).await;
+        let settings = Settings { replica: support::settings(1), ..Settings::default() };
+        Self { world, disk: MemoryDisk::new(), form, settings, running: None }
+    }
+
+    /// Started, and caught up with `batches` honest batches.
+    async fn following(form: Form, batches: u64) -> Self {
+        let mut rig = Self::new(form, 1).await;
+        rig.start();
+        rig.cosigns(rig.world.grow(batches)).await;
+        rig
+    }
+
+    fn start(&mut self) {
+        match self.form {
+            Form::Blind => self.start_as::<BlindRecord>(),
+            Form::Open => self.start_as::<OpenRecord>(),
+        }
+    }
+
+    fn start_as<R: Kept>(&mut self) {
+        let (key, shutdown) = (SigningKey::from_seed([2; 32]), CancellationToken::new());
+        let (host, transport) = (host(&self.disk), self.world.transport());
+        let auditor = Auditor::<R>::new(host, transport, trust(), key, self.settings.clone());
+        let reader = auditor.reader();
+        tokio::spawn(auditor.run(shutdown.clone()));
+        let flip_bit = move |path: &Path, levels, bit| reader.flip_bit(path, levels, bit);
+        self.running = Some((Box::new(flip_bit), shutdown.drop_guard()));
+    }
+
+    async fn cut_power(&mut self, seed: u64) {
+        (self.running, self.disk) = (None, self.disk.power_cut(seed));
+        // What it had already sent may still arrive.
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+
+    fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
+        self.running.as_ref().unwrap().0(path, levels, bit);
+    }
+
+    fn cosigned(&self) -> Vec<u64> {
+        self.world.hub().cosignatures.keys().copied().collect()
+    }
+
+    fn has_halted(&self) -> bool {
+        self.world.hub().reports.iter().any(|report| report.state == State::Halted)
+    }
+
+    async fn cosigns(&self, batch: u64) {
+        until(&format!("batch {batch} was cosigned"), || {
+            assert!(!self.has_halted(), "it halted: {:?}", self.world.hub().reports.last());
+            self.cosigned().contains(&batch)
+        })
+        .await;
+        let hub = self.world.hub();
+        let cosignature = hub.cosignatures[&batch];
+        assert!(cosignature.is_about(&hub.chain.signed(batch).header));
+        assert_eq!(cosignature.form, self.form);
+    }
+
+    /// What a third party finds in the evidence, which must be on disk and at the hub.
+    async fn halts(&self) -> Finding {
+        until("it halted", || self.has_halted() && self.world.hub().evidence.is_some()).await;
+        let kept = Evidence::decode(&self.disk.read(EVIDENCE_FILE).unwrap().unwrap()).unwrap();
+        assert_eq!(self.world.hub().evidence.as_ref(), Some(&kept));
+        kept.check(&keyring()).unwrap()
+    }
+}

@@ -1,0 +1,221 @@
+//! A replicated log that survives old and empty disks.
+//!
+//! Raft, by `openraft`, with our own log files and calls, and a roll call at every start. The state
+//! machine [proposes](Consensus::propose) opaque commands and reads what becomes of them from
+//! [`Events`]. `docs/consensus.md` has the formats, the rules and what each fault costs.
+
+mod cost;
+mod election;
+mod events;
+mod links;
+mod log;
+mod members;
+mod node;
+mod pace;
+mod proposals;
+mod raft;
+mod recent;
+mod rejoin;
+mod rpc;
+mod seating;
+mod settings;
+mod steering;
+mod types;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use rootbook_io::Damage;
+use rootbook_io::Host;
+use rootbook_rpc::{Caller, Refusal, Request, Response, Transport};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::task::TaskTracker;
+use tracing::Instrument;
+
+pub use self::events::Events;
+use self::log::{Kind, Manifest};
+pub use self::log::{Remains, bootstrap, check};
+pub use self::members::{Members, Seat};
+use self::node::Node;
+pub use self::pace::DiskWait;
+use self::proposals::Proposal;
+pub use self::rpc::ROUTE_PREFIX;
+use self::rpc::messages::Barrier;
+pub use self::settings::Settings;
+pub use self::types::{
+    Checkpoint, Command, Entry, Event, LogId, NoQuorum, Phase, Refused, Status, Work,
+};
+
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::log::{Kind, Logged, Manifest, record};
+    pub use crate::rpc::{frame, messages};
+}
+
+/// One node's handle on the log. Clones are cheap, and the node stops when the last is dropped.
+#[derive(Clone)]
+pub struct Consensus {
+    node: Arc<Node>,
+    proposals: mpsc::UnboundedSender<Proposal>,
+    running: TaskTracker,
+}
+
+impl Consensus {
+    /// Reads the log from disk and returns; the roll call goes on in the background. From now on,
+    /// and whatever becomes of the node, pass requests under [`ROUTE_PREFIX`] to [`Self::handle`].
+    pub async fn start(
+        host: &Host,
+        transport: &Transport,
+        settings: Settings,
+    ) -> io::Result<(Self, Events)> {
+        let node = Arc::new(Node::open(host, transport, settings).await?);
+        let events = Events::new(node.clone());
+        let (proposals, queued) = mpsc::unbounded_channel();
+        let (running, runner) = (TaskTracker::new(), node.clone());
+        running.spawn(async move { runner.run(queued).await }.in_current_span());
+        running.close();
+        Ok((Self { node, proposals, running }, events))
+    }
+
+    pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
+        self.node.handle(&caller, request).await
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// Queues `command` now, behind earlier proposals, to be appended only if this node still
+    /// leads `term`. The future, which may be dropped, is ready once the entry has its place in
+    /// this node's log. Whether it is ever committed shows only in [`Events`].
+    ///
+    /// After [`Refused::NotLeader`], no later proposal is appended in that term either.
+    pub fn propose(
+        &self,
+        term: u64,
+        command: Command,
+    ) -> impl Future<Output = Result<LogId, Refused>> + Send + use<> {
+        let (outcome, decided) = oneshot::channel();
+        let _may_have_stopped = self.proposals.send(Proposal { term, command, outcome });
+        async { decided.await.unwrap_or(Err(Refused::NotLeader)) }
+    }
+
+    /// An entry at or after everything committed before the call. Works on any voter.
+    pub async fn barrier(&self) -> Result<LogId, NoQuorum> {
+        let node = &self.node;
+        let Status { leading, leader, .. } = node.status.borrow().clone();
+        if leading {
+            return node.read_index().await.map_err(|_| NoQuorum);
+        }
+        let leader = node.transport.peer(&leader.ok_or(NoQuorum)?);
+        rpc::ask(&leader, Barrier, 2 * node.links.patience()).await.map_err(|_| NoQuorum)
+    }
+
+    /// The measured round trip to the farthest voter.
+    pub fn round_trip(&self) -> Duration {
+        self.node.links.longest_round_trip()
+    }
+
+    /// A leader that is much slower than a follower hands over.
+    pub fn note_work(&self, work: Work) {
+        self.node.costs.note_work(work);
+    }
+
+    /// The head of the newest flagged command after the checkpoint, synced or not, and the
+    /// checkpoint. `None` until the roll call is over, and while not voting.
+    pub fn newest_flagged(&self) -> Option<(Option<Bytes>, Checkpoint)> {
+        let newest = self.node.log.look(|state| {
+            let checkpoint = state.trusted()?.checkpoint.clone();
+            let mut slots = state.chain.slots(checkpoint.applied.index + 1..u64::MAX);
+            let flagged = slots.rfind(|slot| slot.kind == Kind::Flagged);
+            Some((flagged.map(|slot| slot.head.clone()), checkpoint))
+        });
+        newest.filter(|_| !self.node.stopping.is_cancelled())
+    }
+
+    /// The newest entry in this node's log, synced or not.
+    pub fn last(&self) -> LogId {
+        self.node.log.look(|state| state.chain.last()).unwrap_or(LogId::GENESIS)
+    }
+
+    /// The members by this node's newest entry, committed or not. They may be none, or old ones,
+    /// until the first [`Event::Restore`].
+    pub fn members(&self) -> watch::Receiver<Members> {
+        self.node.log.members()
+    }
+
+    /// The other voters' roster names, as in [`Self::members`].
+    pub fn peers(&self) -> Vec<String> {
+        let members = self.members().borrow().clone();
+        members.voters().filter(|name| *name != self.node.name()).map(Into::into).collect()
+    }
+
+    /// Has the leader take `name` out of the members. Call it until it says that this is done.
+    pub async fn remove(&self, name: &str) -> Result<bool, Refusal> {
+        seating::remove(&self.node, name).await
+    }
+
+    /// Waits until this node's log holds all that was committed before the call.
+    pub async fn catch_up(&self) -> Result<(), NoQuorum> {
+        let (barrier, node) = (Some(self.barrier().await?), &self.node);
+        let held = node.log.until(|state| (state.chain.last() >= barrier).then_some(()));
+        tokio::time::timeout(node.links.patience(), held).await.map_err(|_| NoQuorum)
+    }
+
+    /// Durably records a checkpoint. One that is no newer than the current one is ignored. After
+    /// an error the node carries on from the current one.
+    pub async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let members = self.node.log.look(|state| {
+            let committed = Some(checkpoint.applied) <= state.committed.max(state.applied());
+            state
+                .trusted()
+                .filter(|_| committed)
+                .map(|_| state.members_at(checkpoint.applied.index))
+        });
+        let unknown = || io::Error::other("this node does not know that the entry is committed");
+        let members = members.ok_or_else(unknown)?;
+        self.node.log.save_manifest(Arc::new(Manifest { members, checkpoint })).await
+    }
+
+    /// Drops the entries up to `index`, but none after the checkpoint, in the background.
+    pub fn purge(&self, index: u64) {
+        self.node.orders.send_modify(|orders| orders.purge_index = index);
+    }
+
+    /// Purges all but `entries` or `bytes` behind the checkpoint, whichever is less.
+    pub fn keep_behind_checkpoint(&self, entries: u64, bytes: u64) {
+        self.purge(self.node.log.look(|state| state.surplus(entries, bytes)));
+    }
+
+    /// Lets this node campaign, or stops it and hands over any lead that it has. It is off at
+    /// start, and every [`Event::Restore`] turns it off again.
+    pub fn set_may_lead(&self, may_lead: bool) {
+        self.node.set_may_lead(may_lead);
+    }
+
+    /// Says that batches can count on this node whenever it may lead. Until then a learner gets no
+    /// vote, and no voter is let go on its account.
+    pub fn set_dependable(&self) {
+        self.node.orders.send_modify(|orders| orders.is_dependable = true);
+    }
+
+    /// Counts against this node's disk while it is held. A leader that waits for
+    /// [`Settings::slow_disk_ms`] hands over, if the others' disks are quicker.
+    pub fn waiting_for_disk(&self, what: &'static str) -> DiskWait<'_> {
+        self.node.pace.waiting_for(what)
+    }
+
+    /// Stops voting and replicating until the process is restarted. Roll calls are still answered.
+    pub fn halt(&self, reason: &str) {
+        self.node.halt(reason);
+    }
+
+    /// Hands over the lead if this node has it, and stops. Keep serving until this returns.
+    pub async fn shutdown(&self) {
+        self.node.stopping.cancel();
+        self.running.wait().await;
+    }
+}

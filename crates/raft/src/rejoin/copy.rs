@@ -1,0 +1,89 @@
+//! Copying a log straight from the voter that holds the floor, with Raft stopped.
+//!
+//! It needs no leader, and after a power cut there can be none until it is done.
+
+use std::io;
+use std::sync::Arc;
+
+use rootbook_io::reached;
+
+use super::Floor;
+use crate::LogId;
+use crate::log::{Log, Logged, State};
+use crate::node::Node;
+use crate::rpc::ask_for_entries;
+use crate::rpc::messages::{Fetch, Piece};
+
+/// False if the holder, or its floor, has gone: call the roll again.
+pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
+    let (log, peer) = (&node.log, node.transport.peer(&floor.holder));
+    let mut after = log.look(|state| state.chain.last());
+    let mut step_back = 1;
+    while after < Some(floor.id) {
+        node.note_waiting(format!("the log up to {} from {}", floor.id, floor.holder));
+        let fetch = Fetch { floor: floor.id, after };
+        match ask_for_entries(&peer, fetch, node.settings.stall()).await {
+            Ok((Piece::Entries, entries)) if Logged::follow(after, &entries) => {
+                let Some(last) = entries.last() else { return Ok(false) };
+                after = Some(last.id);
+                graft(log, entries).await?;
+                reached!("roll call: entries are copied");
+            }
+            Ok((Piece::Checkpoint(manifest), _)) => {
+                after = Some(manifest.checkpoint.applied);
+                log.install(Arc::new(manifest)).await?;
+                reached!("roll call: a checkpoint is copied");
+            }
+            Ok((Piece::Mismatch, _)) => {
+                reached!("roll call: the holder has another entry there");
+
+                let Some(earlier) = log.look(|state| retreat(state, after?, step_back)) else {
+                    let holder = &floor.holder;
+                    return Err(io::Error::other(format!(
+                        "{holder} holds a log that contradicts this node's checkpoint"
+                    )));
+                };
+                after = Some(earlier);
+                step_back *= 2;
+            }
+            Ok((Piece::Entries | Piece::FloorGone, _)) | Err(_) => return Ok(false),
+        }
+    }
+    Ok(true)
+}
+
+/// An earlier entry to try, but none before the checkpoint, which every log must agree with.
+fn retreat(state: &State, from: LogId, steps: u64) -> Option<LogId> {
+    let applied = state.applied().filter(|applied| applied.index < from.index)?;
+    state.chain.id_at(from.index.saturating_sub(steps).max(applied.index))
+}
+
+/// Entries that are here already stay untouched: rewriting one would drop those after it, which
+/// this node may have acknowledged. One piece is synced while the next is fetched.
+async fn graft(log: &Arc<Log>, mut entries: Vec<Logged>) -> io::Result<()> {
+    log.flush().await?;
+    log.look(|state| entries.retain(|entry| !state.chain.holds(entry.id)));
+    log.append(entries, Box::new(drop));
+    Ok(())
+}
+
+/// The holder's side. Each piece is cut from a log that holds the floor, so all are of one history.
+pub async fn piece(
+    log: &Arc<Log>,
+    Fetch { floor, after }: Fetch,
+) -> io::Result<(Piece, Vec<Logged>)> {
+    let (piece, slots) = log.look(|state| {
+        let Some(manifest) = state.manifest.as_ref().filter(|_| state.chain.holds(floor)) else {
+            return (Piece::FloorGone, Vec::new());
+        };
+        let first_known = state.chain.base().map_or(0, |base| base.index);
+        match after.filter(|after| after.index >= first_known) {
+            None => (Piece::Checkpoint((**manifest).clone()), Vec::new()),
+            Some(after) if !state.chain.holds(after) => (Piece::Mismatch, Vec::new()),
+            Some(after) => {
+                (Piece::Entries, log.first_slots(state, after.index + 1..floor.index + 1))
+            }
+        }
+    });
+    Ok((piece, log.clone().read(slots).await?))
+}

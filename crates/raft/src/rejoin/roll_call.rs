@@ -1,0 +1,124 @@
+//! Asking every other member how far it has come.
+//!
+//! An old disk remembers old members. So who must answer is taken from the newest log that any
+//! answer shows, and the call goes on until all of those have answered and shown none newer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use rootbook_io::reached;
+use rootbook_rpc::Role;
+use tokio::time::sleep;
+
+use super::Floor;
+use crate::Members;
+use crate::log::State;
+use crate::node::Node;
+use crate::rpc::ask;
+use crate::rpc::messages::{Presence, RollCall};
+
+/// The answers, by name, with this node's own.
+type Round = BTreeMap<String, Presence>;
+
+pub fn presence(state: &State) -> Presence {
+    Presence {
+        boot: state.boot,
+        term: state.term,
+        members: state.members(),
+        last: state.chain.last(),
+        lost_up_to: state.lost_up_to,
+    }
+}
+
+/// Every other node that `members` or the roster names. Those of an old disk may all be gone.
+pub fn others(node: &Node, members: &Members) -> BTreeSet<String> {
+    let roster = node.transport.roster();
+    let listed = roster.with_role(Role::Ledger).map(|member| member.name.as_str());
+    members.called().chain(listed).filter(|name| *name != node.name()).map(Into::into).collect()
+}
+
+/// One round is not enough: an entry can move to a member that has answered, from one that then
+/// loses it before it is asked. Equal boot ids in two rounds show that nobody restarted meanwhile.
+pub async fn call(node: &Node, excused: &[String]) -> Floor {
+    let (mut members, mut earlier_boots) = (node.log.look(State::members), None);
+    let mut is_stuck = false;
+    loop {
+        let round = ask_everyone(node, &members, excused, is_stuck).await;
+        let newest = round.iter().filter_map(|(name, it)| Some((it.last?, name))).max();
+        let waiting_for = if let Some((id, holder)) = newest {
+            if std::mem::replace(&mut members, round[holder].members.clone()) != members {
+                reached!("roll call: a newer log has other members");
+            }
+            match boots(node, &round, &members, excused) {
+                Ok(boots) if earlier_boots.replace(boots.clone()).as_ref() != Some(&boots) => {
+                    continue;
+                }
+                Ok(_) => {
+                    reached!("roll call: two rounds agree");
+                    let term = round.values().map(|it| it.term).fold(id.term, u64::max);
+                    let floor = Floor { id, term, holder: holder.clone() };
+                    match refusal(&round, &members, &floor, excused) {
+                        Some(refusal) => refusal,
+                        None => return floor,
+                    }
+                }
+                Err(waiting_for) => {
+                    earlier_boots = None;
+                    waiting_for
+                }
+            }
+        } else {
+            // It never makes the members up.
+            reached!("roll call: the disk is empty");
+            earlier_boots = None;
+            "a ledger node that has a log: this one has none".into()
+        };
+        is_stuck = earlier_boots.is_none();
+        node.note_waiting(waiting_for);
+        sleep(node.settings.heartbeat()).await;
+    }
+}
+
+/// Those who need not answer get little time, unless the last round failed and they may know better.
+async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stuck: bool) -> Round {
+    let answers = join_all(others(node, members).into_iter().map(async |name| {
+        let is_member = members.called().any(|called| called == name);
+        let is_awaited = (is_member || is_stuck) && !excused.contains(&name);
+        let patience = if is_awaited { node.settings.stall() } else { node.settings.election() };
+        Some((name.clone(), ask(&node.transport.peer(&name), RollCall, patience).await.ok()?))
+    }));
+    let answers = answers.await.into_iter().flatten();
+    answers.chain([(node.name().to_owned(), node.log.look(presence))]).collect()
+}
+
+/// The boot id of each member, or what to wait for.
+fn boots(
+    node: &Node,
+    round: &Round,
+    members: &Members,
+    excused: &[String],
+) -> Result<Vec<(String, u64)>, String> {
+    if members.called().all(|name| name != node.name()) {
+        return Err("the leader to admit this node, unless it was removed".into());
+    }
+    let is_silent =
+        |name: &&str| !round.contains_key(*name) && !excused.iter().any(|it| it == name);
+    let silent = Vec::from_iter(members.called().filter(is_silent));
+    if !silent.is_empty() {
+        return Err(format!("{} to answer the roll call", silent.join(" and ")));
+    }
+    Ok(members.called().filter_map(|name| Some((name.to_owned(), round.get(name)?.boot))).collect())
+}
+
+/// The rule holds while only a minority of disks is old. An old disk cannot be told from a good
+/// one, but an empty or damaged one can, so a majority of those is refused rather than trusted.
+fn refusal(round: &Round, members: &Members, floor: &Floor, excused: &[String]) -> Option<String> {
+    let has_lost = |name: &str| {
+        let has_lost = |it: &Presence| it.last.is_none() || it.lost_up_to > Some(floor.id);
+        round.get(name).is_some_and(has_lost) && !excused.iter().any(|excused| excused == name)
+    };
+    let lost = Vec::from_iter(members.voters().filter(|name| has_lost(name))).join(" and ");
+    members
+        .is_majority(has_lost)
+        .then(|| format!("an operator: {lost} lost entries that no other voter may have"))
+}

@@ -1,0 +1,147 @@
+//! How a leader changes the members: one node by one [`Seat`] at a time, each step committed first.
+//!
+//! Majorities of two lists that differ by one voter always share a node. The next step follows from
+//! the log and the roster alone, so any later leader carries on from a crash at any point.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::Precondition;
+use openraft::{ChangeMembers, EntryPayload};
+use rootbook_io::reached;
+use rootbook_rpc::{Refusal, Role, StatusCode};
+use tokio::time::sleep;
+
+use crate::members::id_of;
+use crate::node::Node;
+use crate::raft::convert::{self, RaftId};
+use crate::raft::{Raft, Tenant};
+use crate::rpc::ask;
+use crate::rpc::messages::{HowReady, Readiness};
+use crate::{Members, Seat, steering};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// The members as Raft has them now, and the entry that says so.
+struct Current {
+    members: Members,
+    entry: Option<RaftId>,
+}
+
+impl Current {
+    fn of(raft: &Raft) -> Self {
+        let stored = raft.metrics().borrow_watched().membership_config.clone();
+        Self { members: convert::members(stored.membership()), entry: *stored.log_id() }
+    }
+
+    /// Ends once that is committed. Raft refuses it unless this node leads, has committed an entry
+    /// of its own term, and has committed these members and no later ones.
+    async fn change(&self, raft: &Raft, name: &str, to: Option<Seat>) -> Result<(), Refusal> {
+        tracing::info!(name, from = ?self.members.seat(name), ?to, "changing the members");
+        reached!("members: about to change a seat");
+        let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id: self.entry }];
+        let written = match self.members.seat(name).zip(to) {
+            // openraft has a call of its own for what it keeps about a node.
+            Some((from, to)) if from.votes() == to.votes() => {
+                let tenant = BTreeMap::from([(id_of(name), Tenant::new(name, to))]);
+                raft.change_membership_if(ChangeMembers::SetNodes(tenant), true, unchanged).await
+            }
+            _ => {
+                let next = convert::membership(&self.members.with(name, to));
+                raft.append_membership(next, EntryPayload::Blank, unchanged).await
+            }
+        };
+        written.map_err(Refusal::unavailable)?;
+        reached!("members: a seat has changed");
+        Ok(())
+    }
+}
+
+/// Sets `name` on its way out, and says whether it is out for good.
+pub async fn remove(node: &Node, name: &str) -> Result<bool, Refusal> {
+    let raft = node.raft()?;
+    if !node.status.borrow().leading {
+        return Err(Refusal::unavailable("this node does not lead"));
+    }
+    let current = Current::of(&raft);
+    let stays = |(other, seat): (&str, Seat)| other != name && seat == Seat::Voter;
+    if !current.members.seats().any(stays) {
+        return Err(Refusal::new(StatusCode::CONFLICT, "no other ledger node would vote"));
+    }
+    let next = match current.members.seat(name) {
+        None | Some(Seat::Learner) => Seat::Removed,
+        Some(Seat::Voter) => Seat::Leaving,
+        Some(Seat::Leaving | Seat::Retired) => return Ok(false),
+        Some(Seat::Removed) => {
+            return Ok(current.entry.map(Into::into) <= node.log.look(|state| state.committed));
+        }
+    };
+    current.change(&raft, name, Some(next)).await.map(|()| next == Seat::Removed)
+}
+
+/// Takes every step that is due while this node leads. It never ends.
+pub async fn keep_moving(node: &Node, raft: &Raft) -> std::convert::Infallible {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if !node.status.borrow().leading {
+            continue;
+        }
+        let current = Current::of(raft);
+        if current.members.seat(node.name()) == Some(Seat::Leaving) {
+            reached!("members: a leaving leader hands over");
+            steering::hand_over(node, raft).await;
+        } else if let Some((name, to)) = next_step(node, raft, &current.members).await
+            && let Err(error) = current.change(raft, &name, to).await
+        {
+            tracing::debug!(%error, "the members did not change");
+        }
+    }
+}
+
+async fn next_step(node: &Node, raft: &Raft, members: &Members) -> Option<(String, Option<Seat>)> {
+    let roster = node.transport.roster();
+    let listed = Vec::from_iter(roster.with_role(Role::Ledger).map(|member| member.name.as_str()));
+    for (name, seat) in members.seats() {
+        let next = match seat {
+            Seat::Learner if can_carry_on(node, raft, members, name).await => Some(Seat::Voter),
+            Seat::Leaving if can_carry_on(node, raft, members, name).await => Some(Seat::Retired),
+            Seat::Retired => Some(Seat::Removed),
+            Seat::Removed if !listed.contains(&name) => None,
+            _ => continue,
+        };
+        return Some((name.to_owned(), next));
+    }
+    // Not before it runs, or every roll call would wait for it.
+    for name in listed.into_iter().filter(|name| members.named(id_of(name)).is_none()) {
+        if readiness(node, name).await == Some(Readiness::Outside) {
+            return Some((name.to_owned(), Some(Seat::Learner)));
+        }
+    }
+    None
+}
+
+/// Whether no batch would wait if `name` gained its vote, or lost it.
+async fn can_carry_on(node: &Node, raft: &Raft, members: &Members, name: &str) -> bool {
+    let committed = node.log.look(|state| state.committed).map(Into::into);
+    let is_ready = async |name: &str| {
+        let has_the_log = || {
+            let matched = raft.metrics().borrow_watched().replication.clone();
+            matched.is_some_and(|matched| matched.get(&id_of(name)) >= Some(&committed))
+        };
+        name == node.name()
+            || readiness(node, name).await == Some(Readiness::Ready) && has_the_log()
+    };
+    let joins = members.seat(name) == Some(Seat::Learner);
+    if joins && !is_ready(name).await {
+        return false;
+    }
+    let after = members.with(name, joins.then_some(Seat::Voter));
+    let ready = join_all(after.voters().map(is_ready)).await;
+    2 * ready.iter().filter(|is_ready| **is_ready).count() > ready.len()
+}
+
+async fn readiness(node: &Node, name: &str) -> Option<Readiness> {
+    ask(&node.transport.peer(name), HowReady, node.settings.stall()).await.ok()
+}

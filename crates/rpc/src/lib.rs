@@ -1,0 +1,63 @@
+//! HTTP over mutual TLS, with rights by role.
+//!
+//! A [`Transport`] is one member's way into the cluster. It [listens](Transport::listen) for the
+//! other members of the [`Roster`], and calls them through a [`Peer`]. Users, who are not members,
+//! reach a [`PublicServer`] through [`Peer::public`]. `docs/security.md` has the rules and limits.
+//!
+//! ```no_run
+//! # use rootbook_rpc::*;
+//! # async fn example(transport: Transport) -> Result<(), Box<dyn std::error::Error>> {
+//! # let shutdown = tokio_util::sync::CancellationToken::new();
+//! let server = transport.listen().await?;
+//! let echo = |caller: Caller, request: Request| async move {
+//!     caller.require(&[Role::Exchange])?;
+//!     Ok(reply::bytes(read_body(request, 1024).await?))
+//! };
+//! tokio::spawn(server.serve(echo, shutdown));
+//!
+//! let echoed = transport.peer("ledger-1").post("/v1/echo", "hello").bytes(1024).await?;
+//! # Ok(()) }
+//! ```
+
+mod body;
+mod call;
+mod certificates;
+mod connection;
+mod guarded;
+mod metered;
+mod peer;
+mod public;
+mod refusal;
+pub mod reply;
+mod request;
+mod revocable;
+mod rights;
+mod roster;
+mod roster_desk;
+mod seats;
+mod server;
+mod status;
+mod tls;
+mod transport;
+mod vitals;
+
+pub use body::Body;
+pub use call::{Call, CallError, Reply};
+pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
+pub use connection::{Limits, upgrade};
+pub use http::{Method, StatusCode, header};
+pub use peer::Peer;
+pub use public::{Exposure, PublicCertificate, PublicServer};
+pub use refusal::Refusal;
+pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
+pub use rights::{BACKUP, MONITOR};
+pub use roster::{Member, Part, Role, Roster, RosterError};
+pub use roster_desk::{MAX_ROSTER_BYTES, ROSTER_PATH, RosterDesk, RosterOffer};
+pub use server::{Caller, Server};
+pub use status::{NodeStatus, State};
+pub use tls::certificates_in;
+pub use transport::Transport;
+pub use vitals::{Answering, Probe, Vitals};
+
+pub type Request = http::Request<hyper::body::Incoming>;
+pub type Response = http::Response<Body>;

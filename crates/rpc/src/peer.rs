@@ -1,0 +1,209 @@
+//! A server to call, and the idle connections to it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, pending};
+use http::header::{CONNECTION, CONTENT_TYPE, UPGRADE};
+use http::{HeaderValue, Method, Uri};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rootbook_io::{Network, Stream};
+use rustls::pki_types::ServerName;
+use serde::Serialize;
+use tokio::time::Instant;
+use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::connection::UPGRADE_PROTOCOL;
+use crate::revocable::Revoked;
+use crate::{Body, Call, CallError, Transport, reply, tls};
+
+/// Well under a server's idle time-out, so that we never send into a connection as it closes.
+const IDLE_LIFETIME: Duration = Duration::from_secs(15);
+
+/// Cheap to clone. Each call under way has a connection to itself, so none waits behind another.
+#[derive(Clone)]
+pub struct Peer {
+    name: Arc<str>,
+    target: Target,
+    pub(crate) pool: Arc<Pool>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Target {
+    Member(Transport),
+    Public(Arc<Site>),
+}
+
+pub(crate) struct Site {
+    network: Arc<dyn Network>,
+    address: String,
+    authority: String,
+    /// Where a proxy mounts the API, without a closing slash.
+    base_path: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+}
+
+impl Peer {
+    pub(crate) fn new(name: &str, target: Target, pool: Arc<Pool>) -> Self {
+        Self { name: name.into(), target, pool }
+    }
+
+    /// A public server at an `http` or `https` URL. Its certificate must come from `authority_pem`,
+    /// or without one, from an authority that the operating system trusts.
+    pub fn public(
+        network: Arc<dyn Network>,
+        url: &str,
+        authority_pem: Option<&str>,
+    ) -> io::Result<Self> {
+        // Errors show the name, and a user's link has their proof key after the `#`.
+        let url = url.split_once('#').map_or(url, |(server, _)| server);
+        let invalid = || io::Error::other(format!("{url:?} is not an http:// or https:// URL"));
+        let uri: Uri = url.parse().map_err(|_| invalid())?;
+        let host = uri.host().ok_or_else(invalid)?;
+        // `Uri` takes a port that it cannot read for no port at all.
+        let authority = uri.authority().map_or("", |it| it.as_str().trim_end_matches(':'));
+        if uri.port().is_none() && !authority.ends_with(host) {
+            return Err(io::Error::other(format!("the port in {url:?} is not 0 to 65535")));
+        }
+        let (default_port, tls) = match uri.scheme_str() {
+            Some("http") => (80, None),
+            Some("https") => {
+                let connector = tls::public_client(authority_pem).map_err(io::Error::other)?;
+                let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+                (443, Some((connector, name.map_err(|_| invalid())?)))
+            }
+            _ => return Err(invalid()),
+        };
+        let site = Site {
+            network,
+            address: format!("{host}:{}", uri.port_u16().unwrap_or(default_port)),
+            authority: uri.port().map_or(host.into(), |port| format!("{host}:{port}")),
+            base_path: uri.path().trim_end_matches('/').into(),
+            tls,
+        };
+        Ok(Self::new(url, Target::Public(Arc::new(site)), Arc::default()))
+    }
+
+    /// The member's name, or the public URL.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The same server, over connections that no other `Peer` uses.
+    pub fn dedicated(&self) -> Self {
+        Self { pool: Arc::default(), ..self.clone() }
+    }
+
+    /// A bare stream to a public server, after a full handshake if it has TLS.
+    pub async fn dial_as_newcomer(&self) -> io::Result<Box<dyn Stream>> {
+        match &self.target {
+            Target::Public(site) => site.dial().await,
+            Target::Member(_) => Err(io::Error::other("a member is no public server")),
+        }
+    }
+
+    pub fn get(&self, path: &str) -> Call {
+        Call::new(self.clone(), Method::GET, path, Body::default()).repeatable()
+    }
+
+    pub fn post(&self, path: &str, body: impl Into<Body>) -> Call {
+        self.post_typed(path, reply::BINARY, body.into())
+    }
+
+    pub fn post_json(&self, path: &str, value: &impl Serialize) -> Call {
+        self.post_typed(path, reply::JSON, Body::json(value))
+    }
+
+    fn post_typed(&self, path: &str, content_type: &'static str, body: Body) -> Call {
+        Call::new(self.clone(), Method::POST, path, body)
+            .header(CONTENT_TYPE, HeaderValue::from_static(content_type))
+    }
+
+    /// Opens a raw stream to a handler that calls [`upgrade`](crate::upgrade). Writes to it must be
+    /// flushed.
+    pub async fn upgrade(
+        &self,
+        path: &str,
+        timeout: Duration,
+    ) -> Result<Box<dyn Stream>, CallError> {
+        let call = self.dedicated().get(path).timeout(timeout);
+        let call = call.header(CONNECTION, "upgrade").header(UPGRADE, UPGRADE_PROTOCOL);
+        call.send().await?.into_upgraded().await
+    }
+
+    /// The `Host` header, and what goes before every path.
+    pub fn location(&self) -> (&str, &str) {
+        match &self.target {
+            Target::Member(_) => (&self.name, ""),
+            Target::Public(site) => (&site.authority, &site.base_path),
+        }
+    }
+
+    pub(crate) async fn connect(&self) -> io::Result<Connection> {
+        let (stream, revoked): (_, BoxFuture<'static, ()>) = match &self.target {
+            Target::Member(transport) => {
+                let (stream, member) = transport.dial(&self.name).await?;
+                (stream, transport.revoked(&member).boxed())
+            }
+            Target::Public(site) => (site.dial().await?, pending().boxed()),
+        };
+        let (sender, driver) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        let revoked = revoked.shared();
+        let ended = revoked.clone();
+        let driver = tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = ended => {}
+                // The call under way learns of a failure through its own future.
+                _ = driver.with_upgrades() => {}
+            }
+        });
+        Ok(Connection { sender, revoked, _driver: AbortOnDropHandle::new(driver) })
+    }
+}
+
+impl Site {
+    async fn dial(&self) -> io::Result<Box<dyn Stream>> {
+        let stream = self.network.connect(&self.address).await?;
+        match &self.tls {
+            Some((connector, name)) => Ok(Box::new(connector.connect(name.clone(), stream).await?)),
+            None => Ok(stream),
+        }
+    }
+}
+
+/// Closes when dropped.
+pub(crate) struct Connection {
+    pub(crate) sender: SendRequest<Body>,
+    pub(crate) revoked: Revoked,
+    _driver: AbortOnDropHandle<()>,
+}
+
+/// Idle connections, the longest idle first.
+#[derive(Default)]
+pub(crate) struct Pool(Mutex<VecDeque<(Instant, Connection)>>);
+
+impl Pool {
+    /// The warmest connection, so that those left over from a burst age out.
+    pub(crate) fn take(&self) -> Option<Connection> {
+        let now = Instant::now();
+        let mut idle = self.0.lock();
+        while idle.pop_front_if(|(since, _)| now - *since > IDLE_LIFETIME).is_some() {}
+        idle.pop_back().map(|(_, connection)| connection)
+    }
+
+    pub(crate) fn put(&self, connection: Connection) {
+        self.0.lock().push_back((Instant::now(), connection));
+    }
+
+    pub(crate) fn clear(&self) {
+        self.0.lock().clear();
+    }
+}

@@ -1,0 +1,90 @@
+//! How many connections a port holds, and who makes way when it is full.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, AbortRegistration};
+use parking_lot::Mutex;
+use rootbook_io::reached;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::Refusal;
+
+/// Connections past the limit that are being told so. Any more are closed without a word.
+const TURNED_AWAY_AT_ONCE: usize = 256;
+/// Time for a handshake and a first request, so that callers in a crowd do not push each other out.
+const GRACE: Duration = Duration::from_millis(500);
+
+/// Those that have a seat and have not yet shown a use for it, in order of arrival.
+type Newcomers = Arc<Mutex<BTreeMap<u64, (Instant, AbortHandle)>>>;
+
+pub(crate) struct Seats {
+    count: usize,
+    seats: Arc<Semaphore>,
+    doorway: Arc<Semaphore>,
+    newcomers: Newcomers,
+    arrivals: u64,
+}
+
+/// A connection's share of the port, which it must hold for as long as its stream is open.
+pub(crate) struct Place {
+    /// The connection must end at once when this is aborted.
+    pub(crate) evicted: AbortRegistration,
+    pub(crate) permit: OwnedSemaphorePermit,
+}
+
+/// Until this is dropped, a full port may give its connection's seat to another.
+pub(crate) struct Newcomer {
+    newcomers: Newcomers,
+    arrival: u64,
+}
+
+impl Drop for Newcomer {
+    fn drop(&mut self) {
+        self.newcomers.lock().remove(&self.arrival);
+    }
+}
+
+impl Seats {
+    /// Up to `wanted`, such that with those being turned away no more than `descriptors` are open.
+    pub(crate) fn new(wanted: usize, descriptors: usize) -> Self {
+        let doorway = TURNED_AWAY_AT_ONCE.min(descriptors / 8);
+        let count = wanted.min(descriptors - doorway).min(Semaphore::MAX_PERMITS);
+        let [seats, doorway] = [count, doorway].map(Semaphore::new).map(Arc::new);
+        Self { count, seats, doorway, newcomers: Newcomers::default(), arrivals: 0 }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.count
+    }
+
+    /// A seat, or a place in which to be refused, or neither.
+    pub(crate) async fn take(&mut self) -> Option<(Place, Result<Newcomer, Refusal>)> {
+        let (eviction, evicted) = AbortHandle::new_pair();
+        let seat = match self.seats.clone().try_acquire_owned() {
+            Ok(seat) => seat,
+            Err(_) if self.evict() => self.seats.clone().acquire_owned().await.ok()?,
+            Err(_) => {
+                let permit = self.doorway.clone().try_acquire_owned().ok()?;
+                let full = format!("the server is at its limit of {} connections", self.count);
+                return Some((Place { evicted, permit }, Err(Refusal::unavailable(full))));
+            }
+        };
+        self.arrivals += 1;
+        self.newcomers.lock().insert(self.arrivals, (Instant::now(), eviction));
+        let newcomer = Newcomer { newcomers: self.newcomers.clone(), arrival: self.arrivals };
+        Some((Place { evicted, permit: seat }, Ok(newcomer)))
+    }
+
+    /// Ends the connection that has been silent for longest, if any has had its time.
+    fn evict(&self) -> bool {
+        let mut newcomers = self.newcomers.lock();
+        let oldest = newcomers.first_entry().filter(|oldest| oldest.get().0.elapsed() >= GRACE);
+        let Some((_, eviction)) = oldest.map(|oldest| oldest.remove()) else { return false };
+        reached!("port: a silent connection makes way");
+        eviction.abort();
+        true
+    }
+}

@@ -1,0 +1,132 @@
+//! The members' port.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use futures::TryFutureExt;
+use parking_lot::Mutex;
+use rootbook_io::Listener;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::connection::{Http, accept_all, speak_http, turn_away};
+use crate::guarded::Guarded;
+use crate::seats::{Newcomer, Seats};
+use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
+
+/// The member that sent a request, as the roster lists it.
+pub type Caller = Arc<Member>;
+
+/// A member that leaves takes its request's work with it, and some requests have no other end.
+const HTTP: Http = Http { buffer_bytes: 512 * 1024, half_close: false };
+/// The last quarter of a port is for members that hold fewer connections than this.
+const FEW_CONNECTIONS: usize = 8;
+
+/// A bound port, from [`Transport::listen`].
+pub struct Server {
+    listener: Box<dyn Listener>,
+    transport: Transport,
+    limits: Limits,
+}
+
+impl Server {
+    pub(crate) fn new(listener: Box<dyn Listener>, transport: Transport) -> Self {
+        Self { listener, transport, limits: Limits::default() }
+    }
+
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
+    }
+
+    pub fn port(&self) -> io::Result<u16> {
+        self.listener.port()
+    }
+
+    /// Serves until `shutdown`. A handler's future is dropped if its caller hangs up or is revoked,
+    /// so work that must finish belongs in a task of its own.
+    pub async fn serve<H, F>(self, handler: H, shutdown: CancellationToken)
+    where
+        H: Fn(Caller, Request) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<Response, Refusal>> + Send + 'static,
+    {
+        let Self { listener, transport, limits } = self;
+        let seats = Seats::new(limits.connections, listener.room());
+        let limits = Limits { connections: seats.count(), ..limits };
+        let port = Arc::new(Port { transport, limits, handler, seats: Mutex::default() });
+        accept_all(listener, seats, limits, shutdown, |stream, room| {
+            port.clone().attend(stream, room)
+        })
+        .await;
+    }
+}
+
+struct Port<H> {
+    transport: Transport,
+    limits: Limits,
+    handler: H,
+    /// Each of a member's connections holds a clone of its entry.
+    seats: Mutex<BTreeMap<String, Arc<()>>>,
+}
+
+impl<H, F> Port<H>
+where
+    H: Fn(Caller, Request) -> F,
+    F: Future<Output = Result<Response, Refusal>>,
+{
+    async fn attend(self: Arc<Self>, stream: Guarded, room: Result<Newcomer, Refusal>) {
+        let handshake = timeout(self.limits.handshake_timeout(), self.transport.identify(stream));
+        let (stream, member) = match handshake.await {
+            Ok(Ok(identified)) => identified,
+            Ok(Err(error)) => return tracing::debug!(%error, "a handshake failed"),
+            Err(_) => return tracing::debug!("a handshake timed out"),
+        };
+        let (caller, _seat) = match room.and_then(|_newcomer| self.admit(member)) {
+            Ok(admitted) => admitted,
+            Err(refusal) => return turn_away(stream, self.counted(refusal)).await,
+        };
+        let handler =
+            |request| self.answer(&caller, request).map_err(|refusal| self.counted(refusal));
+        tokio::select! {
+            biased;
+            () = self.transport.revoked(&caller) => {
+                tracing::info!(member = caller.name, "closed a revoked member's connection");
+            }
+            () = speak_http(stream, self.limits, HTTP, handler) => {}
+        }
+    }
+
+    async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
+        crate::rights::require(caller, request.method(), request.uri())?;
+        if request.uri().path() == crate::ROSTER_PATH {
+            return self.transport.roster_desk().answer(request).await;
+        }
+        let Some(probe) = Probe::of(&request) else {
+            return (self.handler)(caller.clone(), request).await;
+        };
+        // How many proofs users ask for is the exchange's own business.
+        if probe == Probe::Metrics {
+            caller.require(&[Role::Exchange])?;
+        }
+        self.transport.vitals().answer(probe).await
+    }
+
+    fn counted(&self, refusal: Refusal) -> Refusal {
+        self.transport.vitals().count_if_refusal("members", refusal.status);
+        refusal
+    }
+
+    fn admit(&self, member: Option<Member>) -> Result<(Caller, Arc<()>), Refusal> {
+        let member = member.ok_or_else(|| Refusal::forbidden("this key is not in the roster"))?;
+        let limit = self.limits.connections_per_member;
+        let mut seats = self.seats.lock();
+        let held = |seat: &Arc<()>| Arc::strong_count(seat) - 1;
+        let is_crowded = seats.values().map(held).sum::<usize>() >= self.limits.connections / 4 * 3;
+        let limit = if is_crowded { limit.min(FEW_CONNECTIONS) } else { limit };
+        let seat = seats.entry(member.name.clone()).or_default();
+        if held(seat) >= limit {
+            return Err(Refusal::unavailable(format!("a member may hold {limit} connections")));
+        }
+        Ok((Arc::new(member), seat.clone()))
+    }
+}

@@ -1,0 +1,406 @@
+//! One run of the main job against a cluster, here or elsewhere.
+//!
+//! [`batches`] and [`proofs`] make the load, [`cosigning`] follows each root through the auditors,
+//! and [`closing`] checks what is left when it stops. An [`onlooker`] asks for proofs alone.
+
+mod batches;
+mod caller;
+mod closing;
+mod cosigning;
+mod handing;
+mod load;
+mod onlooker;
+mod proofs;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rootbook_admin::Cluster;
+use rootbook_client::prove::ProofServer;
+use rootbook_client::status::{auditors, status};
+use rootbook_exchange::{Exchange, Outcome};
+use rootbook_protocol::{PROVABLE_ROOTS, Root};
+use rootbook_rpc::{NodeStatus, State, Transport};
+use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+use self::handing::Entrance;
+pub(crate) use self::handing::{Change, Made};
+use self::load::Schedule;
+pub use self::load::{Form, Load};
+use crate::exchange::Slot;
+use crate::judge::Judge;
+use crate::recipe::Recipe;
+use crate::report::{Backlog, Latency, Percentiles, Report, Second};
+use crate::tally::Tally;
+
+/// Time to make the first batches before they are due, for each 100,000 rows.
+const LEAD: Duration = Duration::from_millis(100);
+const LEAD_A_CONNECTION: Duration = Duration::from_micros(500);
+/// How long the cluster gets, after the load stops, to finish what it was given.
+const DRAIN: Duration = Duration::from_secs(30);
+const STATUS_PAUSE: Duration = Duration::from_millis(700);
+/// The model keeps about this many changes, at 10 bytes each, for the sake of stale servers.
+const REMEMBERED_CHANGES: u64 = 20_000_000;
+
+/// Dropping it stops the load.
+pub struct Run {
+    shared: Arc<Shared>,
+    user_tallies: Vec<Arc<Mutex<Tally>>>,
+    total: Tally,
+    /// The backlog at each second of the load.
+    backlogs: Vec<u64>,
+    /// Proofs that were checked before the load's time was up.
+    timely_proofs: u64,
+    seconds: u32,
+    _stop: DropGuard,
+}
+
+/// What the parts of a run have in common.
+struct Shared {
+    load: Load,
+    schedule: Schedule,
+    judge: Judge,
+    servers: Vec<ProofServer>,
+    /// The newest batch that is known to be saved.
+    published: watch::Sender<u64>,
+    waiting: Mutex<Waiting>,
+    nodes: Mutex<Vec<NodeStatus>>,
+    tally: Mutex<Tally>,
+    tasks: TaskTracker,
+    stop: CancellationToken,
+}
+
+/// The batches that have yet to reach each stage. None can slip out of the count unseen.
+struct Waiting {
+    published: BTreeSet<u64>,
+    cosigned: BTreeSet<u64>,
+    audited: BTreeSet<u64>,
+}
+
+impl Run {
+    /// Starts the load on a running cluster that [`found`](crate::found) made, carrying on from
+    /// the batches of earlier runs.
+    pub async fn start(cluster: &Cluster, load: Load) -> Result<Self> {
+        load.validate()?;
+        let max_rows = cluster.max_rows()?;
+        ensure!(
+            load.traffic.changes <= max_rows,
+            "this cluster takes at most {max_rows} rows in a batch"
+        );
+        let mut recipe = Recipe::read(cluster.path())?;
+        let servers = chosen_servers(cluster, &load.servers)?;
+        let bare = load.bare.as_deref().map(|url| cluster.proof_server_at(url)).transpose()?;
+        ensure!(!servers.is_empty(), "the main job needs a proof server");
+        let transport = cluster.transport()?;
+        let exchange = Exchange::open(cluster.path())?;
+        let (mut head, nodes) = seen_head(&transport).await?;
+        if load.proofs_only {
+            recipe.expect(load.traffic);
+        } else {
+            head = settle(head, &exchange).await?;
+            recipe.continue_with(head.batch, load.traffic);
+            recipe.write(cluster.path())?;
+        }
+        let ahead = if load.proofs_only { onlooker::MODEL_LEAD } else { 0 };
+        let replay = move || recipe.replay(head.batch, ahead).map(|model| (model, recipe));
+        let (model, recipe) = tokio::task::spawn_blocking(replay).await??;
+        let judge = match load.proofs_only {
+            true => Judge::of_others_batches(model, cluster.trust()?),
+            false => Judge::new(model, cluster.trust()?),
+        };
+        judge.hear_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
+
+        let connecting = LEAD_A_CONNECTION * load.connections() * servers.len() as u32;
+        let making = LEAD * (1 + load.backlog) * (1 + load.traffic.changes / 100_000);
+        let first_rows = if load.streamed { load.interval() } else { Duration::ZERO };
+        let schedule = Schedule::new(&load, head.batch, making + connecting + first_rows)?;
+        let last = schedule.last;
+        let all = || (head.batch + 1..=last).collect();
+        let shared = Arc::new(Shared {
+            load,
+            schedule,
+            judge,
+            servers,
+            published: watch::Sender::new(head.batch),
+            waiting: Mutex::new(Waiting { published: all(), cosigned: all(), audited: all() }),
+            nodes: Mutex::new(nodes),
+            tally: Mutex::default(),
+            tasks: TaskTracker::new(),
+            stop: CancellationToken::new(),
+        });
+        let _stop = shared.stop.clone().drop_guard();
+        if shared.load.proofs_only {
+            onlooker::start(&shared, recipe);
+        } else {
+            let watching = watch_nodes(shared.clone(), transport);
+            tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
+            exchange.warm_up();
+            let (folder, program) = (cluster.path().into(), shared.load.program.clone());
+            let entrance = Entrance { exchange, folder, program };
+            batches::start(&shared, entrance, head.id - head.batch);
+        }
+        let user_tallies = proofs::start(&shared, bare)?;
+        shared.tasks.close();
+        Ok(Self {
+            shared,
+            user_tallies,
+            total: Tally::default(),
+            backlogs: Vec::new(),
+            timely_proofs: 0,
+            seconds: 0,
+            _stop,
+        })
+    }
+
+    /// Waits for the next second to end, and says what happened in it. After the load, seconds
+    /// go on for as long as the cluster has work left.
+    pub async fn next_second(&mut self) -> Option<Second> {
+        let Shared { load, schedule, tasks, stop, .. } = &*self.shared;
+        let elapsed = Duration::from_secs(self.seconds.into());
+        let end = schedule.start + elapsed + Duration::from_secs(1);
+        if stop.is_cancelled() || elapsed >= load.duration() + DRAIN {
+            return None;
+        } else if elapsed < load.duration() {
+            sleep_until(end.into()).await;
+        } else if timeout_at(end.into(), tasks.wait()).await.is_ok() {
+            return None;
+        }
+
+        self.seconds += 1;
+        // A batch may close at this very instant, and has had no time yet.
+        let backlog = self.shared.backlog(end - Duration::from_nanos(1));
+        let tally = self.collect();
+        if self.seconds <= self.shared.load.seconds {
+            self.backlogs.push(backlog);
+            self.timely_proofs += tally.counts.proofs;
+        }
+        let (batch, root) = self.published();
+        let nodes = self.shared.nodes.lock().clone();
+        let times = Percentiles::of(&tally);
+        Some(Second {
+            second: self.seconds,
+            batch,
+            root,
+            backlog,
+            counts: tally.counts,
+            times,
+            nodes,
+        })
+    }
+
+    /// The newest batch that the ledger has called saved, and its root.
+    pub fn published(&self) -> (u64, Root) {
+        let batch = self.shared.published();
+        (batch, self.shared.judge.root(batch).expect("a saved batch came with its root"))
+    }
+
+    /// All that has happened up to the last [`next_second`](Self::next_second).
+    pub fn so_far(&self) -> &Tally {
+        &self.total
+    }
+
+    /// Lets the load run to its end, then checks the window and the final root.
+    pub async fn finish(mut self) -> Report {
+        while self.next_second().await.is_some() {}
+        let shared = self.shared.clone();
+        shared.stop.cancel();
+        shared.tasks.wait().await;
+        shared.give_up();
+
+        let (batch, root) = self.published();
+        // Whoever submits makes these checks, once the ledger stands still.
+        let (provable_roots, entries) = if shared.load.proofs_only {
+            (None, None)
+        } else {
+            let proved = closing::prove_window(&shared, batch).await;
+            closing::check_chain(&shared);
+            match shared.load.skip_final_root {
+                true => (Some(proved), None),
+                false => (Some(proved), Some(closing::check_root(&shared, batch).await.count)),
+            }
+        };
+        self.collect();
+        let by_leader = self.total.published_by_leader.iter();
+        Report {
+            form: shared.load.form(),
+            accounts: shared.judge.model.exchange().accounts,
+            published_by_leader: by_leader
+                .map(|(name, times)| (name.clone(), Latency::of(times)))
+                .collect(),
+            rejections: shared.load.reject_every.map(|_| Latency::of(&self.total.rejected)),
+            seconds: shared.load.seconds,
+            auditors: shared.live_auditors().len(),
+            batch,
+            root,
+            entries,
+            provable_roots,
+            proofs_a_second: self.timely_proofs / u64::from(shared.load.seconds.max(1)),
+            counts: self.total.counts,
+            times: Percentiles::of(&self.total),
+            backlog: Backlog::of(&self.backlogs),
+            wrong_answers: self.total.wrong_answers,
+            troubles: self.total.troubles,
+        }
+    }
+
+    /// Moves what has been counted since the last call into the total, and returns it.
+    fn collect(&mut self) -> Tally {
+        let mut news = std::mem::take(&mut *self.shared.tally.lock());
+        for tally in &self.user_tallies {
+            let taken = std::mem::take(&mut *tally.lock());
+            news += &taken;
+        }
+        self.total += &news;
+        news
+    }
+}
+
+impl Shared {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    fn record(&self, write: impl FnOnce(&mut Tally)) {
+        write(&mut self.tally.lock());
+    }
+
+    fn published(&self) -> u64 {
+        *self.published.borrow()
+    }
+
+    fn note_published(&self, batch: u64) {
+        self.published.send_modify(|newest| *newest = batch.max(*newest));
+    }
+
+    /// How far back from the newest published batch the model must reach.
+    fn remembered_batches(&self) -> u64 {
+        let while_waiting = proofs::PATIENCE.div_duration_f64(self.schedule.interval) as u64;
+        (PROVABLE_ROOTS + batches::UNDER_WAY as u64 + while_waiting)
+            .max(REMEMBERED_CHANGES / u64::from(self.load.traffic.changes).max(1))
+    }
+
+    async fn until_published(&self, batch: u64) {
+        let mut published = self.published.subscribe();
+        drop(published.wait_for(|&newest| newest >= batch).await.expect("we hold the sender"));
+    }
+
+    fn leader(&self) -> Option<String> {
+        self.nodes.lock().iter().find(|node| node.leader).map(|node| node.name.clone())
+    }
+
+    fn live_auditors(&self) -> Vec<String> {
+        let nodes = self.nodes.lock();
+        let live = auditors(&nodes).into_iter().filter(|&(_, is_live)| is_live);
+        live.map(|(name, _)| name.to_owned()).collect()
+    }
+
+    /// Slots whose balances tell `batch` from the batches on either side of it.
+    fn telling_slots(&self, batch: u64, each: usize) -> Vec<Slot> {
+        let written = self.judge.model.at(batch).map(|books| books.written_nearby(each));
+        let slots: BTreeSet<_> = written.into_iter().flatten().chain([0]).collect();
+        slots.into_iter().collect()
+    }
+
+    /// How many batches have closed by `time` that not every live auditor has cosigned. One that
+    /// a later batch has overtaken is not counted: an auditor that joined since may never cosign it.
+    fn backlog(&self, time: Instant) -> u64 {
+        let waiting = self.waiting.lock();
+        let closed = (self.schedule.before + 1..=self.schedule.closed_by(time)).rev();
+        closed.take_while(|batch| waiting.audited.contains(batch)).count() as u64
+    }
+
+    /// Counts the batches that never reached a stage, and times them up to now.
+    fn give_up(&self) {
+        let now = Instant::now();
+        let waited = |batch: &u64| now.checked_duration_since(self.schedule.close_of(*batch));
+        let (waiting, mut tally) = (self.waiting.lock(), self.tally.lock());
+        let Tally { counts, published, cosigned, audited, .. } = &mut *tally;
+        let stages = [
+            (&waiting.published, published, &mut counts.unpublished),
+            (&waiting.cosigned, cosigned, &mut counts.uncosigned),
+            (&waiting.audited, audited, &mut counts.unaudited),
+        ];
+        for (batches, times, count) in stages {
+            for time in batches.iter().filter_map(waited) {
+                times.record(time);
+                *count += 1;
+            }
+        }
+        counts.late_roots += counts.unpublished;
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Head {
+    batch: u64,
+    id: u64,
+    root: Root,
+}
+
+async fn seen_head(transport: &Transport) -> Result<(Head, Vec<NodeStatus>)> {
+    let seen = status(transport).await;
+    let known =
+        || Some(Head { batch: seen.batch?, id: seen.id?, root: seen.root.as_ref()?.parse().ok()? });
+    let head = known().context("no node of the cluster answers; start it with `rootbook up`")?;
+    Ok((head, seen.nodes))
+}
+
+/// The ledger's newest batch, once nothing that an earlier run submitted can still be saved.
+async fn settle(mut head: Head, exchange: &Exchange) -> Result<Head> {
+    loop {
+        match exchange.outcome(head.id + 1).await {
+            Outcome::Saved { batch, root } => head = Head { batch, id: head.id + 1, root },
+            Outcome::Rejected(_) => break,
+            Outcome::Unknown { cause } => bail!("the ledger does not answer: {cause}"),
+        }
+    }
+    ensure!(head.id >= head.batch, "the ledger has batches that `bench cluster` did not make");
+    Ok(head)
+}
+
+/// Keeps [`Shared::nodes`] fresh. No honest node halts, or gives a batch another root.
+async fn watch_nodes(shared: Arc<Shared>, transport: Transport) {
+    let mut accused = BTreeSet::new();
+    loop {
+        sleep(STATUS_PAUSE).await;
+        let nodes = status(&transport).await.nodes;
+        for node in &nodes {
+            let root = node.root.as_ref().and_then(|root| root.parse().ok());
+            let verdict = match (node.state, node.batch.zip(root)) {
+                (State::Halted, _) => {
+                    Err(format!("{} halted: {}", node.name, node.detail.as_deref().unwrap_or("")))
+                }
+                (_, Some((batch, root))) => shared.judge.hear_root(batch, root, &node.name),
+                (_, None) => Ok(()),
+            };
+            if let Err(what) = verdict
+                && accused.insert(node.name.clone())
+            {
+                shared.record(|tally| tally.wrong(what));
+            }
+        }
+        *shared.nodes.lock() = nodes;
+    }
+}
+
+/// Those with `names`, or all if there are none.
+fn chosen_servers(cluster: &Cluster, names: &[String]) -> Result<Vec<ProofServer>> {
+    if names.is_empty() {
+        return proof_servers(cluster);
+    }
+    let all: BTreeMap<_, _> = cluster.proof_servers()?.into_iter().collect();
+    let find = |name: &String| {
+        all.get(name).cloned().with_context(|| format!("--servers: no proof server is {name:?}"))
+    };
+    names.iter().map(find).collect()
+}
+
+pub(crate) fn proof_servers(cluster: &Cluster) -> Result<Vec<ProofServer>> {
+    Ok(cluster.proof_servers()?.into_iter().map(|(_, server)| server).collect())
+}

@@ -1,0 +1,421 @@
+//! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
+//! Or, flat out, each as soon as its last was.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, iter, thread};
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_protocol::{Attested, Encoded, Holding, PROVABLE_ROOTS, ProofAnswer};
+use rootbook_rpc::CallError;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{sleep, sleep_until, timeout_at};
+
+use super::Shared;
+use super::caller::Caller;
+use crate::exchange::{SLOTS_AN_ACCOUNT, Slot};
+use crate::judge::{Checked, Failure};
+use crate::random::{Purpose, Random};
+use crate::tally::Tally;
+
+/// How long after its scheduled time a request is no longer sent.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+const TRY_TIMEOUT: Duration = Duration::from_secs(2);
+const COSIGNING_WAIT_MS: u64 = 1_000;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How long a server that failed is passed over while another is left to try.
+const SHUNNED: Duration = Duration::from_millis(250);
+/// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
+const TICK: Duration = Duration::from_micros(250);
+const PROOFS_A_THREAD: u32 = 10_000;
+/// A handshake and a whole check cost the generator up to 0.7 ms.
+const CONNECTIONS_A_THREAD: u32 = 500;
+/// The oldest root is not asked for when its end is nearer than this.
+const WINDOW_MARGIN: Duration = Duration::from_millis(100);
+/// A fresh answer is at most this many batches behind.
+const FRESH_LAG: u64 = 2;
+
+/// Requests that are due at one instant.
+struct Burst {
+    due: Instant,
+    /// Their numbers, which seed them.
+    requests: std::ops::Range<u64>,
+}
+
+/// Starts a thread that keeps time, and threads that ask. Returns a tally for each of those.
+/// They ask `bare` if there is one.
+pub fn start(
+    shared: &Arc<Shared>,
+    bare: Option<ProofServer>,
+) -> io::Result<Vec<Arc<Mutex<Tally>>>> {
+    let cores = thread::available_parallelism()?.get() as u32;
+    let load = &shared.load;
+    let each = if load.keeps_connections() { PROOFS_A_THREAD } else { CONNECTIONS_A_THREAD };
+    let servers = bare.map_or_else(|| shared.servers.clone(), |bare| vec![bare]);
+    let threads = match load.flat_out {
+        true => cores,
+        false => load.peak_proof_rate().div_ceil(each).min(cores.saturating_sub(1).max(1)),
+    };
+    let (mut queues, mut tallies) = (Vec::new(), Vec::new());
+    for _ in 0..threads {
+        let (queue, bursts) = mpsc::unbounded_channel();
+        let tally = Arc::new(Mutex::default());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (shared, own_tally, running) = (shared.clone(), tally.clone(), shared.tasks.token());
+        let servers = servers.clone();
+        thread::Builder::new().name("users".into()).spawn(move || {
+            let connections = shared.load.connections().div_ceil(threads) as usize;
+            let users = Rc::new(Users::new(shared.clone(), &servers, own_tally, connections));
+            LocalSet::new()
+                .block_on(&runtime, shared.stop.run_until_cancelled(users.serve(bursts)));
+            drop(running);
+        })?;
+        queues.push(queue);
+        tallies.push(tally);
+    }
+    if !load.flat_out {
+        let shared = shared.clone();
+        thread::Builder::new().name("pacer".into()).spawn(move || pace(&shared, &queues))?;
+    }
+    Ok(tallies)
+}
+
+/// Where to number requests from, so that users side by side do not ask the same questions, and
+/// warm each other's.
+fn unshared_number() -> u64 {
+    RandomState::new().hash_one(()) >> 16
+}
+
+/// A thread of its own, because tokio's timers are coarser than the times being measured.
+fn pace(shared: &Shared, queues: &[mpsc::UnboundedSender<Burst>]) {
+    let Shared { load, schedule, .. } = shared;
+    let first = if load.proofs_only { unshared_number() } else { 0 };
+    let ticks = (0..).map(|tick| TICK * tick).take_while(|&elapsed| elapsed < load.duration());
+    let bursts = ticks.map(|elapsed| Burst {
+        due: schedule.start + elapsed,
+        requests: first + load.proofs_before(elapsed)..first + load.proofs_before(elapsed + TICK),
+    });
+    for (queue, burst) in queues.iter().cycle().zip(bursts.filter(|one| !one.requests.is_empty())) {
+        thread::sleep(burst.due.saturating_duration_since(Instant::now()));
+        if queue.send(burst).is_err() {
+            return;
+        }
+    }
+}
+
+/// One thread's share of the users.
+struct Users {
+    shared: Arc<Shared>,
+    tally: Arc<Mutex<Tally>>,
+    routes: Vec<Route>,
+}
+
+/// One thread's connections to one proof server.
+struct Route {
+    server: ProofServer,
+    /// One connection each. They are used in turn, so that none lies idle until it is closed.
+    idle: RefCell<VecDeque<Caller>>,
+    /// A permit for each that is idle.
+    connections: Semaphore,
+    shunned_until: Cell<Instant>,
+    /// The newest batch that the server has answered from.
+    newest: Cell<u64>,
+}
+
+struct Question {
+    slots: Vec<Slot>,
+    batch: Option<u64>,
+    first_route: usize,
+}
+
+enum Ending {
+    Answered(Checked),
+    Bare,
+    Expired,
+    Wrong(String),
+    Unanswered,
+}
+
+impl Users {
+    fn new(
+        shared: Arc<Shared>,
+        servers: &[ProofServer],
+        tally: Arc<Mutex<Tally>>,
+        connections: usize,
+    ) -> Self {
+        let route = |server: &ProofServer| Route {
+            server: server.dedicated().with_timeout(TRY_TIMEOUT),
+            idle: RefCell::new(
+                (0..connections).map(|_| Caller::new(server.peer().clone())).collect(),
+            ),
+            connections: Semaphore::new(connections),
+            shunned_until: Cell::new(Instant::now()),
+            newest: Cell::new(shared.schedule.before),
+        };
+        Self { routes: servers.iter().map(route).collect(), shared, tally }
+    }
+
+    async fn serve(self: Rc<Self>, bursts: mpsc::UnboundedReceiver<Burst>) {
+        let Shared { load, schedule, .. } = &*self.shared;
+        sleep_until((schedule.start - schedule.lead).into()).await;
+        if load.keeps_connections() {
+            self.connect().await;
+        }
+        match load.flat_out {
+            true => self.ask_flat_out().await,
+            false => self.ask_when_due(bursts).await,
+        }
+    }
+
+    async fn ask_flat_out(self: Rc<Self>) {
+        let start = self.shared.schedule.start;
+        let end = start + self.shared.load.duration();
+        sleep_until(start.into()).await;
+        let mut askers = JoinSet::new();
+        for (place, route) in self.routes.iter().enumerate() {
+            for _ in 0..route.connections.available_permits() {
+                let users = self.clone();
+                askers.spawn_local(async move {
+                    let times = iter::repeat_with(Instant::now).take_while(|&now| now < end);
+                    for (number, now) in (unshared_number()..).zip(times) {
+                        users.request(number, place, now).await;
+                    }
+                });
+            }
+        }
+        askers.join_all().await;
+    }
+
+    async fn ask_when_due(self: Rc<Self>, mut bursts: mpsc::UnboundedReceiver<Burst>) {
+        let mut under_way = JoinSet::new();
+        while let Some(Burst { due, requests }) = bursts.recv().await {
+            for number in requests {
+                let (users, route) = (self.clone(), number as usize % self.routes.len());
+                under_way.spawn_local(async move { users.request(number, route, due).await });
+            }
+            while let Some(ended) = under_way.try_join_next() {
+                ended.expect("a request does not panic");
+            }
+        }
+        under_way.join_all().await;
+    }
+
+    /// Connections that are kept alive stand for a load balancer's, which are open beforehand.
+    async fn connect(&self) {
+        let until = self.shared.schedule.start.into();
+        let opening = self.routes.iter().map(|route| async {
+            let open = async |_| {
+                let mut caller =
+                    route.idle.borrow_mut().pop_front().expect("there are no users yet");
+                let _it_opens_when_used = timeout_at(until, caller.call("/readyz", &[])).await;
+                route.idle.borrow_mut().push_back(caller);
+            };
+            stream::iter(0..route.connections.available_permits())
+                .for_each_concurrent(8, open)
+                .await;
+        });
+        join_all(opening).await;
+    }
+
+    async fn request(&self, number: u64, first_route: usize, due: Instant) {
+        let question = self.question(number, first_route, due);
+        let (ending, answer_bytes) = self.ask(&question, due + PATIENCE).await;
+        let mut tally = self.tally.lock();
+        tally.proof.record(due.elapsed());
+        tally.counts.answer_bytes += answer_bytes;
+        match ending {
+            Ending::Answered(checked) => {
+                tally.counts.proofs += 1;
+                tally.counts.absent_proofs +=
+                    u64::from(checked.holdings.contains(&Holding::Absent));
+                tally.counts.old_root_proofs += u64::from(question.batch.is_some());
+                tally.counts.stale_proofs += u64::from(checked.stale);
+            }
+            Ending::Bare => tally.counts.proofs += 1,
+            Ending::Expired => tally.counts.expired_proofs += 1,
+            Ending::Wrong(what) => tally.wrong(what),
+            Ending::Unanswered => tally.counts.failed_proofs += 1,
+        }
+    }
+
+    fn question(&self, number: u64, first_route: usize, now: Instant) -> Question {
+        let Shared { load, schedule, judge, .. } = &*self.shared;
+        let exchange = judge.model.exchange();
+        let mut random = Random::new(exchange.seed, Purpose::Proof, number);
+        let slot = match random.chance(load.strangers) {
+            true => Slot::MAX - random.below((Slot::MAX - exchange.slots()).into()) as Slot,
+            false => load.traffic.spread.pick(exchange.slots(), &mut random),
+        };
+        let batch = random.chance(load.old_roots).then(|| {
+            let route = &self.routes[first_route];
+            let newest = route.newest.get().max(self.shared.published().saturating_sub(FRESH_LAG));
+            let expected = match load.proofs_only {
+                true => newest + 1 + FRESH_LAG,
+                false => schedule.closed_by(now + WINDOW_MARGIN),
+            };
+            let oldest = oldest_provable(expected).min(newest);
+            oldest + random.below(newest - oldest + 1)
+        });
+        let first = slot - slot % SLOTS_AN_ACCOUNT;
+        let slots =
+            if load.whole_checks { first..=first + (SLOTS_AN_ACCOUNT - 1) } else { slot..=slot };
+        Question { slots: slots.collect(), batch, first_route }
+    }
+
+    /// Tries the servers in turn until one settles the question, and gives the size of its answers.
+    ///
+    /// No try starts after `deadline`, which bounds a backlog. But none is cut short by it: under
+    /// overload every try starts just in time, and all would be thrown away with their connections.
+    async fn ask(&self, question: &Question, deadline: Instant) -> (Ending, u64) {
+        let mut tries = 0;
+        loop {
+            let route = &self.routes[(question.first_route + tries) % self.routes.len()];
+            let connection = route.connections.acquire().await.expect("it is never closed");
+            let now = Instant::now();
+            if now > deadline {
+                return (Ending::Unanswered, 0);
+            }
+            tries += 1;
+            if tries < self.routes.len() && route.shunned_until.get() > now {
+                continue;
+            }
+            let mut caller =
+                route.idle.borrow_mut().pop_front().expect("the permit stands for one");
+            let tried = self.try_once(route, &mut caller, question).await;
+            let answer_bytes = caller.take_answer_bytes();
+            if !self.shared.load.keeps_connections() {
+                caller.hang_up();
+            }
+            route.idle.borrow_mut().push_back(caller);
+            match tried {
+                Ok(ending) => return (ending, answer_bytes),
+                Err(failure) => self.count(route, &failure),
+            }
+            drop(connection);
+            route.shunned_until.set(Instant::now() + SHUNNED);
+            if tries >= self.routes.len() {
+                sleep(RETRY_PAUSE * tries as u32).await;
+            }
+        }
+    }
+
+    async fn try_once(
+        &self,
+        route: &Route,
+        caller: &mut Caller,
+        question: &Question,
+    ) -> Result<Ending, Failure> {
+        let Shared { schedule, load, .. } = &*self.shared;
+        if load.bare.is_some() {
+            self.mimic(caller, question).await.map_err(FetchError::from)?;
+            return Ok(Ending::Bare);
+        }
+        let published = self.shared.published();
+        let url = route.server.url();
+        match self.prove(route, caller, question).await {
+            Ok(Checked { batch, stale: false, .. })
+                if question.batch.is_none() && batch + FRESH_LAG < published =>
+            {
+                Ok(Ending::Wrong(format!(
+                    "{url} called batch {batch} fresh after batch {published}"
+                )))
+            }
+            Ok(checked) => {
+                route.newest.set(route.newest.get().max(checked.batch));
+                Ok(Ending::Answered(checked))
+            }
+            Err(Failure::Wrong(what)) => Ok(Ending::Wrong(what)),
+            Err(Failure::Fetch(FetchError::TooOld(refusal))) => {
+                let oldest = oldest_provable(match load.proofs_only {
+                    true => Box::pin(self.newest_anywhere()).await?,
+                    false => schedule.closed_by(Instant::now()),
+                });
+                Ok(match question.batch {
+                    Some(batch) if batch >= oldest => Ending::Wrong(format!(
+                        "{url} refused batch {batch}, in the window: {refusal}"
+                    )),
+                    _ => Ending::Expired,
+                })
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn prove(
+        &self,
+        route: &Route,
+        caller: &mut Caller,
+        question: &Question,
+    ) -> Result<Checked, Failure> {
+        let Shared { judge, load, .. } = &*self.shared;
+        let asked = judge.ask(question.batch, &question.slots);
+        // As `rootbook prove` and the user's page do.
+        let path = if load.whole_checks { "/v1/proofs?catch_up=true" } else { "/v1/proofs" };
+        let answer: ProofAnswer = decoded(caller.call(path, &asked.request.encode()).await)?;
+        if load.whole_checks {
+            Box::pin(self.fetch_cosignatures(caller, answer.batch)).await?;
+        }
+        judge.check(&route.server, &asked, &answer).await
+    }
+
+    /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
+    /// One that is down must not excuse the refusals of the rest.
+    async fn newest_anywhere(&self) -> Result<u64, FetchError> {
+        let asking = self.routes.iter().map(|route| route.server.root(None, 0, Duration::ZERO));
+        let newest = join_all(asking).await.into_iter().map(|root| Ok(root?.header.header.batch));
+        newest.max_by_key(|batch| batch.as_ref().ok().copied()).expect("one was just asked")
+    }
+
+    async fn fetch_cosignatures(&self, caller: &mut Caller, batch: u64) -> Result<(), Failure> {
+        let judge = &self.shared.judge;
+        let mut wanted = judge.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
+        loop {
+            let path = format!("/v1/roots/{batch}?cosigners={wanted}&wait_ms={COSIGNING_WAIT_MS}");
+            let attested: Attested = decoded(caller.call(&path, &[]).await)?;
+            if judge.is_cosigned(batch, &attested).map_err(Failure::Wrong)? {
+                return Ok(());
+            }
+            let held = judge.trust.cosigners(&attested.header.header, &attested.cosignatures);
+            if held < wanted {
+                return Err(FetchError::NotYet(format!("batch {batch} is not cosigned")).into());
+            }
+            // Enough in number, but not of the kinds that the trust file demands.
+            wanted = held + 1;
+        }
+    }
+
+    /// The same calls to a bare server.
+    async fn mimic(&self, caller: &mut Caller, question: &Question) -> Result<(), CallError> {
+        let asked = self.shared.judge.ask(question.batch, &question.slots);
+        caller.call("/v1/proofs", &asked.request.encode()).await?;
+        if self.shared.load.whole_checks {
+            caller.call("/v1/roots/latest", &[]).await?;
+        }
+        Ok(())
+    }
+
+    fn count(&self, route: &Route, failure: &Failure) {
+        let mut tally = self.tally.lock();
+        match failure {
+            Failure::Fetch(FetchError::Failed(_)) => tally.counts.errors += 1,
+            _ => tally.counts.refusals += 1,
+        }
+        tally.trouble(format!("{}: {failure}", route.server.url()));
+    }
+}
+
+fn decoded<T: Encoded>(body: Result<&[u8], CallError>) -> Result<T, FetchError> {
+    Ok(T::decode(body?).map_err(|error| CallError::Malformed(error.to_string()))?)
+}
+
+pub fn oldest_provable(newest: u64) -> u64 {
+    (newest + 1).saturating_sub(PROVABLE_ROOTS)
+}

@@ -1,0 +1,116 @@
+//! A cluster of real processes on this machine.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    fs::File,
+    io::Write,
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use outside::books;
+
+const ROLES: [(&str, u32); 4] = [("ledger", 3), ("prover", 2), ("relay", 1), ("auditor", 3)];
+
+/// `ROOTBOOK`, or else the command that the main workspace's tests build.
+pub fn rootbook() -> PathBuf {
+    let built = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/debug/rootbook");
+    env::var_os("ROOTBOOK").unwrap_or(built.into()).into()
+}
+
+fn free_address() -> Result<String> {
+    Ok(TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string())
+}
+
+pub struct Cluster {
+    pub folder: PathBuf,
+    nodes: BTreeMap<String, Child>,
+}
+
+impl Cluster {
+    pub fn found(parent: &Path, entries: u32) -> Result<Self> {
+        let genesis = parent.join("books.csv");
+        books::dump(&books::genesis(entries), File::create(&genesis)?)?;
+        let mut cluster = Self { folder: parent.join("cluster"), nodes: BTreeMap::new() };
+        let mut init = Command::new(rootbook());
+        init.arg("init").arg(&cluster.folder).arg("--genesis").arg(genesis);
+        init.args(ROLES.map(|(role, count)| format!("--{role}s={count}")));
+        init.args(env::var("BASE_PORT").map(|port| format!("--base-port={port}")));
+        ensure!(init.status().context("build `rootbook` first")?.success(), "init failed");
+        cluster.operate("signing-key add")?;
+        // Small batches are then logged in steps, and carried on, as large ones are.
+        for number in 1..=ROLES[0].1 {
+            let settings = cluster.folder.join(format!("ledger-{number}/node.toml"));
+            writeln!(File::options().append(true).open(settings)?, "\n[settings]\nstep_rows = 16")?;
+        }
+        for (role, count) in ROLES {
+            (1..=count)
+                .try_for_each(|number| cluster.kill_and_start(&format!("{role}-{number}")))?;
+        }
+        cluster.operate("prove 0 A0")?;
+        Ok(cluster)
+    }
+
+    /// Repeats a command until the nodes are ready for it.
+    pub fn operate(&self, words: &str) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let mut command = Command::new(rootbook());
+            let output = command.args(words.split(' ')).arg("-c").arg(&self.folder).output()?;
+            if output.status.success() {
+                return Ok(());
+            }
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            ensure!(Instant::now() < deadline, "{words}: {complaint}");
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// Replaces a ledger node and the relay, and splits another ledger node.
+    pub fn change_members(&mut self) -> Result<()> {
+        for (role, new, old) in
+            [("ledger", "ledger-4", "ledger-2"), ("relay", "relay-2", "relay-1")]
+        {
+            self.operate(&format!("{role} add --at {}", free_address()?))?;
+            self.kill_and_start(new)?;
+            self.operate(&format!("{role} remove {old}"))?;
+            self.kill(old)?;
+        }
+        self.operate(&format!(
+            "ledger split ledger-1 --at {},{}",
+            free_address()?,
+            free_address()?
+        ))?;
+        let split = ["ledger-1-worker-1", "ledger-1-worker-2", "ledger-1"];
+        split.into_iter().try_for_each(|name| self.kill_and_start(name))
+    }
+
+    fn kill(&mut self, name: &str) -> Result<()> {
+        if let Some(mut node) = self.nodes.remove(name) {
+            node.kill()?;
+            node.wait()?;
+        }
+        Ok(())
+    }
+
+    pub fn kill_and_start(&mut self, name: &str) -> Result<()> {
+        self.kill(name)?;
+        let mut node = Command::new(rootbook());
+        node.arg("node").arg(self.folder.join(name)).stderr(Stdio::null());
+        self.nodes.insert(name.into(), node.spawn()?);
+        Ok(())
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.nodes.values_mut() {
+            let _ = node.kill().and_then(|()| node.wait());
+        }
+    }
+}

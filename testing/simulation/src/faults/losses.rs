@@ -1,0 +1,227 @@
+//! Faults that take folders back in time or empty them, for one process or for many.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rootbook_io::DiskImage;
+use rootbook_rpc::Role;
+
+use super::{Fault, Faults, LONGEST};
+use crate::exchange::seen_path;
+use crate::folders::{self, Tree};
+use crate::machine::now;
+use crate::process::Process;
+use crate::record::Loss;
+use crate::world::EXCHANGE;
+
+/// Every folder at one instant, by its process's name.
+pub type Snapshot = BTreeMap<String, Copy>;
+
+#[derive(Clone, Default)]
+pub struct Copy {
+    /// Keys and configuration.
+    files: Tree,
+    /// A node's `data/`, or the exchange's `seen`.
+    state: Tree,
+}
+
+/// What becomes of one process when a fault strikes many.
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    Spared,
+    Killed,
+    Paused,
+    Damaged,
+    RolledBack,
+    Wiped,
+}
+
+use Fate::*;
+
+const USUAL_FATES: &[Fate] =
+    &[Killed, Wiped, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack, RolledBack];
+const ODD_FATES: &[Fate] = &[Spared, Spared, Killed, Paused, Damaged, Damaged, Wiped, RolledBack];
+const OTHER_ROLES: [Role; 4] = [Role::Relay, Role::Prover, Role::BlindAuditor, Role::Exchange];
+/// What may strike the nodes as they start again.
+const AFTERSHOCKS: &[Fault] = {
+    use Fault::*;
+    &[ShowHeader, ShowHeader, ShowHeader, Kill, Pause, Partition]
+};
+
+impl Faults {
+    pub(super) fn take_snapshot(&mut self) {
+        let copy = |process: &Arc<Process>| (process.name.clone(), self.copy(process));
+        self.snapshots.push(self.world.members().iter().map(copy).collect());
+    }
+
+    fn copy(&self, process: &Process) -> Copy {
+        let mut files = self.world.tampered.proper_tree(&process.folder());
+        let state = if process.is_node() {
+            files.retain(|path, _| !path.starts_with("data/"));
+            process.disk(|disk| disk.image().0)
+        } else {
+            files.remove_entry("seen").into_iter().collect()
+        };
+        Copy { files, state }
+    }
+
+    /// Most roles share one fate, as when a snapshot of all machines is restored, and a few have their
+    /// own. Some disasters vary it from process to process too.
+    pub(super) fn strike_many(&mut self, until: Duration) {
+        let shared = self.random.random_bool(0.8).then(|| self.some_snapshot());
+        let (is_whole, is_varied) = (self.random.random_bool(0.7), self.random.random_bool(0.25));
+        let (usual, odd_count) =
+            (self.some_fate(USUAL_FATES), [0, 1, 1, 1, 2, 2, 4][self.random.random_range(0..7)]);
+        let odd = Vec::from_iter(OTHER_ROLES.choose_multiple(&mut self.random, odd_count));
+        let odd: BTreeMap<_, _> =
+            odd.iter().map(|role| (role.kind(), self.some_fate(ODD_FATES))).collect();
+        for _ in 0..self.random.random_range(0..3) {
+            let fault = *AFTERSHOCKS.choose(&mut self.random).expect("there is a kind");
+            let at = until + self.some_time(1200);
+            self.extra.extend(self.world.shape.may_lose_most.then_some((at, fault)));
+        }
+        for process in self.world.members() {
+            let fate = match odd.get(process.role.kind()) {
+                _ if is_varied && self.random.random_bool(0.3) => self.some_fate(ODD_FATES),
+                odd => *odd.unwrap_or(&usual),
+            };
+            tracing::warn!("{}: {fate:?}", process.name);
+            // Long enough to last over the others' start.
+            let later = (until + self.some_time(6000)).min(self.world.shape.storm + LONGEST);
+            match fate {
+                Spared => {}
+                Killed => process.kill(until),
+                Paused => self.pause(&process, later),
+                Damaged => {
+                    process.kill(until);
+                    self.damage_file(&process, later);
+                }
+                RolledBack => {
+                    let snapshot = shared.unwrap_or_else(|| self.some_snapshot());
+                    self.roll_back(&process, snapshot, is_whole, until);
+                }
+                Wiped => self.wipe(&process, until),
+            }
+        }
+    }
+
+    fn some_fate(&mut self, choices: &[Fate]) -> Fate {
+        *choices.choose(&mut self.random).expect("there is a fate")
+    }
+
+    /// Often one from before the last new key or member, since people take one then.
+    pub(super) fn some_snapshot(&mut self) -> usize {
+        let names =
+            |snapshot: &Snapshot| snapshot.values().map(|copy| copy.files.len()).sum::<usize>();
+        let newest = self.snapshots.last().map(names);
+        match self.snapshots.iter().rposition(|snapshot| Some(names(snapshot)) != newest) {
+            Some(before) if self.random.random_bool(0.4) => before,
+            _ => self.random.random_range(0..self.snapshots.len()),
+        }
+    }
+
+    pub(super) fn wipe(&mut self, process: &Process, until: Duration) {
+        if self.may_forget(process, until) {
+            self.world.record.lock().wiped.insert(process.name.clone());
+            self.replace_state(process, Tree::new(), until);
+        }
+    }
+
+    /// Old keys and configuration are noticed after a while, and the right ones copied in.
+    pub(super) fn roll_back(
+        &mut self,
+        process: &Arc<Process>,
+        snapshot: usize,
+        is_whole: bool,
+        until: Duration,
+    ) {
+        let Some(old) = self.snapshots[snapshot].get(&process.name).cloned() else { return };
+        if !self.may_forget(process, until) {
+            return;
+        }
+        tracing::warn!("{} goes back to snapshot {snapshot}, whole: {is_whole}", process.name);
+        self.world.record.lock().cosigners.remove(&process.name);
+        let files = self.copy(process).files;
+        let mended_at = (until + self.some_time(6000)).min(self.world.shape.storm + LONGEST);
+        for (name, contents) in folders::changes(&files, &old.files).filter(|_| is_whole) {
+            let (path, world, process) =
+                (process.folder().join(name), self.world.clone(), process.clone());
+            world.tampered.tamper(&path, contents);
+            self.plan(mended_at, move |_| {
+                world.tampered.mend(&path);
+                process.kill(now());
+            });
+        }
+        self.replace_state(process, old.state, until);
+    }
+
+    fn replace_state(&mut self, process: &Process, state: Tree, until: Duration) {
+        process.kill(until);
+        if process.name == EXCHANGE {
+            return self.world.tampered.replace(&seen_path(), state.get("seen").map(Vec::as_slice));
+        }
+        self.world.record.lock().harmed.insert(process.name.clone());
+        self.world.record.lock().replaced.insert(process.name.clone());
+        if process.role == Role::Ledger {
+            self.world.read_ledger_disks();
+            self.was_followed &= state.is_empty() || state.contains_key("relayed");
+            self.was_audited &= state.is_empty() || state.contains_key("audited");
+            self.note_loss(until);
+        }
+        process.disk(|disk| *disk = disk.restore(DiskImage(state)));
+    }
+
+    /// Counts a ledger node as forgetful until it is ready after `until`. Most runs refuse to make
+    /// these a majority.
+    pub(super) fn may_forget(&mut self, node: &Process, until: Duration) -> bool {
+        let most =
+            if self.world.shape.may_lose_most { usize::MAX } else { self.world.shape.ledgers / 2 };
+        let record = &mut self.world.record.lock();
+        match node.role {
+            Role::Ledger => record.may_forget(&node.name, until, most),
+            Role::Worker => record.may_lose_slices(&node.name, until, self.world.shape.ledgers / 2),
+            _ => true,
+        }
+    }
+
+    /// Tells the record if most ledger nodes are now forgetful.
+    pub(super) fn note_loss(&mut self, restarted_at: Duration) {
+        let record = &mut self.world.record.lock();
+        if record.forgetful.len() > self.world.shape.ledgers / 2 {
+            let Self { was_followed, was_audited, .. } = *self;
+            let loss = Loss { at: now(), restarted_at, was_followed, was_audited };
+            record.losses.push(loss);
+        }
+    }
+
+    /// Cuts a small file short. The exchange's `seen` may have a bit flipped instead.
+    pub(super) fn damage_file(&mut self, process: &Process, until: Duration) {
+        let Copy { mut files, state } = self.copy(process);
+        // A cut there changes settings, which the checks go by.
+        files.remove("node.toml");
+        if !process.is_node() && self.random.random_bool(0.7) {
+            files = state;
+        }
+        // A lock file has nothing to lose.
+        files.retain(|_, contents| !contents.is_empty());
+        let Some((name, mut contents)) = Vec::from_iter(files).choose(&mut self.random).cloned()
+        else {
+            return;
+        };
+        let place = self.random.random_range(0..contents.len());
+        match self.random.random_range(0..4) {
+            0 if name == "seen" => contents[place] ^= 1 << self.random.random_range(0..8),
+            0 | 1 => contents.truncate(place),
+            2 => contents.truncate(contents.len().saturating_sub(1 + place % 8)),
+            _ => contents.clear(),
+        }
+        tracing::warn!("{name} of {} is damaged, and has {} bytes", process.name, contents.len());
+        let (path, world) = (process.folder().join(name), self.world.clone());
+        world.tampered.tamper(&path, Some(&contents));
+        world.record.lock().disturb(&process.name, until);
+        self.plan(until, move |_| world.tampered.mend(&path));
+    }
+}

@@ -1,0 +1,98 @@
+//! The ledger's machines fail for good, one by one or together, and some of their disks with them.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rootbook_rpc::Role;
+use tokio::time::sleep;
+
+use super::Operator;
+use crate::machine::now;
+use crate::process::{Process, Stage};
+
+const POLL: Duration = Duration::from_millis(2);
+/// How long the exchange is given to learn its outcomes, before the other machines fail too.
+const SETTLING: Duration = Duration::from_secs(4);
+
+impl Operator<'_> {
+    pub(super) async fn lose_ledger(&mut self) -> Result<()> {
+        if self.notebook().backed_up.is_none() {
+            return self.back_up().await;
+        }
+        let mut ledgers = self.nodes(Role::Ledger);
+        if self.random.random_bool(0.7) {
+            let leader = self.world.record.lock().leader.clone();
+            ledgers.sort_by_key(|node| Some(&node.name) != leader.as_ref());
+        }
+        self.wait_until_busy(&ledgers[0]).await;
+        self.fail(&ledgers[0]).await;
+        let exchange = self.world.exchange();
+        if self.random.random_bool(0.7) {
+            self.notebook().has_halted_trading = true;
+            exchange.kill(now());
+            let deadline = now() + SETTLING;
+            while exchange.life.lock().stage != Stage::Done && now() < deadline {
+                sleep(POLL).await;
+            }
+        }
+        for node in &ledgers[1..] {
+            let longest_ms = *[1, 1, 300, 1500].choose(&mut self.random).expect("some");
+            self.pause(0..longest_ms).await;
+            self.fail(node).await;
+        }
+        for worker in self.nodes(Role::Worker) {
+            self.fail(&worker).await;
+            if self.random.random_bool(0.5) && matches!(worker.data().try_exists(), Ok(true)) {
+                fs::remove_dir_all(worker.data()).expect("the scratch folder is in order");
+            }
+        }
+        exchange.life.lock().is_held = true;
+        exchange.kill(now());
+
+        self.world.read_ledger_disks();
+        let survivors = *[0, 1, 1, 1, ledgers.len() - 1].choose(&mut self.random).expect("some");
+        // The first to fail was switched off, and may have been spared what befell the rest.
+        ledgers[usize::from(self.random.random_bool(0.7))..].shuffle(&mut self.random);
+        for node in &ledgers[survivors..] {
+            tracing::warn!("the disk of {} is lost", node.name);
+            fs::remove_dir_all(node.data()).expect("the scratch folder is in order");
+        }
+        self.notebook().remedies = Some(Default::default());
+        Ok(())
+    }
+
+    /// A ledger at rest has nothing in doubt, so disasters come a few disk calls into a submit.
+    async fn wait_until_busy(&mut self, node: &Process) {
+        let deadline = now() + Duration::from_secs(1);
+        let rise = async |count: &dyn Fn() -> u64, by: u64| {
+            let before = count();
+            while count().abs_diff(before) < by && now() < deadline {
+                sleep(POLL).await;
+            }
+        };
+        rise(&|| self.world.record.lock().submits.len() as u64, 1).await;
+        rise(&|| node.disk(|disk| disk.calls()), self.random.random_range(1..10)).await;
+    }
+
+    /// The network may go a moment before the power, one way or both.
+    async fn fail(&mut self, node: &Process) {
+        tracing::warn!("{} fails for good", node.name);
+        let mut others = self.world.processes();
+        others.retain(|other| other.name != node.name);
+        if self.random.random_bool(0.7) {
+            let still_hears = self.random.random_bool(0.6);
+            let cut = if still_hears { turmoil::partition_oneway } else { turmoil::partition };
+            others.iter().for_each(|other| cut(node.name.as_str(), other.name.as_str()));
+            self.pause(0..200).await;
+        }
+        node.life.lock().is_held = true;
+        node.kill(now());
+        node.disk(|disk| *disk = disk.power_cut(self.random.random()));
+        others.iter().for_each(|other| turmoil::repair(&*node.name, &*other.name));
+        // Or `restore` would wait out a time-out at every turn.
+        self.world.record.lock().vacant.insert(node.name.clone());
+    }
+}

@@ -1,0 +1,203 @@
+//! Replacing machines, and adding and removing members of every kind.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rootbook_admin::{Cluster, Revoking, make_auditor};
+use rootbook_client::status::status;
+use rootbook_io::DiskImage;
+use rootbook_protocol::{Auditor, Form};
+use rootbook_rpc::{Role, State};
+use tokio::time::{sleep, timeout};
+
+use super::{Operator, PATIENCE};
+use crate::machine::now;
+use crate::process::Stage;
+use crate::users::CALM;
+use crate::world::CLUSTER;
+
+/// More would only slow the run down.
+const MOST_NODES: usize = 18;
+const POLL: Duration = Duration::from_millis(100);
+
+impl Operator<'_> {
+    /// Gives each hub with that role an empty disk in turn, and some a new address and key.
+    pub(super) async fn replace_disks(&mut self, role: Role) -> Result<()> {
+        let nodes = self.nodes(role);
+        for node in nodes.iter().filter(|_| nodes.len() > 1) {
+            self.wait_until_spare(&node.name).await?;
+            node.stop().await;
+            // `can-stop` cannot know of damage that lies unseen on the others.
+            let minority = self.world.shape.ledgers / 2;
+            if role == Role::Relay
+                || self.world.record.lock().may_forget(&node.name, now(), minority)
+            {
+                tracing::warn!("{} gets an empty disk", node.name);
+                self.world.read_ledger_disks();
+                node.disk(|disk| *disk = disk.restore(DiskImage::default()));
+                self.notebook().newcomers.insert(node.name.clone());
+                if self.random.random_bool(0.3) {
+                    let port = self.random.random_range(8000..9000);
+                    self.cluster.move_node(&node.name, &format!("{}:{port}", node.name))?;
+                }
+            }
+            node.start();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn wait_until_spare(&self, name: &str) -> Result<()> {
+        while self.cluster.can_stop(name).await?.is_err() {
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn add_hub(&mut self, role: Role) -> Result<()> {
+        let name = self.free_name(role.kind()).filter(|_| self.nodes(role).len() < 5);
+        let Some(at) = name.map(|name| format!("{name}:7000")) else { return Ok(()) };
+        let add = async |cluster: &Cluster| match role {
+            Role::Ledger => cluster.add_ledger(&at, &[]),
+            _ => cluster.add_relay(&at),
+        };
+        self.cluster.change(add).await.map(drop)
+    }
+
+    /// As many are left as there were at first, and those ledger nodes vote, so that the faults'
+    /// idea of a minority holds throughout.
+    pub(super) async fn choose_hub_to_remove(&mut self, role: Role) -> Result<()> {
+        let (shape, nodes) = (&self.world.shape, self.nodes(role));
+        let Some((leaving, staying)) = nodes.split_first() else { return Ok(()) };
+        let states = status(&self.cluster.transport()?).await.nodes;
+        let is_ready =
+            |name: &String| states.iter().any(|it| it.name == *name && it.state == State::Ready);
+        let least = if role == Role::Ledger { shape.ledgers } else { shape.relays.max(1) };
+        if staying.iter().filter(|node| is_ready(&node.name)).count() >= least {
+            self.notebook().removing = Some((role, leaving.name.clone()));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn finish_removing(&mut self) -> Result<()> {
+        let Some((role, name)) = self.notebook().removing.clone() else { return Ok(()) };
+        let limit = self.until_interrupted();
+        let remove = async |cluster: &Cluster| match role {
+            Role::Ledger => cluster.remove_ledger(&name, PATIENCE).await,
+            _ => cluster.remove_relay(&name, PATIENCE).await,
+        };
+        let removed = timeout(limit, self.cluster.change(remove)).await.context("interrupted")?;
+        // A ledger that has lost most disks may wait for ever.
+        let may_fail = self.world.record.lock().has_lost_most();
+        let (was_running, _) = match removed {
+            Err(_) if may_fail => return Ok(()),
+            removed => self.in_the_end(removed.context("a hub cannot be removed"))?,
+        };
+        self.notebook().removing = None;
+        self.notebook().removed.insert(name.clone());
+        self.world.read_ledger_disks();
+        if !was_running {
+            self.world.record.lock().harmed.insert(name);
+        }
+        self.run_what_the_roster_lists().await
+    }
+
+    /// The exchange's folder may have been put back to before a node that has yet to be started.
+    pub(super) async fn catch_up(&mut self) -> Result<()> {
+        sleep((self.world.shape.storm + CALM).saturating_sub(now())).await;
+        self.cluster.change(async |_| Ok(())).await?;
+        self.run_what_the_roster_lists().await
+    }
+
+    pub(super) fn add_prover(&mut self) -> Result<()> {
+        let (roster, twin) = (self.cluster.roster()?, self.nodes(Role::Prover).remove(0));
+        let slices = roster.named(&twin.name).context("it has just been removed")?.slices();
+        if let Some(name) = self.free_name("prover") {
+            self.cluster.add_prover(&format!("{name}:7000"), slices, true)?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn remove_prover(&mut self) -> Result<()> {
+        let name = &self.nodes(Role::Prover)[0].name;
+        let has_answered = self.cluster.remove_prover(name).await?;
+        if !has_answered {
+            self.world.record.lock().harmed.insert(name.clone());
+        }
+        Ok(())
+    }
+
+    pub(super) fn enrol_auditor(&mut self) -> Result<()> {
+        let Some(name) = self.free_name("auditor") else { return Ok(()) };
+        let form = if self.random.random_bool(0.5) { Form::Open } else { Form::Blind };
+        let folder = Path::new(CLUSTER).join(&name);
+        let key = make_auditor(&folder, &name, form, &self.cluster.platform().new_key())?;
+        let as_before = self.cluster.trust()?.require[0].at_least;
+        let auditor = Auditor { name, key, form, groups: Vec::new(), last_batch: None };
+        self.cluster.enrol(auditor, None, Some(as_before)).map(drop)
+    }
+
+    pub(super) fn choose_auditor_to_revoke(&mut self) -> Result<()> {
+        let mut auditors = self.cluster.trust()?.auditors;
+        auditors.retain(|auditor| auditor.last_batch.is_none());
+        let chosen = auditors.choose(&mut self.random).map(|auditor| auditor.name.clone());
+        self.notebook().revoking = chosen;
+        Ok(())
+    }
+
+    pub(super) async fn finish_revoking(&mut self) -> Result<()> {
+        let Some(name) = self.notebook().revoking.clone() else { return Ok(()) };
+        match self.cluster.revoke(&Revoking { name, ..Revoking::default() }).await {
+            Err(error) if !error.to_string().contains("enrol another first") => {
+                self.in_the_end(Err(error.context("an auditor cannot be revoked")))
+            }
+            _ => {
+                self.notebook().revoking = None;
+                self.run_what_the_roster_lists().await
+            }
+        }
+    }
+
+    /// Starts every member, and stops for good the nodes that are members no more.
+    pub(super) async fn run_what_the_roster_lists(&mut self) -> Result<()> {
+        let (roster, running) = (self.cluster.roster()?, self.world.members());
+        let (removed, is_roster_sound) =
+            (self.notebook().removed.clone(), self.world.shape.is_operated);
+        let mut known = BTreeSet::from_iter(&removed);
+        for process in &running {
+            known.insert(&process.name);
+            let is_listed = roster.named(&process.name).is_some() || !is_roster_sound;
+            if is_listed && !removed.contains(&process.name) {
+                process.start();
+                continue;
+            }
+            process.stop().await;
+            while process.life.lock().stage == Stage::Dead {
+                sleep(POLL).await;
+            }
+            self.world.record.lock().forgetful.remove(&process.name);
+            self.world.processes.lock().retain(|other| other.name != process.name);
+        }
+        let nodes = roster.members().iter().filter(|member| member.role != Role::Exchange);
+        for member in nodes.filter(|it| !known.contains(&it.name)) {
+            self.notebook().newcomers.insert(member.name.clone());
+            self.world.add_node(&member.name, member.role)?;
+        }
+        Ok(())
+    }
+
+    /// The first that no folder or host has had, if there is room for another node.
+    fn free_name(&self, kind: &str) -> Option<String> {
+        let is_free = |name: &String| {
+            let folders = [name.clone(), format!("{name}-part-1")];
+            folders
+                .iter()
+                .all(|folder| matches!(Path::new(CLUSTER).join(folder).try_exists(), Ok(false)))
+        };
+        let name = (1..).map(|number| format!("{kind}-{number}")).find(is_free);
+        name.filter(|_| self.world.nodes().len() < MOST_NODES)
+    }
+}

@@ -1,0 +1,77 @@
+//! Pins: one that was granted stays provable with its cosigners, and a batch that had receipts can
+//! still get them for as long as the archive reaches it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rootbook_client::prove::ProofServer;
+use rootbook_history::Order;
+use rootbook_io::Clock;
+use rootbook_rpc::Role;
+
+use super::Operator;
+use crate::books::ENTRIES;
+use crate::users::prove;
+
+impl Operator<'_> {
+    /// Some pins are first ordered for a moment, and extended afterwards.
+    pub(super) async fn pin(&mut self) -> Result<()> {
+        let head = self.world.record.lock().head();
+        let batch = head.saturating_sub(self.random.random_range(0..30));
+        self.note_if_cosigned(head.saturating_sub(1)).await?;
+        if self.random.random_bool(0.5) {
+            let until_ms = self.shell.machine.unix_ms() + self.random.random_range(500..4000);
+            self.cluster.pin(batch, until_ms).await?;
+            self.pause(0..1500).await;
+        }
+        self.cluster.pin(batch, Order::FOR_EVER).await?;
+        self.notebook().pinned.insert(batch);
+        Ok(())
+    }
+
+    pub(super) async fn unpin(&mut self) -> Result<()> {
+        let pinned = self.notebook().pinned.clone();
+        let Some(batch) = pinned.into_iter().choose(&mut self.random) else { return Ok(()) };
+        self.notebook().pinned.remove(&batch);
+        self.cluster.unpin(batch).await.map(drop)
+    }
+
+    pub(super) async fn note_if_cosigned(&mut self, batch: u64) -> Result<()> {
+        let servers = self.cluster.proof_servers()?;
+        let (_, server) = servers.iter().choose(&mut self.random).context("there is no server")?;
+        if self.require_cosigned(server, batch).await.is_ok() {
+            self.notebook().cosigned.insert(batch);
+        }
+        Ok(())
+    }
+
+    /// Pins are only on proof servers, so nothing is promised once a fault has harmed one of those.
+    pub(super) async fn check_pins(&mut self) -> Result<()> {
+        if self.was_harmed(Role::Prover) {
+            return Ok(());
+        }
+        let oldest = self.notebook().cosigned.first().copied();
+        if let Some(batch) = oldest.filter(|_| self.keeps_history()) {
+            let pinned = self.cluster.pin(batch, Order::FOR_EVER).await;
+            pinned.with_context(|| format!("batch {batch} had receipts, and cannot be pinned"))?;
+            self.notebook().pinned.insert(batch);
+        }
+        let pinned = self.notebook().pinned.clone();
+        for (name, server) in &self.cluster.proof_servers()? {
+            for &batch in &pinned {
+                let lost = || format!("{name} gives no receipt at pinned batch {batch}");
+                let entries = (0..ENTRIES.len()).collect();
+                prove(self.world, server, Some(batch), entries).await.with_context(lost)?;
+                self.require_cosigned(server, batch).await.with_context(lost)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn require_cosigned(&self, server: &ProofServer, batch: u64) -> Result<()> {
+        let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
+        Ok(self.cluster.trust()?.check(&attested).map(drop)?)
+    }
+}

@@ -1,0 +1,171 @@
+//! `restore`, run again and again with what each refusal asks for.
+//!
+//! It must succeed in the end, and lose no batch that anybody was told of. That it applies no
+//! rejected batch and signs no second header is checked for every run alike.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rootbook_admin::Restoring;
+use rootbook_client::status::status;
+use rootbook_client::submit::Outcome;
+use rootbook_rpc::{Role, State};
+
+use super::backup::BACKUP;
+use super::{Operator, PATIENCE};
+use crate::check::History;
+use crate::machine::now;
+use crate::shape::AMPLE_BYTES;
+use crate::users::CALM;
+
+/// The flags that earlier refusals have asked for.
+#[derive(Clone, Default)]
+pub struct Remedies {
+    absent: BTreeSet<String>,
+    gives_last_saved_id: bool,
+    accepts_damaged_log: bool,
+    /// The batches whose rows are given.
+    lost: Option<RangeInclusive<u64>>,
+}
+
+impl Operator<'_> {
+    pub(super) async fn restore_if_lost(&mut self) -> Result<()> {
+        let Some(mut remedies) = self.notebook().remedies.clone() else { return Ok(()) };
+        let (restoring, limit) = (self.restoring(&remedies), self.until_interrupted());
+        let restoring = self.in_the_end(restoring)?;
+        let is_from_backup = restoring.backup.ends_with(BACKUP);
+        let restored = tokio::time::timeout(3 * limit, self.cluster.restore(restoring)).await;
+        let error = match restored.context("interrupted").flatten() {
+            Ok(restored) => {
+                tracing::warn!("{restored:?}");
+                self.check_restored(restored.at.batch, &remedies);
+                self.world.record.lock().vacant.clear();
+                self.notebook().has_halted_trading = false;
+                // One that never joined the old ledger is empty too, and the new one waits for it.
+                self.notebook().newcomers.extend(remedies.absent);
+                self.notebook().remedies = None;
+                self.notebook().restores += 1;
+                return Ok(());
+            }
+            Err(error) => error,
+        };
+        if is_from_backup {
+            self.heed(&format!("{error:#}"), &mut remedies).await?;
+            self.notebook().remedies = Some(remedies);
+        }
+        self.in_the_end(Err(error.context("the runbook was followed, but no restore is possible")))
+    }
+
+    fn restoring(&mut self, remedies: &Remedies) -> Result<Restoring> {
+        // A stopped node's folder serves as a backup too.
+        let node = self.nodes(Role::Ledger).remove(0);
+        let is_from_node = now() < self.world.shape.storm && self.random.random_bool(0.2);
+        let record = self.world.record.lock();
+        let (mut headers, mut lost_batches) = (Vec::new(), Vec::new());
+        if let Some(lost) = remedies.lost.clone() {
+            let applied = History::replay(&record, &self.world.genesis)?.applied;
+            for batch in lost {
+                headers.push(record.headers.get(&batch).context("it wants too many rows")?.0);
+                lost_batches.push(applied[batch as usize - 1].batch.encode());
+            }
+        }
+        Ok(Restoring {
+            backup: if is_from_node { node.folder() } else { PathBuf::from(BACKUP) },
+            absent: remedies.absent.clone(),
+            headers,
+            lost_batches,
+            accepts_damaged_log: remedies.accepts_damaged_log,
+            last_saved_id: remedies.gives_last_saved_id.then_some(record.last_ids().0),
+            patience: PATIENCE,
+        })
+    }
+
+    /// The runbook's table of refusals. An override is given only where a fault has made it needed.
+    async fn heed(&mut self, refusal: &str, remedies: &mut Remedies) -> Result<()> {
+        let word_after = |words: &str| refusal.split_once(words)?.1.split([' ', ';', '.']).next();
+        let number_after = |words| word_after(words)?.trim_end_matches(',').parse::<u64>().ok();
+        // A new disk whose copying was cut short looks damaged too.
+        let mut harmed = self.world.record.lock().harmed.clone();
+        harmed.extend(self.notebook().newcomers.clone());
+        let damaged = self.nodes(Role::Ledger).into_iter();
+        let mut damaged =
+            damaged.filter(|it| harmed.contains(&it.name) && refusal.contains(&it.name));
+
+        if refusal.contains("--last-saved-id") {
+            remedies.gives_last_saved_id = true;
+        } else if refusal.contains("--accept-damaged-log") {
+            remedies.accepts_damaged_log |= damaged.next().is_some();
+        } else if let Some(name) = word_after("if neither is, that of ") {
+            let outvoted = self.nodes(Role::Ledger).into_iter().find(|node| node.name == name);
+            outvoted.map_or(Ok(()), |node| fs::remove_dir_all(node.data()))?;
+        } else if refusal.contains("cannot read what is left of") {
+            damaged.try_for_each(|node| fs::remove_dir_all(node.data()))?;
+        } else if refusal.contains("--absent") {
+            let empty = word_after("an empty disk on ").into_iter().flat_map(|it| it.split(','));
+            for name in empty {
+                let has_cosigned = self.world.record.lock().cosigners.contains_key(name);
+                self.require(!has_cosigned || harmed.contains(name), || {
+                    format!("{name} has cosigned and kept its disk, but is called empty")
+                });
+                remedies.absent.insert(name.to_owned());
+            }
+            // A revoked auditor still counts for the batches between the backup and its end.
+            let revoked = self.cluster.trust()?.auditors.into_iter();
+            let revoked = revoked.filter(|it| it.last_batch.is_some()).map(|it| it.name);
+            remedies.absent.extend(revoked.filter(|name| refusal.contains(name)));
+            if now() > self.world.shape.storm + 3 * CALM {
+                let followers = harmed.iter().filter(|name| !name.starts_with("ledger"));
+                remedies.absent.extend(followers.filter(|name| refusal.contains(*name)).cloned());
+            }
+        } else if let Some(first) = number_after("no relay gives the delta of batch ") {
+            let last = number_after("knows of batch ").context("it names no last batch")?;
+            remedies.lost = (first > self.last_relayed().await?).then_some(first..=last);
+        } else if refusal.contains("these are not the rows") {
+            // A later batch has come to light since.
+            remedies.lost = None;
+        }
+        Ok(())
+    }
+
+    /// Relays hold the batches since the last backup, however their machines were replaced. This is
+    /// how far that promise goes. The exchange must have the rows only of those after it.
+    async fn last_relayed(&self) -> Result<u64> {
+        if !self.keeps_history() {
+            return Ok(0);
+        }
+        let mut relays = status(&self.cluster.transport()?).await.nodes;
+        relays.retain(|node| node.role == Role::Relay);
+        if relays.iter().any(|relay| relay.state == State::Down) {
+            return Ok(u64::MAX);
+        }
+        Ok(relays.iter().filter_map(|relay| relay.batch).min().unwrap_or(0))
+    }
+
+    pub(super) fn keeps_history(&self) -> bool {
+        self.world.shape.archive_bytes == AMPLE_BYTES && !self.was_harmed(Role::Relay)
+    }
+
+    /// Later headers were held only by disks that are lost, and the record forgets them too. Any
+    /// node that does hold one will halt when it sees the next.
+    fn check_restored(&self, newest: u64, remedies: &Remedies) {
+        let may_lose_cosigned = !remedies.absent.is_empty() || self.was_harmed(Role::OpenAuditor);
+        let mut record = self.world.record.lock();
+        let is_lost =
+            |answer: &Outcome| matches!(*answer, Outcome::Saved { batch, .. } if batch > newest);
+        let loses_saved = record.submits.iter().flat_map(|submit| submit.answers()).any(is_lost);
+        let loses_cosigned = record.cosigned.values().any(|&batch| batch > newest);
+        record.headers.retain(|&batch, _| batch <= newest);
+        record.cosigned.retain(|_, batch| *batch <= newest);
+        record.positions.retain(|(batch, _)| *batch <= newest);
+        record.proofs.retain(|proved| proved.answer.batch <= newest);
+        drop(record);
+        self.require(!loses_saved, || format!("a restore to batch {newest} lost a saved one"));
+        self.require(!loses_cosigned || may_lose_cosigned, || {
+            format!("a restore to batch {newest} lost a cosigned one")
+        });
+    }
+}

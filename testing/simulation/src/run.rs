@@ -1,0 +1,125 @@
+//! One seed's run, from `init` to the check.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rootbook_rpc::Role;
+use serde::{Deserialize, Serialize};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
+
+use crate::check::check;
+use crate::faults::Faults;
+use crate::machine::{BETWEEN_TICKS, now};
+use crate::operator::Notebook;
+use crate::users::Users;
+use crate::world::{USERS, World};
+use crate::{Mode, forks, points};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    pub counts: Vec<(String, u64)>,
+    /// Each named point that was reached, and how often a fault struck there.
+    pub points: BTreeMap<String, u64>,
+    pub fingerprint: u64,
+}
+
+impl Tally {
+    pub fn print(&self) {
+        println!("{}", serde_json::json!(self));
+    }
+}
+
+/// It writes in the working directory, and takes over the process's log.
+pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let world = Arc::new(World::found(&mut random, seed, mode)?);
+    let mut sim = turmoil::Builder::new()
+        .rng_seed(random.random())
+        .simulation_duration(Duration::from_secs(3600))
+        .tick_duration(Duration::from_millis(2))
+        .max_message_latency(Duration::from_millis([2, 10, 40][random.random_range(0..3)]))
+        .tcp_capacity(4096)
+        .enable_random_order()
+        .build();
+    let faults = Arc::new(Mutex::new(Faults::new(world.clone(), random)));
+    listen(faults.clone());
+    tracing::warn!("{:?}", world.shape);
+    let users = Users::new(world.clone());
+    sim.client(USERS, async move { Ok(users.run().await.map_err(|error| format!("{error:#}"))?) });
+
+    let ended = loop {
+        BETWEEN_TICKS.set(sim.elapsed());
+        world.processes().iter().for_each(|process| process.supervise(&world, &mut sim));
+        faults.lock().step(&mut sim);
+        note_contradictions(&world);
+        match sim.step() {
+            Ok(false) if !world.record.lock().is_decided() => {}
+            ended => break ended,
+        }
+    };
+    // The nodes are never stopped, so there is nothing to learn from tearing them down.
+    std::mem::forget(sim);
+    ended.map_err(|error| anyhow!("{error}; {}", world.record.lock().violations.join("; ")))?;
+    world.read_ledger_disks();
+    let second_header = world.record.lock().second_header;
+    if let Some(second) = &second_header {
+        forks::judge(&world, second)?;
+    }
+    check(&world.record.lock(), &world.genesis, world.shape.window)?;
+    Ok(tally(&world, &faults.lock()))
+}
+
+fn tally(world: &World, faults: &Faults) -> Tally {
+    let record = world.record.lock();
+    let abandoned = record.submits.iter().filter(|it| it.closed_at.is_none()).count() as u64;
+    let Notebook { chores_done, restores, .. } = *world.notebook.lock();
+    let counts = [
+        ("faults", faults.count),
+        ("of them aimed", faults.strikes.values().sum()),
+        ("batches", record.head()),
+        ("proofs", record.proofs.len() as u64),
+        ("chores", chores_done),
+        ("restores", restores),
+        ("batches left open", abandoned),
+        ("runs lost most ledger disks", record.has_lost_most().into()),
+        ("of them forked with nobody left to ask", record.second_header.is_some().into()),
+    ];
+    Tally {
+        counts: counts.map(|(name, count)| (name.to_owned(), count)).into(),
+        points: faults.strikes.clone(),
+        fingerprint: record.fingerprint(),
+    }
+}
+
+fn note_contradictions(world: &World) {
+    if !world.record.lock().has_lost_most() || !now().as_millis().is_multiple_of(50) {
+        return;
+    }
+    for node in world.nodes().iter().filter(|node| node.role == Role::Ledger) {
+        let files = node.disk(|disk| disk.files());
+        let contradicted = &mut world.record.lock().contradicted;
+        if files.iter().any(|(path, _)| path == "contradiction") {
+            contradicted.entry(node.name.clone()).or_insert(now());
+        } else {
+            contradicted.remove(&node.name);
+        }
+    }
+}
+
+/// Tells the faults of each named point, and prints what `RUST_LOG` asks for.
+fn listen(faults: Arc<Mutex<Faults>>) {
+    let timer: fn(&mut Writer<'_>) -> fmt::Result = |to| write!(to, "{:.3}", now().as_secs_f64());
+    let log =
+        tracing_subscriber::fmt::layer().with_timer(timer).with_ansi(false).with_writer(io::stderr);
+    let log = EnvFilter::try_from_default_env().ok().map(|filter| log.with_filter(filter));
+    let points = points::layer(move |point| faults.lock().reached(point));
+    tracing_subscriber::registry().with(points).with(log).init();
+}

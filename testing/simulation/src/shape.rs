@@ -1,0 +1,233 @@
+//! A seed's cluster: how many nodes it has, and their settings.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rootbook_admin::Plan;
+use rootbook_rpc::Role;
+use toml::Value;
+
+use crate::books::SECRET;
+
+const MAX_ROWS: u32 = 1000;
+/// An archive of this size drops nothing.
+pub const AMPLE_BYTES: u64 = 1 << 30;
+
+/// What a run is mostly about. Seeds take them in turn.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Theme {
+    /// Many faults, with most ledger disks sound
+    Storm,
+    /// The operator's commands
+    Runbook,
+    /// Most ledger disks go back or are lost
+    Disaster,
+}
+
+impl Theme {
+    pub fn of(seed: u64) -> Self {
+        [Self::Storm, Self::Runbook, Self::Disaster][(seed % 3) as usize]
+    }
+}
+
+/// Sizes are tiny, so that a few seconds reach the pruning, folding, trimming and snapshots that
+/// take a real cluster minutes.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// Whether the operator has all of the runbook to do. The worst faults are then left out, since
+    /// the runbook's promises do not hold under them.
+    pub is_operated: bool,
+    pub may_lose_most: bool,
+    /// Whether the exchange hands its batches to a spool.
+    pub is_spooled: bool,
+    /// Faults start, and batches are sent, for this long.
+    pub storm: Duration,
+    /// At the start, and never fewer.
+    pub ledgers: usize,
+    pub changes_members: bool,
+    /// Whether ledger nodes have workers, or may be given them.
+    pub has_workers: bool,
+    /// For each ledger node at the start. 1 is unsplit.
+    ledger_ranges: usize,
+    pub relays: usize,
+    provers: usize,
+    auditors: usize,
+    /// How many key ranges the proof servers are dealt to, and each auditor is split into.
+    prover_ranges: usize,
+    auditor_ranges: usize,
+    slice_bits: u8,
+    pub window: u64,
+    fold_cycle_batches: u64,
+    log_kept_entries: u64,
+    pub archive_bytes: u64,
+    cache_bytes: u64,
+    /// At the default, every batch here waits for the seal before it. At 2, nearly none does.
+    backlog_rows: u32,
+}
+
+impl Shape {
+    pub fn random(random: &mut SmallRng, seed: u64) -> Self {
+        let theme = Theme::of(seed);
+        let mut pick = |choices: &[u64]| *choices.choose(random).expect("there is a choice");
+        let is_operated = theme == Theme::Runbook;
+        Self {
+            is_operated,
+            may_lose_most: theme == Theme::Disaster,
+            is_spooled: is_operated && pick(&[0, 0, 1]) == 1,
+            storm: Duration::from_secs(if is_operated { 16 } else { 8 }),
+            ledgers: pick(&[3, 3, 5]) as usize,
+            relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,
+            provers: pick(&[1, 1, 2]) as usize,
+            auditors: pick(&[2, 2, 3]) as usize,
+            changes_members: false,
+            has_workers: false,
+            ledger_ranges: 1,
+            prover_ranges: 1,
+            auditor_ranges: 1,
+            slice_bits: pick(&[0, 1, 2]) as u8,
+            window: pick(&[2, 4, 10]),
+            fold_cycle_batches: pick(&[2, 8, 600]),
+            log_kept_entries: pick(&[0, 6, 1000]),
+            archive_bytes: pick(&[
+                if is_operated { AMPLE_BYTES } else { 10_000 },
+                40_000,
+                AMPLE_BYTES,
+            ]),
+            cache_bytes: pick(&[0, 4000, 1 << 20]),
+            backlog_rows: match seed % 4 {
+                3 => rootbook_ledger::Settings::default().backlog_rows,
+                _ => 2,
+            },
+        }
+    }
+
+    /// Some ranges get one proof server and some two, and auditors may be cut elsewhere.
+    pub fn split_by_range(self, random: &mut SmallRng) -> Self {
+        let (slice_bits, prover_ranges) = (random.random_range(2..=5), random.random_range(2..=3));
+        let provers = prover_ranges + random.random_range(0..=2);
+        Self {
+            slice_bits,
+            provers,
+            prover_ranges,
+            auditor_ranges: random.random_range(1..=3),
+            ..self
+        }
+    }
+
+    /// An operator may find the ledger unsplit, and split it.
+    pub fn split_ledger(self, random: &mut SmallRng) -> Self {
+        let ledger_ranges = random.random_range(if self.is_operated { 1 } else { 2 }..=3);
+        Self { has_workers: true, ledger_ranges, slice_bits: self.slice_bits.max(2), ..self }
+    }
+
+    pub fn with_changing_members(self) -> Self {
+        Self { changes_members: true, ledgers: 3, storm: Duration::from_secs(16), ..self }
+    }
+
+    /// Each node gets a host of its own name.
+    pub fn plan(&self) -> Plan {
+        let mut hosts = Vec::new();
+        for (kind, count, parts) in [
+            ("ledger", self.ledgers, 1),
+            ("relay", self.relays, 1),
+            ("prover", self.provers, 1),
+            ("auditor", self.auditors, self.auditor_ranges),
+        ] {
+            for host in (1..=count).map(|number| format!("{kind}={kind}-{number}")) {
+                let of_part =
+                    |part| if parts > 1 { format!("{host}-part-{part}") } else { host.clone() };
+                hosts.extend((1..=parts).map(of_part));
+            }
+        }
+        for head in (1..=self.ledgers).filter(|_| self.ledger_ranges > 1) {
+            let host = |worker| format!("worker=ledger-{head}-worker-{worker}");
+            hosts.extend((1..=self.ledger_ranges).map(host));
+        }
+        Plan {
+            ledger_ranges: self.ledger_ranges as u16,
+            ledgers: self.ledgers as u16,
+            provers: self.provers as u16,
+            relays: self.relays as u16,
+            auditors: self.auditors as u16,
+            prover_ranges: self.prover_ranges as u16,
+            auditor_ranges: self.auditor_ranges as u16,
+            base_port: Some(7000),
+            hosts,
+            behind_proxy: true,
+            max_rows: MAX_ROWS,
+            slice_bits: self.slice_bits,
+            secret: Some(SECRET),
+            ..Plan::default()
+        }
+    }
+
+    /// The `[settings]` of a node's `node.toml`.
+    pub fn settings(&self, role: Role) -> Result<Value> {
+        let (replica, feed) = (self.replica(), self.feed());
+        Ok(match role {
+            Role::Ledger | Role::Worker => Value::try_from(self.ledger())?,
+            Role::Relay => Value::try_from(feed)?,
+            Role::Prover => {
+                let feed = feed.client;
+                Value::try_from(rootbook_follower::prover::Settings {
+                    replica,
+                    feed,
+                    ..Default::default()
+                })?
+            }
+            _ => {
+                let mut settings = rootbook_follower::auditor::Settings {
+                    feed: feed.client,
+                    ..Default::default()
+                };
+                settings.replica.store.fold_cycle_batches = replica.store.fold_cycle_batches;
+                settings.replica.store.memory_mib = replica.store.memory_mib;
+                settings.replica.scrub_records_per_s = replica.scrub_records_per_s;
+                Value::try_from(settings)?
+            }
+        })
+    }
+
+    fn replica(&self) -> rootbook_replica::Settings {
+        let mut settings = rootbook_replica::Settings::retaining(self.window as usize);
+        settings.store.fold_cycle_batches = self.fold_cycle_batches;
+        settings.store.bucket_capacity = 4;
+        // Or it would follow the real machine.
+        settings.store.memory_mib = 1 << 20;
+        settings.scrub_records_per_s = 40;
+        settings
+    }
+
+    fn feed(&self) -> rootbook_feed::Settings {
+        let mut settings = rootbook_feed::Settings::default();
+        // Batches here are tiny, and should still be forwarded and replayed in parts.
+        settings.client.check_bytes = 100;
+        settings.archive.keep_bytes = self.archive_bytes;
+        settings.archive.cache_bytes = self.cache_bytes;
+        settings.archive.leave_free_bytes = 2000;
+        settings.archive.scrub_pause_ms = 3000;
+        settings.client.request_ms = 2000;
+        settings
+    }
+
+    fn ledger(&self) -> rootbook_ledger::Settings {
+        let mut settings = rootbook_ledger::Settings {
+            checkpoint_ms: 300,
+            step_rows: 2,
+            backlog_rows: self.backlog_rows,
+            log_kept_entries: self.log_kept_entries,
+            replica: self.replica(),
+            feed: self.feed(),
+            ..Default::default()
+        };
+        settings.consensus.file_bytes = 8192;
+        settings.consensus.cache_bytes = self.cache_bytes;
+        settings.consensus.message_bytes = 2000;
+        settings.consensus.reserve_bytes = 2000;
+        settings
+    }
+}

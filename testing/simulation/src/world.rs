@@ -1,0 +1,136 @@
+//! All that a run is made of: a cluster folder from the real `init`, its processes, and the record.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rootbook_books::{Dump, Loading};
+use rootbook_rpc::Role;
+
+use crate::Mode;
+use crate::books::{Books, GENESIS_ENTRIES};
+use crate::folders::Tampered;
+use crate::machine::Machine;
+use crate::operator::Notebook;
+use crate::process::Process;
+use crate::record::SharedRecord;
+use crate::shape::Shape;
+use crate::spool::Waiting;
+use crate::volumes::Volumes;
+
+/// In the working directory. A path that differed between two runs could reach the network in an
+/// error, and so spoil the replay.
+pub const CLUSTER: &str = "cluster";
+pub const EXCHANGE: &str = "exchange";
+pub const OPERATOR: &str = "operator";
+/// The host of the users and of the checks. No fault ends it.
+pub const USERS: &str = "users";
+
+pub struct World {
+    pub shape: Shape,
+    pub genesis: Books,
+    pub record: SharedRecord,
+    pub tampered: Tampered,
+    pub notebook: Mutex<Notebook>,
+    pub spooled: Mutex<Waiting>,
+    pub processes: Mutex<Vec<Arc<Process>>>,
+    volumes: Arc<Volumes>,
+    random: Mutex<SmallRng>,
+}
+
+impl World {
+    pub fn found(random: &mut SmallRng, seed: u64, mode: Mode) -> Result<Self> {
+        let shape = Shape::random(random, seed);
+        let shape = if mode.ranges { shape.split_by_range(random) } else { shape };
+        let shape = if mode.workers { shape.split_ledger(random) } else { shape };
+        let shape = if mode.members { shape.with_changing_members() } else { shape };
+        let held = [0, 1, GENESIS_ENTRIES][random.random_range(0..3)];
+        let genesis = Books((0..held).map(|entry| (entry, 1000)).collect());
+        let (record, tampered, notebook, spooled, processes, volumes) = Default::default();
+        let random = Mutex::new(SmallRng::from_rng(random));
+        let world = Self {
+            shape,
+            genesis,
+            record,
+            tampered,
+            notebook,
+            spooled,
+            processes,
+            volumes,
+            random,
+        };
+
+        let operator = world.add(OPERATOR, Role::Exchange);
+        let (platform, dump) =
+            (Arc::new(operator.machine.clone()), Dump::Generated(&world.genesis));
+        rootbook_admin::init_on(
+            platform,
+            Path::new(CLUSTER),
+            &shape.plan(),
+            dump,
+            Loading::default(),
+        )?;
+        let cluster = operator.cluster()?;
+        world.record.lock().ledger_keys.push(cluster.trust()?.ledger_keys[0].key);
+        for member in cluster.roster()?.members().iter().filter(|it| it.role != Role::Exchange) {
+            // The operator gets the first turn.
+            world.add_node(&member.name, member.role)?.life.lock().down_until =
+                Duration::from_millis(10);
+        }
+        world.add(EXCHANGE, Role::Exchange);
+        world.read_ledger_disks();
+        Ok(world)
+    }
+
+    /// Runs a node from its folder, on a new host of its name.
+    pub fn add_node(&self, name: &str, role: Role) -> Result<Arc<Process>> {
+        let path = Path::new(CLUSTER).join(name).join("node.toml");
+        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+        config.insert("settings".into(), self.shape.settings(role)?);
+        fs::write(path, config.to_string())?;
+        Ok(self.add(name, role))
+    }
+
+    fn add(&self, name: &str, role: Role) -> Arc<Process> {
+        let process = Arc::new(self.process(name, role));
+        self.processes.lock().push(process.clone());
+        process
+    }
+
+    /// One that nothing starts or strikes.
+    pub fn process(&self, name: &str, role: Role) -> Process {
+        let seed = self.random.lock().random();
+        let machine = Machine::new(name, seed, self.record.clone(), self.volumes.clone());
+        Process { name: name.to_owned(), role, machine, life: Mutex::default() }
+    }
+
+    pub fn processes(&self) -> Vec<Arc<Process>> {
+        self.processes.lock().clone()
+    }
+
+    /// Those with a folder: the nodes and the exchange.
+    pub fn members(&self) -> Vec<Arc<Process>> {
+        self.processes().into_iter().filter(|process| process.name != OPERATOR).collect()
+    }
+
+    pub fn exchange(&self) -> Arc<Process> {
+        self.processes().into_iter().find(|it| it.name == EXCHANGE).expect("there is one")
+    }
+
+    pub fn nodes(&self) -> Vec<Arc<Process>> {
+        self.processes().into_iter().filter(|process| process.is_node()).collect()
+    }
+
+    /// Shows the record the headers that may never have crossed the network.
+    pub fn read_ledger_disks(&self) {
+        for node in self.nodes().iter().filter(|node| node.role == Role::Ledger) {
+            let files = node.disk(|disk| disk.image().0);
+            files.values().for_each(|contents| self.record.lock().read_headers(contents));
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The exchange, its users and its operator. They judge nothing, and record everything.
+
+mod exchange;
+mod operator;
+mod users;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use rootbook_admin::Cluster;
+use rootbook_checker::WINDOW;
+use rootbook_checker::record::{Event, Micros, NodeStatus};
+use rootbook_client::status::status;
+use rootbook_io::Tcp;
+use rootbook_rpc::{Peer, Roster, Transport};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::recorder::Recorder;
+use crate::workload::Workload;
+use exchange::Exchange;
+
+#[derive(Clone, Copy)]
+pub struct Rates {
+    pub rows: u32,
+    pub period: Duration,
+    pub proofs_a_second: u32,
+}
+
+/// The operator's latest look at the nodes.
+#[derive(Default)]
+pub struct Survey {
+    pub asked_at: Micros,
+    pub nodes: Vec<NodeStatus>,
+}
+
+pub struct Clients {
+    pub recorder: Recorder,
+    pub survey: watch::Sender<Survey>,
+    /// The members whose disks a fault has wiped, rolled back or damaged.
+    pub harmed: Mutex<BTreeSet<String>>,
+    workload: Workload,
+    rates: Rates,
+    /// No partition cuts this one.
+    transport: Transport,
+    proof_servers: Vec<(String, Peer)>,
+    auditors: usize,
+    /// The newest batch that any of them has heard of.
+    head: AtomicU64,
+    proofs: AtomicU64,
+}
+
+impl Clients {
+    pub fn new(
+        cluster: &Cluster,
+        recorder: Recorder,
+        workload: Workload,
+        rates: Rates,
+    ) -> Result<Self> {
+        let authority = std::fs::read_to_string(cluster.path().join("exchange/ca.pem"))?;
+        let connect = |(name, url): (String, String)| {
+            let authority = url.starts_with("https:").then_some(authority.as_str());
+            anyhow::Ok((name, Peer::public(Arc::new(Tcp), &url, authority)?))
+        };
+        Ok(Self {
+            recorder,
+            survey: watch::Sender::default(),
+            harmed: Mutex::default(),
+            workload,
+            rates,
+            transport: cluster.transport()?,
+            proof_servers: cluster.proof_urls()?.into_iter().map(connect).collect::<Result<_>>()?,
+            auditors: cluster.trust()?.auditors.iter().filter(|it| it.last_batch.is_none()).count(),
+            head: AtomicU64::new(0),
+            proofs: AtomicU64::new(0),
+        })
+    }
+
+    pub fn head(&self) -> u64 {
+        self.head.load(Ordering::Relaxed)
+    }
+
+    /// For the operator, who dials every member at its true address.
+    pub fn set_roster(&self, roster: Roster) {
+        self.transport.set_roster(roster);
+    }
+
+    fn hear_of(&self, batch: u64) {
+        self.head.fetch_max(batch, Ordering::Relaxed);
+    }
+
+    /// Keeps up the load until `faults` is over, then gives the cluster `recovery` to be whole.
+    pub async fn run(
+        self: &Arc<Self>,
+        exchange_transport: Transport,
+        mut random: Rng,
+        faults: impl Future<Output = Result<()>>,
+        recovery: Duration,
+    ) -> Result<()> {
+        let found = status(&self.transport).await;
+        let (head, id) = found.batch.zip(found.id).context("no node of the cluster answers")?;
+        ensure!(
+            head == 0 || id <= self.recorder.last_id,
+            "the ledger has batches that this record lacks: give the record of the earlier runs, \
+             or start from a new `bench init`"
+        );
+        self.hear_of(head);
+        let mut exchange = Exchange::new(self.clone(), exchange_transport, random.fork(), id);
+        let servers = self.proof_servers.iter().map(|(name, _)| name.clone()).collect();
+        self.recorder.event(Event::Began { servers })?;
+
+        let operator = self.clone();
+        let mut until_the_end = JoinSet::new();
+        until_the_end.spawn(async move { operator.dismiss_the_wiped().await });
+        let mut tasks = JoinSet::new();
+        self.start_users(&mut tasks, &mut random);
+        self.start_operator(&mut tasks);
+        tokio::select! {
+            ended = faults => ended?,
+            failed = exchange.run() => failed?,
+            Some(failed) = tasks.join_next() => failed??,
+        }
+        tasks.shutdown().await;
+
+        self.recorder.event(Event::Calm { recovery_ms: recovery.as_millis() as u64 })?;
+        match timeout(recovery, self.recover(&mut exchange, random)).await {
+            Ok(recovered) => recovered?,
+            Err(_) => {
+                self.look().await?;
+                try_join_all(self.hubs().iter().map(|hub| self.read_archive(hub))).await?;
+            }
+        }
+        self.recorder.flush()
+    }
+
+    /// Saves one more batch, and asks for everything until all of it is given.
+    async fn recover(&self, exchange: &mut Exchange, random: Rng) -> Result<()> {
+        let head = exchange.finish().await?;
+        loop {
+            let archives = self
+                .hubs()
+                .into_iter()
+                .map(|hub| async move { anyhow::Ok(self.read_archive(&hub).await? > head) });
+            let windows = (0..self.proof_servers.len()).map(|server| {
+                let mut random = random.clone();
+                async move {
+                    for batch in (head + 1).saturating_sub(WINDOW)..=head {
+                        let (peer, batch) = (&self.proof_servers[server].1, Some(batch));
+                        if !self.prove(server, peer, batch, &mut random, true).await? {
+                            return Ok(false);
+                        }
+                    }
+                    anyhow::Ok(self.read_attested(server, head).await? >= Some(self.auditors))
+                }
+            });
+            self.look().await?;
+            if self.survey.borrow().nodes.iter().all(|node| node.is_ready_at(head)) {
+                let (archives, windows) =
+                    try_join(try_join_all(archives), try_join_all(windows)).await?;
+                if archives.into_iter().chain(windows).all(|is_whole| is_whole) {
+                    return Ok(());
+                }
+            }
+            sleep(Duration::from_millis(250)).await;
+        }
+    }
+}

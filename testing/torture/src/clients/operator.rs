@@ -1,0 +1,169 @@
+//! Watches every node's status, every hub's headers and every proof server's cosignatures.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use rootbook_checker::SIGNED_HEADER_BYTES;
+use rootbook_checker::record::{Event, Hex, NodeStatus};
+use rootbook_client::status::status;
+use rootbook_rpc::{Peer, Role};
+use serde::Deserialize;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{Clients, Survey};
+
+const PAUSE: Duration = Duration::from_millis(200);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const DISMISS_EVERY: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(3);
+const HEADERS_AT_ONCE: usize = 4096;
+/// A batch this far behind the head has most of its cosignatures.
+const COSIGNED_BEHIND: u64 = 3;
+
+impl Clients {
+    pub(super) fn start_operator(self: &Arc<Self>, tasks: &mut JoinSet<Result<()>>) {
+        tasks.spawn(self.clone().watch_status());
+        tasks.spawn(self.clone().show_progress());
+        for hub in self.hubs() {
+            tasks.spawn(self.clone().watch_headers(hub));
+        }
+        for server in 0..self.proof_servers.len() {
+            tasks.spawn(self.clone().watch_cosignatures(server));
+        }
+    }
+
+    pub(super) fn hubs(&self) -> Vec<Peer> {
+        [Role::Ledger, Role::Relay]
+            .into_iter()
+            .flat_map(|role| self.transport.peers(role))
+            .collect()
+    }
+
+    /// After most ledger nodes restart, only an operator can tell that members whose disks were wiped
+    /// held nothing later. No fault here puts most ledger disks back. Nobody else is dismissed.
+    pub(super) async fn dismiss_the_wiped(&self) {
+        #[derive(Deserialize)]
+        struct Waiting {
+            awaited: BTreeMap<String, String>,
+        }
+        let tend = async |ledger: Peer| {
+            let Waiting { awaited } = ledger.get("/v1/status").timeout(TIMEOUT).json().await?;
+            let names = wiped(awaited, &self.harmed.lock());
+            if !names.is_empty() {
+                eprintln!("dismissing {} for {}", names.join(","), ledger.name());
+                ledger.post_json("/v1/witnesses/dismiss", &names).timeout(TIMEOUT).send().await?;
+            }
+            anyhow::Ok(())
+        };
+        loop {
+            sleep(DISMISS_EVERY).await;
+            let _asked_again =
+                join_all(self.transport.peers(Role::Ledger).into_iter().map(tend)).await;
+        }
+    }
+
+    async fn watch_status(self: Arc<Self>) -> Result<()> {
+        loop {
+            self.look().await?;
+            sleep(PAUSE).await;
+        }
+    }
+
+    pub(super) async fn look(&self) -> Result<()> {
+        let asked_at = self.recorder.now();
+        let mut printed = serde_json::to_value(status(&self.transport).await)?;
+        let nodes: Vec<NodeStatus> = serde_json::from_value(printed["nodes"].take())?;
+        self.recorder.event(Event::Status { asked_at, nodes: nodes.clone() })?;
+        self.survey.send_replace(Survey { asked_at, nodes });
+        Ok(())
+    }
+
+    async fn show_progress(self: Arc<Self>) -> Result<()> {
+        loop {
+            sleep(PROGRESS_EVERY).await;
+            let rate = self.proofs.swap(0, Ordering::Relaxed) / PROGRESS_EVERY.as_secs();
+            let survey = self.survey.borrow();
+            let unready = survey.nodes.iter().filter(|node| node.state != "ready");
+            let unready: String = unready.map(|it| format!(", {} {}", it.name, it.state)).collect();
+            let (unix_s, head) = (self.recorder.now() / 1_000_000, self.head());
+            eprintln!("{unix_s} batch {head}, {rate} proofs/s{unready}");
+        }
+    }
+
+    async fn watch_headers(self: Arc<Self>, hub: Peer) -> Result<()> {
+        let mut next = 0;
+        loop {
+            // A hub that lacks old headers for now may still show a new one that no other has.
+            next = self.read_headers(&hub, next).await?.max(self.head().saturating_sub(10));
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Gives the first batch whose header the hub did not give.
+    async fn read_headers(&self, hub: &Peer, mut next: u64) -> Result<u64> {
+        loop {
+            let call = hub.get(&format!("/v1/headers?from={next}&count={HEADERS_AT_ONCE}"));
+            let joined = call.timeout(TIMEOUT).bytes(HEADERS_AT_ONCE * SIGNED_HEADER_BYTES).await;
+            let joined = joined.unwrap_or_default();
+            for signed in joined.chunks(SIGNED_HEADER_BYTES) {
+                self.recorder.header(hub.name(), signed)?;
+                next += 1;
+            }
+            if joined.len() < HEADERS_AT_ONCE * SIGNED_HEADER_BYTES {
+                return Ok(next);
+            }
+        }
+    }
+
+    /// Gives how many headers the hub has from genesis on.
+    pub(super) async fn read_archive(&self, hub: &Peer) -> Result<u64> {
+        let headers = self.read_headers(hub, 0).await?;
+        self.recorder.event(Event::Archive { node: hub.name().to_owned(), headers })?;
+        Ok(headers)
+    }
+
+    async fn watch_cosignatures(self: Arc<Self>, server: usize) -> Result<()> {
+        loop {
+            self.read_attested(server, self.head().saturating_sub(COSIGNED_BEHIND)).await?;
+            sleep(self.rates.period.max(PAUSE)).await;
+        }
+    }
+
+    /// Gives how many cosignatures came, if the server answered.
+    pub(super) async fn read_attested(&self, server: usize, batch: u64) -> Result<Option<usize>> {
+        #[derive(Deserialize)]
+        struct Attested {
+            header: Hex,
+            cosignatures: Vec<Hex>,
+        }
+        let (name, peer) = &self.proof_servers[server];
+        let answer = peer.get(&format!("/v1/roots/{batch}")).timeout(TIMEOUT).json().await;
+        let Ok(Attested { header, cosignatures }) = answer else { return Ok(None) };
+        let count = cosignatures.len();
+        self.recorder.event(Event::Attested { node: name.clone(), batch, header, cosignatures })?;
+        Ok(Some(count))
+    }
+}
+
+/// One that is called empty with no fault to blame has lost its disk to a bug, which must show.
+fn wiped(awaited: BTreeMap<String, String>, harmed: &BTreeSet<String>) -> Vec<String> {
+    let wiped = awaited.into_iter().filter(|(name, why)| why == "empty" && harmed.contains(name));
+    wiped.map(|(name, _)| name).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_member_that_a_fault_has_emptied_is_dismissed() {
+        let awaited = [("wiped", "empty"), ("unharmed", "empty"), ("down", "silent")];
+        let awaited = awaited.map(|(name, why)| (name.into(), why.into())).into();
+        assert_eq!(wiped(awaited, &["wiped".into(), "down".into()].into()), ["wiped"]);
+    }
+}
