@@ -255,5 +255,5 @@ fn lone_feed(host: &Host) -> Result<FeedClient> {
     let transport =
         Transport::plain(Arc::new(Pipes::default()), "lone", Roster::new(vec![member])?);
     let trust = watch::channel(Arc::new(rootbook_model::trust())).1;
-    Ok(FeedClient::new(host, transport, trust, Sources::Hubs, Default::default()))
+    Ok(FeedClient::new(host, transport, trust, Sources::FeedServers, Default::default()))
 }

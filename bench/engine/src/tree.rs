@@ -47,7 +47,10 @@ impl<R: FromUpdate> Subject for Tree<R> {
         sleep_until(close);
         let late = close.elapsed();
         let timing = self.engine.commit(&batch.updates)?;
-        ensure!(self.engine.crown().entries() == batch.entries_after, "entries were lost or made");
+        ensure!(
+            self.engine.top_tree().entries() == batch.entries_after,
+            "entries were lost or made"
+        );
         // With no schedule to keep, batches wait for the upkeep rather than leave it behind.
         if gap.is_zero() {
             self.engine.finish_upkeep()?;
@@ -66,8 +69,8 @@ impl<R: FromUpdate> Subject for Tree<R> {
 
     fn state(&self) -> State {
         State {
-            root: self.engine.crown().root(),
-            entries: self.engine.crown().entries(),
+            root: self.engine.top_tree().root(),
+            entries: self.engine.top_tree().entries(),
             replay_batches: self.engine.replay_batches(),
             disk_bytes: folder_bytes(&self.segments),
         }

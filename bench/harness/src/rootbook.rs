@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::{Disk, File, Lane, OsDisk, Threads, Workers};
-use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, OpenRecord, Path, PathProof};
+use rootbook_protocol::{Amount, AssetList, BlindRecord, OpenRecord, Path, PathProof, TopTree};
 use rootbook_protocol::{Slicing, Tag, ValueHash};
 use rootbook_store::{Folder, Reader, Scrubber, Settings, Slice, Store};
 
@@ -49,7 +49,7 @@ pub struct Rootbook<R> {
     slices: Vec<Slice<R>>,
     readers: Arc<[Reader<R>]>,
     /// The top of each retained version, newest last.
-    crowns: VecDeque<Crown>,
+    top_trees: VecDeque<TopTree>,
     retained: usize,
     /// How long the last batch took to hash its keys and deal them out to slices.
     pub dealt: Duration,
@@ -81,7 +81,7 @@ impl<R: FromUpdate> Rootbook<R> {
             dealt: Duration::ZERO,
             slices: Vec::new(),
             readers: Arc::new([]),
-            crowns: VecDeque::new(),
+            top_trees: VecDeque::new(),
             log: Arc::new(Mutex::new(Log { disk: disk.folder("log")?, files: 0, current: None })),
             upkeep: Arc::default(),
             step: None,
@@ -125,7 +125,7 @@ impl<R: FromUpdate> Rootbook<R> {
         self.slices =
             self.workers.map(0..SLICING.count(), open).into_iter().collect::<Result<_, _>>()?;
         self.readers = self.slices.iter().map(Slice::reader).collect();
-        self.crowns = [Crown::new(SLICING, self.slices.iter().map(Slice::subtree))].into();
+        self.top_trees = [TopTree::new(SLICING, self.slices.iter().map(Slice::subtree))].into();
         Ok(())
     }
 
@@ -152,15 +152,15 @@ impl<R: FromUpdate> Rootbook<R> {
         });
         let (dealt, applied) = applied.into_iter().next().expect("there was one job");
         let applied = applied.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let crown = Crown::new(SLICING, applied.iter().map(|&(subtree, _)| subtree));
+        let top_tree = TopTree::new(SLICING, applied.iter().map(|&(subtree, _)| subtree));
         let root = start.elapsed();
         ensure!(applied.iter().map(|(_, changes)| changes).sum::<usize>() == updates.len());
 
         logged.recv()??;
         self.slices.iter_mut().try_for_each(|slice| slice.publish(batch))?;
         let durable = start.elapsed();
-        self.crowns.push_back(crown);
-        self.crowns.drain(..self.crowns.len().saturating_sub(self.retained));
+        self.top_trees.push_back(top_tree);
+        self.top_trees.drain(..self.top_trees.len().saturating_sub(self.retained));
         self.dealt = dealt;
         Ok(Timing { root: Some(root), durable })
     }
@@ -199,22 +199,22 @@ impl<R: FromUpdate> Rootbook<R> {
 
     /// The whole proof for a live key, under the root of `age` batches ago, modulo the window.
     pub fn prove(&self, key: &Key, age: usize) -> Result<Proved> {
-        let age = age % self.crowns.len();
-        let crown = &self.crowns[self.crowns.len() - 1 - age];
+        let age = age % self.top_trees.len();
+        let top_tree = &self.top_trees[self.top_trees.len() - 1 - age];
         let path = R::paths(self.lanes, &[R::from_update(&Update { key: *key, amount: 1 })])[0];
-        let within = crown.path_to_prove(&path);
+        let within = top_tree.path_to_prove(&path);
         let pinned =
             self.readers[SLICING.slice_of(&within)].pin(self.slices[0].batch() - age as u64)?;
-        let proof = crown.extend(&path, pinned.prove(&within, &self.assets)?.0);
-        Ok(Proved { path, proof, root: crown.root().0 })
+        let proof = top_tree.extend(&path, pinned.prove(&within, &self.assets)?.0);
+        Ok(Proved { path, proof, root: top_tree.root().0 })
     }
 
     pub fn workers(&self) -> &Arc<dyn Workers> {
         &self.workers
     }
 
-    pub fn crown(&self) -> &Crown {
-        self.crowns.back().expect("the store is open")
+    pub fn top_tree(&self) -> &TopTree {
+        self.top_trees.back().expect("the store is open")
     }
 
     /// How many batches a restart would replay for the slice that is furthest behind.

@@ -112,7 +112,13 @@ impl Heads {
         let (host, trust) = (Host::inline(MemoryDisk::new()), Arc::new(self.folder.trust()?));
         let (transport, trust) =
             (self.folder.transport(&RealPlatform, &self.name)?, watch::channel(trust).1);
-        Ok(FeedClient::new(&host, transport, trust, Sources::Hubs, ClientSettings::default()))
+        Ok(FeedClient::new(
+            &host,
+            transport,
+            trust,
+            Sources::FeedServers,
+            ClientSettings::default(),
+        ))
     }
 
     /// Earlier evidence is never replaced, so the new goes beside it.

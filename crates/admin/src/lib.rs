@@ -36,7 +36,7 @@ mod seat;
 
 // Changing who is in it, and their keys.
 mod certificates;
-mod hubs;
+mod feed_servers;
 mod issuing;
 mod members;
 mod newcomer;

@@ -31,7 +31,8 @@ pub struct Revoking {
     pub require: Option<usize>,
 }
 
-/// Makes an outside auditor's node folder, with its own new key. Only the public key ever leaves it.
+/// Makes an outside auditor's node folder, with its own new key. Only the public key ever leaves
+/// it.
 pub fn make_auditor(path: &Path, name: &str, form: Form, key: &NodeKey) -> Result<PublicKey> {
     Roster::new(vec![dialling_member(name, role_of(form), key.public())])?;
     let draft = Draft::of(path)?.private()?;
@@ -130,12 +131,13 @@ impl Cluster {
         let last_batch = match revoking.last_batch {
             Some(batch) => batch,
             None => {
-                // Until the hubs have shut it out, receipts may come to rest on its cosignatures.
+                // Until the feed servers have shut it out, receipts may come to rest on its
+                // cosignatures.
                 let (roster, trust) = self.without_auditor(revoking, &names, newest().await?)?;
                 self.require_up_to_date(&roster, &trust)?;
                 self.hand_out(&self.edition_of(&roster)?)?;
                 self.spread().await?;
-                // Hubs of 0.3.0 take no push, but look at their files.
+                // Feed servers of 0.3.0 take no push, but look at their files.
                 tokio::time::sleep(2 * reload::PERIOD).await;
                 newest().await?
             }
@@ -180,8 +182,8 @@ impl Cluster {
         Ok((roster, trust))
     }
 
-    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then shut out,
-    /// so that one voter can never be in two places.
+    /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
+    /// shut out, so that one voter can never be in two places.
     pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
         let _alone = self.lock_if_up_to_date()?;
         let (host, port) = parse_address(to)?;

@@ -1,7 +1,8 @@
 //! Keeps a running member on the newest roster, and on the keys that are in its folder.
 //!
-//! A roster comes in three ways: as the folder's file, pushed by a command, or fetched from a server.
-//! The last two count only if the authority has signed them, and each must follow the one in force.
+//! A roster comes in three ways: as the folder's file, pushed by a command, or fetched from a
+//! server. The last two count only if the authority has signed them, and each must follow the one
+//! in force.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -37,7 +38,8 @@ impl Cluster {
         keep(self.platform().clone(), self.folder(transport.name()), transport)
     }
 
-    /// Whether the key that is in `transport`'s folder now is certainly in the roster that it holds.
+    /// Whether the key that is in `transport`'s folder now is certainly in the roster that it
+    /// holds.
     pub fn is_key_known_to(&self, transport: &Transport) -> bool {
         let credentials = self.folder(transport.name()).credentials();
         credentials.is_ok_and(|own| {
@@ -173,7 +175,8 @@ impl Membership {
     }
 }
 
-/// Asks one server after another. An auditor keeps to the hubs for as long as any of them answers.
+/// Asks one server after another. An auditor keeps to the feed servers for as long as any of them
+/// answers.
 async fn keep_asking(
     transport: &Transport,
     mut turn: usize,
@@ -183,8 +186,10 @@ async fn keep_asking(
     loop {
         let (roster, mut servers) = (transport.roster(), servers(transport));
         let is_auditor = roster.named(transport.name()).is_some_and(|own| own.role.is_auditor());
-        if is_auditor && failures < roster.hubs().count() {
-            servers.retain(|server| roster.hubs().any(|hub| hub.name == server.name()));
+        if is_auditor && failures < roster.feed_servers().count() {
+            servers.retain(|server| {
+                roster.feed_servers().any(|feed_server| feed_server.name == server.name())
+            });
         }
         turn += 1;
         let answer = match turn.checked_rem(servers.len()) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_client::status::status;
-use rootbook_feed::hub::{Backfilled, backfilled};
+use rootbook_feed::feed_server::{Backfilled, backfilled};
 use rootbook_feed::newest::newest;
 use rootbook_history::Catalog;
 use rootbook_rpc::{CallError, Member, Role, Roster, State, StatusCode, Transport};
@@ -47,13 +47,14 @@ impl Cluster {
         };
         let others = roster.members().iter().filter(is_alike).filter(|member| member.name != name);
         let (ready, unready): (Vec<_>, Vec<_>) = others.partition(is_ready);
-        let is_hub = matches!(node.role, Role::Ledger | Role::Relay);
-        let ask = async |hub: &&Member| {
-            let answer = backfilled(&transport.peer(&hub.name)).await;
-            why_no_copy(name, answer).map(|why| format!("{} {why}", hub.name))
+        let is_feed_server = matches!(node.role, Role::Ledger | Role::Relay);
+        let ask = async |feed_server: &&Member| {
+            let answer = backfilled(&transport.peer(&feed_server.name)).await;
+            why_no_copy(name, answer).map(|why| format!("{} {why}", feed_server.name))
         };
-        let hubs = if is_hub { &ready[..] } else { &[] };
-        let no_copies = Vec::from_iter(join_all(hubs.iter().map(ask)).await.into_iter().flatten());
+        let feed_servers = if is_feed_server { &ready[..] } else { &[] };
+        let no_copies =
+            Vec::from_iter(join_all(feed_servers.iter().map(ask)).await.into_iter().flatten());
         let require_copies = |needed: usize| {
             let why = no_copies.join("; ");
             ensure!(ready.len() - no_copies.len() >= needed, "history could be lost: {why}");
@@ -99,12 +100,14 @@ impl Cluster {
     }
 }
 
-/// Why a hub that gave this answer may lack history that the hub `leaving` has.
+/// Why a feed server that gave this answer may lack history that the feed server `leaving` has.
 fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> Option<String> {
     match answer {
         Err(error) => Some(format!("does not say what it lacks: {error}")),
         Ok(Some(Backfilled { lack: Some(lack), .. })) => Some(lack),
-        Ok(Some(Backfilled { unheard, .. })) if unheard.iter().any(|hub| hub == leaving) => {
+        Ok(Some(Backfilled { unheard, .. }))
+            if unheard.iter().any(|feed_server| feed_server == leaving) =>
+        {
             Some(format!("cannot tell what {leaving} holds, since it does not answer"))
         }
         Ok(Some(Backfilled { outlasted_by, .. }))
@@ -112,7 +115,7 @@ fn why_no_copy(leaving: &str, answer: Result<Option<Backfilled>, CallError>) -> 
         {
             Some(format!("is set to keep less than {leaving}, which alone has some old batches"))
         }
-        // A hub of release 0.3.0 cannot say, and must count, or no upgrade could begin.
+        // A feed server of release 0.3.0 cannot say, and must count, or no upgrade could begin.
         Ok(Some(_) | None) => None,
     }
 }

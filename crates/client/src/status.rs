@@ -36,7 +36,7 @@ pub fn auditors(nodes: &[NodeStatus]) -> BTreeMap<&str, bool> {
     auditors
 }
 
-/// One entry of a hub's `GET /v1/reports`.
+/// One entry of a feed server's `GET /v1/reports`.
 #[derive(Deserialize)]
 struct Report {
     name: String,
@@ -47,15 +47,15 @@ struct Report {
     detail: Option<String>,
 }
 
-/// Asks every node that listens for its position, and the hubs for the auditors'.
+/// Asks every node that listens for its position, and the feed servers for the auditors'.
 pub async fn status(transport: &Transport) -> ClusterStatus {
     let roster = transport.roster();
     let members = || roster.members().iter().filter(|member| member.role != Role::Exchange);
     let asked = members().map(|member| async {
         if member.role.is_auditor() { None } else { Some(ask(transport, member).await) }
     });
-    let heard = roster.hubs().map(|hub| {
-        transport.peer(&hub.name).get("/v1/reports").timeout(TIMEOUT).json::<Vec<Report>>()
+    let heard = roster.feed_servers().map(|feed_server| {
+        transport.peer(&feed_server.name).get("/v1/reports").timeout(TIMEOUT).json::<Vec<Report>>()
     });
     let (answers, reports) = join(join_all(asked), join_all(heard)).await;
     let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();

@@ -60,7 +60,8 @@ fn main() -> Result<()> {
             continue;
         }
         let form = if *role == Role::OpenAuditor { Form::Open } else { Form::Blind };
-        let client = FeedClient::new(&host, transport, trust, Sources::Hubs, Default::default());
+        let client =
+            FeedClient::new(&host, transport, trust, Sources::FeedServers, Default::default());
         let genesis = chain.signed(0);
         arrivals.push(runtime.spawn(async move {
             let (mut follower, mut times) = (client.follow(genesis, form, None), Vec::new());
@@ -137,10 +138,11 @@ fn make_nodes(
 }
 
 async fn serve(node: &Node, trust: LiveTrust, sent_bytes: Arc<AtomicUsize>) -> Result<Archive> {
-    let Settings { archive, board, server, .. } = Settings::default();
+    let Settings { archive, cosignature_store, server, .. } = Settings::default();
     let archive = Archive::open(&node.host, archive).await?;
-    let board = Board::open(&node.host, trust, board).await?;
-    let server = FeedServer::new(&node.host, archive.clone(), board, Arc::new(NoPieces), server);
+    let cosignature_store = CosignatureStore::open(&node.host, trust, cosignature_store).await?;
+    let server =
+        FeedServer::new(&node.host, archive.clone(), cosignature_store, Arc::new(NoPieces), server);
     let counting = move |caller, request| {
         let (server, sent_bytes) = (server.clone(), sent_bytes.clone());
         async move {

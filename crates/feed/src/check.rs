@@ -1,12 +1,13 @@
-//! Checking a stopped hub's files.
+//! Checking a stopped feed server's files.
 
 use std::io;
 
 use rootbook_io::{Damage, Disk};
 
-use crate::{archive, board};
+use crate::{archive, cosignature_store};
 
-/// Reads all of the archive and the board in a stopped node's data folder, and changes no file.
+/// Reads all of the archive and the cosignature store in a stopped node's data folder, and changes
+/// no file.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    Ok([archive::check(data)?, board::check(data)?].concat())
+    Ok([archive::check(data)?, cosignature_store::check(data)?].concat())
 }

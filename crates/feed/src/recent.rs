@@ -1,4 +1,5 @@
-//! The answer to a hub's `GET /v1/recent`. Latencies count from when the batch reached the hub.
+//! The answer to a feed server's `GET /v1/recent`. Latencies count from when the batch reached the
+//! feed server.
 
 use rootbook_protocol::{PublicKey, Root};
 use serde::{Deserialize, Serialize};
@@ -16,12 +17,12 @@ pub struct RecentRoot {
     pub id: u64,
     pub root: Root,
     pub time_ms: u64,
-    /// How long the hub has had it, unless that is longer than its process has run.
+    /// How long the feed server has had it, unless that is longer than its process has run.
     pub age_ms: Option<u64>,
     pub cosigners: usize,
     /// Whether they meet the trust file's demands.
     pub is_cosigned: bool,
-    /// How long that took, unless the batch is older than the hub's process.
+    /// How long that took, unless the batch is older than the feed server's process.
     pub cosigned_ms: Option<u64>,
 }
 

@@ -1,4 +1,5 @@
-//! The relay: takes each batch from a ledger node or another relay, and passes it to many followers.
+//! The relay: takes each batch from a ledger node or another relay, and passes it to many
+//! followers.
 
 use std::io;
 use std::sync::Arc;
@@ -16,8 +17,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
-use crate::witness::testify;
-use crate::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, LiveTrust, Pieces};
+use crate::witness::answer_rollback_check;
+use crate::{
+    Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
+};
 use crate::{Sources, WriteError, seen_header};
 
 /// A relay that has heard of a batch more than this far past its own calls itself stale.
@@ -43,7 +46,9 @@ pub async fn run(
     archive.set_floor(u64::MAX);
     reached!("start: the relay's archive is open");
 
-    let board = Board::open_beside(&archive, &host, trust.clone(), settings.board).await?;
+    let cosignature_store =
+        CosignatureStore::open_beside(&archive, &host, trust.clone(), settings.cosignature_store)
+            .await?;
     let ledgers =
         FeedClient::new(&host, transport.clone(), trust.clone(), Sources::Ledgers, settings.client);
     let pieces = Arc::new(Proxy { ledgers: ledgers.clone(), requests: AtomicUsize::new(0) });
@@ -51,7 +56,7 @@ pub async fn run(
         &host,
         archive.clone(),
         ledgers.clone(),
-        board.clone(),
+        cosignature_store.clone(),
         pieces,
         settings.server,
     );
@@ -76,7 +81,7 @@ pub async fn run(
         stop.run_until_cancelled(relay.spare_the_leader(&transport)),
         stop.run_until_cancelled(relay.watch_source(&transport)),
         port.serve(move |caller, request| answering.clone().answer(caller, request), stop.clone()),
-        board.run(stop.clone()),
+        cosignature_store.run(stop.clone()),
         stop.run_until_cancelled(relay.archive.mend(&relay.ledgers)),
         stop.run_until_cancelled(relay.server.backfill(&host, &transport, trust, settings.client)),
     );
@@ -170,8 +175,8 @@ impl Relay {
         }
     }
 
-    /// The leader's link carries the exchange's answer, and the next batch's rows, just when a delta
-    /// would fill it. The other nodes have the delta as well, and idle links.
+    /// The leader's link carries the exchange's answer, and the next batch's rows, just when a
+    /// delta would fill it. The other nodes have the delta as well, and idle links.
     async fn spare_the_leader(&self, transport: &Transport) {
         let period = Duration::from_millis(self.settings.client.probe_ms.max(1)) * 2;
         let if_leading =
@@ -225,7 +230,7 @@ impl Relay {
             let head = self.archive.head().map(|head| head.signed);
             head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
         };
-        if let Some(answer) = testify(&request, newest) {
+        if let Some(answer) = answer_rollback_check(&request, newest) {
             return Ok(answer);
         }
         self.server.handle(caller, request).await

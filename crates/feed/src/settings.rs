@@ -5,12 +5,13 @@ use serde::{Deserialize, Serialize};
 const MIB: u64 = 1 << 20;
 const HOUR_MS: u64 = 3_600_000;
 
-/// All that a hub needs.
+/// All that a feed server needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
     pub archive: ArchiveSettings,
-    pub board: BoardSettings,
+    #[serde(rename = "board")]
+    pub cosignature_store: CosignatureStoreSettings,
     pub client: ClientSettings,
     pub server: ServerSettings,
 }
@@ -35,9 +36,9 @@ pub struct ArchiveSettings {
     pub scrub_header_bytes: u64,
     /// The pause between one pass of the scrub and the next.
     pub scrub_pause_ms: u64,
-    /// How fast older deltas are copied from other hubs.
+    /// How fast older deltas are copied from other feed servers.
     pub backfill_bytes_per_s: u64,
-    /// The pause between two looks at what the other hubs hold.
+    /// The pause between two looks at what the other feed servers hold.
     pub backfill_pause_ms: u64,
 }
 
@@ -62,14 +63,14 @@ impl Default for ArchiveSettings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
-pub struct BoardSettings {
+pub struct CosignatureStoreSettings {
     /// For how many batches each auditor's cosignatures are kept.
     pub keep_batches: usize,
     /// The least time between two syncs that nobody waits for.
     pub sync_ms: u64,
 }
 
-impl Default for BoardSettings {
+impl Default for CosignatureStoreSettings {
     fn default() -> Self {
         Self { keep_batches: 256, sync_ms: 1000 }
     }
@@ -118,14 +119,14 @@ impl Default for ClientSettings {
 pub struct ServerSettings {
     /// How often an idle stream shows that it is alive.
     pub heartbeat_ms: u64,
-    /// The same, for a stream of short slices or to a relay. Linux halves the window of a connection
-    /// that has sent nothing for a round trip and 200 ms, and the next batch then takes a round trip
-    /// more. A heartbeat within that time keeps the window.
+    /// The same, for a stream of short slices or to a relay. Linux halves the window of a
+    /// connection that has sent nothing for a round trip and 200 ms, and the next batch then takes
+    /// a round trip more. A heartbeat within that time keeps the window.
     pub keep_warm_ms: u64,
     /// Streams and pieces open at once for one auditor or proof server.
     pub streams_per_follower: usize,
-    /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms. With
-    /// 0, as fast as it is read.
+    /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms.
+    /// With 0, as fast as it is read.
     pub pace_bytes_per_s: u64,
 }
 

@@ -1,9 +1,10 @@
 //! The short form of a slice, for a follower that holds the tree.
 //!
-//! Such a follower already has the path, tag and asset of every entry but the new ones, so the first
-//! 64 bits of the path do for all three. A hub holds no tree, and learns which records are new from
-//! the ledger's [`Inserts`]. Nothing here is signed: a follower believes a short slice only once the
-//! plain one that it makes of it has the header's digest. `docs/spec.md` has the bytes.
+//! Such a follower already has the path, tag and asset of every entry but the new ones, so the
+//! first 64 bits of the path do for all three. A feed server holds no tree, and learns which
+//! records are new from the ledger's [`Inserts`]. Nothing here is signed: a follower believes a
+//! short slice only once the plain one that it makes of it has the header's digest. `docs/spec.md`
+//! has the bytes.
 
 use std::collections::BTreeMap;
 
@@ -55,8 +56,8 @@ impl Inserts {
     }
 }
 
-/// The newest batches' inserts. They outlast the batches in a hub's memory, so that an auditor that
-/// has fallen behind gets short slices too.
+/// The newest batches' inserts. They outlast the batches in a feed server's memory, so that an
+/// auditor that has fallen behind gets short slices too.
 #[derive(Default)]
 pub(crate) struct RecentInserts {
     batches: BTreeMap<u64, Vec<Inserts>>,

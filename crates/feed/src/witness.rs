@@ -3,10 +3,10 @@
 use rootbook_protocol::SignedHeader;
 use rootbook_rpc::{Method, Request, Response, reply};
 
-use crate::hub::{SEEN_PATH, joined};
+use crate::feed_server::{SEEN_PATH, joined};
 
 /// A follower's answer, if `request` asks for the `newest` header that it knows of.
-pub fn testify(
+pub fn answer_rollback_check(
     request: &Request,
     newest: impl FnOnce() -> Option<SignedHeader>,
 ) -> Option<Response> {

@@ -1,17 +1,17 @@
-//! Whether the hubs between them have every delta that a replay needs.
+//! Whether the feed servers between them have every delta that a replay needs.
 
 use std::ops::Range;
 
 use futures::future::join_all;
-use rootbook_feed::hub::deltas_of;
+use rootbook_feed::feed_server::deltas_of;
 use rootbook_io::Knowledge;
 
 use crate::Past;
 
-/// What the hubs had when they were asked.
+/// What the feed servers had when they were asked.
 pub struct Archived<'a> {
     past: &'a Past,
-    /// Every hub's runs of batches, by their starts.
+    /// Every feed server's runs of batches, by their starts.
     runs: Vec<Range<u64>>,
     is_anyone_silent: bool,
 }
@@ -19,12 +19,15 @@ pub struct Archived<'a> {
 impl Past {
     pub async fn archived(&self) -> Archived<'_> {
         let roster = self.transport.roster();
-        let hubs = Vec::from_iter(roster.hubs().map(|hub| self.transport.peer(&hub.name)));
+        let feed_servers = Vec::from_iter(
+            roster.feed_servers().map(|feed_server| self.transport.peer(&feed_server.name)),
+        );
         let (mut runs, mut is_anyone_silent) = (Vec::new(), false);
-        for answer in join_all(hubs.iter().map(deltas_of)).await {
+        for answer in join_all(feed_servers.iter().map(deltas_of)).await {
             match answer {
                 Ok(Some(theirs)) => runs.extend(theirs),
-                // A hub of release 0.3.0 cannot list them, so the first delta has to speak for all.
+                // A feed server of release 0.3.0 cannot list them, so the first delta has to speak
+                // for all.
                 Ok(None) => runs.push(0..u64::MAX),
                 Err(_) => is_anyone_silent = true,
             }
@@ -35,7 +38,8 @@ impl Past {
 }
 
 impl Archived<'_> {
-    /// Whether a replay from `base` reaches `last`, or the hubs' newest batch if that comes first.
+    /// Whether a replay from `base` reaches `last`, or the feed servers' newest batch if that comes
+    /// first.
     pub async fn replays(&self, base: u64, last: u64) -> Knowledge<()> {
         match self.past.replays_from(base).await {
             Ok(true) if leads_on(&self.runs, base, last) => Knowledge::Has(()),
@@ -57,7 +61,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_hub_fills_the_gap_of_another_and_only_a_gap_in_all_stops_a_replay() {
+    fn one_feed_server_fills_the_gap_of_another_and_only_a_gap_in_all_stops_a_replay() {
         let runs = [0..4, 2..3, 4..7, 8..10];
         assert!(leads_on(&runs, 0, 6) && leads_on(&runs, 7, u64::MAX));
         assert!(!leads_on(&runs, 0, 7) && !leads_on(&runs, 6, u64::MAX) && !leads_on(&[], 0, 1));

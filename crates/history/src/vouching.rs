@@ -1,14 +1,14 @@
 //! Finding the cosignatures that vouch for a past batch.
 //!
-//! Hubs stream those of the last few minutes, and proof servers have them for each pinned batch. Any
-//! other batch is tied by the chain of headers to the next of those.
+//! Feed servers stream those of the last few minutes, and proof servers have them for each pinned
+//! batch. Any other batch is tied by the chain of headers to the next of those.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_feed::hub::cosignatures_of;
-use rootbook_feed::{Board, BoardSettings, ClientSettings, MAX_HEADERS};
+use rootbook_feed::feed_server::cosignatures_of;
+use rootbook_feed::{ClientSettings, CosignatureStore, CosignatureStoreSettings, MAX_HEADERS};
 use rootbook_protocol::{Attested, Cosignature, Header, SignedHeader};
 use tokio::time::timeout;
 
@@ -19,11 +19,15 @@ const MOST_LINKS: u64 = 350_000;
 const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Past {
-    /// A header with the sound cosignatures that any hub keeps of it. They may be too few.
+    /// A header with the sound cosignatures that any feed server keeps of it. They may be too few.
     pub async fn attested(&self, batch: u64) -> Result<Attested, PastError> {
         let (header, roster) = (self.header(batch).await?, self.transport.roster());
-        let hubs = Vec::from_iter(roster.hubs().map(|hub| self.transport.peer(&hub.name)));
-        let answers = join_all(hubs.iter().map(|hub| cosignatures_of(hub, batch))).await;
+        let feed_servers = Vec::from_iter(
+            roster.feed_servers().map(|feed_server| self.transport.peer(&feed_server.name)),
+        );
+        let answers =
+            join_all(feed_servers.iter().map(|feed_server| cosignatures_of(feed_server, batch)))
+                .await;
         let mut cosignatures = Vec::<Cosignature>::new();
         for one in answers.into_iter().flatten().flatten() {
             if !cosignatures.contains(&one) && one.is_about(&header.header) && one.is_signed() {
@@ -39,7 +43,8 @@ impl Past {
     pub async fn vouched(&self, batch: u64) -> Result<(Vec<Header>, Attested), PastError> {
         let (trust, newest) = (self.trust.borrow().clone(), self.furthest_held().await?.batch);
         let catalogs = self.catalogs().await;
-        let is_recent = |at: u64| at + BoardSettings::default().keep_batches as u64 > newest;
+        let is_recent =
+            |at: u64| at + CosignatureStoreSettings::default().keep_batches as u64 > newest;
         let pins = catalogs.iter().flat_map(|(_, catalog)| &catalog.pins).map(|pin| pin.batch);
         let anchors: BTreeSet<_> =
             pins.chain([newest]).chain(is_recent(batch).then_some(batch)).collect();
@@ -58,8 +63,9 @@ impl Past {
                 }
             }
             if vouchers(&cosignatures).is_err() && is_recent(anchor) {
-                cosignatures =
-                    self.cosignatures_at_hubs(&signed, |held| vouchers(held).is_ok()).await?;
+                cosignatures = self
+                    .cosignatures_at_feed_servers(&signed, |held| vouchers(held).is_ok())
+                    .await?;
             }
             match vouchers(&cosignatures) {
                 Ok(_) => {
@@ -76,19 +82,24 @@ impl Past {
     }
 
     /// As soon as they are `enough`, or else those that came in time.
-    async fn cosignatures_at_hubs(
+    async fn cosignatures_at_feed_servers(
         &self,
         signed: &SignedHeader,
         enough: impl FnMut(&[Cosignature]) -> bool,
     ) -> Result<Vec<Cosignature>, PastError> {
         let (host, header) = (Self::diskless(self.workers.clone()), signed.header);
-        let board = Board::open(&host, self.trust.clone(), BoardSettings::default()).await?;
-        let follow =
-            board.follow_hubs(&self.transport, ClientSettings::default(), move || header.batch);
+        let cosignature_store =
+            CosignatureStore::open(&host, self.trust.clone(), CosignatureStoreSettings::default())
+                .await?;
+        let follow = cosignature_store.follow_feed_servers(
+            &self.transport,
+            ClientSettings::default(),
+            move || header.batch,
+        );
         tokio::select! {
             biased;
-            found = timeout(COSIGNING_PATIENCE, board.wait_for(&header, enough)) => {
-                Ok(found.unwrap_or_else(|_| board.cosignatures(&header)))
+            found = timeout(COSIGNING_PATIENCE, cosignature_store.wait_for(&header, enough)) => {
+                Ok(found.unwrap_or_else(|_| cosignature_store.cosignatures(&header)))
             }
             never = follow => match never {},
         }

@@ -14,8 +14,8 @@ use support::*;
 async fn rebuilds(batch: u64, kept_from: u64, pieces: &[u64]) -> Result<(), PastError> {
     let world = World::new(Chain::new(1, 200), 1).await;
     world.grow(12);
-    world.hub().next_pieces = pieces.iter().copied().collect();
-    world.hub().kept_from = kept_from;
+    world.feed_server().next_pieces = pieces.iter().copied().collect();
+    world.feed_server().kept_from = kept_from;
     let past = Past::new(Arc::new(Inline), world.transport(), trust());
     let entries = past.rebuild(batch).await?.entries(0).await?;
     let records = Vec::from_iter(entries.into_iter().map(|(_, record)| record));

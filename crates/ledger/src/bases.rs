@@ -1,5 +1,5 @@
-//! The pins that a ledger node keeps when proof servers do not, so that any batch in its archive can
-//! be rebuilt. On a split node, each worker keeps those of its own slices.
+//! The pins that a ledger node keeps when proof servers do not, so that any batch in its archive
+//! can be rebuilt. On a split node, each worker keeps those of its own slices.
 //!
 //! Its segments move on within minutes, and proof servers may be late, away or new. Only ledger
 //! nodes are there for every batch.
@@ -7,7 +7,7 @@
 use std::io;
 
 use futures::future::BoxFuture;
-use rootbook_feed::{Board, LiveTrust};
+use rootbook_feed::{CosignatureStore, LiveTrust};
 use rootbook_history::{Duty, Keeper, PinSettings, Pins, answer_for_workers};
 use rootbook_io::{Host, Lane};
 use rootbook_protocol::{SliceRange, Slicing};
@@ -32,7 +32,7 @@ pub async fn open(
     host: &Host,
     transport: &Transport,
     trust: &LiveTrust,
-    (reader, board): (Reader, Option<Board>),
+    (reader, cosignature_store): (Reader, Option<CosignatureStore>),
     settings: &Settings,
 ) -> io::Result<(Pins, Keeper)> {
     let pins = Pins::open(host, trust.clone()).await?;
@@ -42,12 +42,13 @@ pub async fn open(
     let live = (reader, Duty::Bases(settings.replica.slices));
     let pinning = (schedule, settings.feed.client);
     let reserve = settings.feed.archive.leave_free_bytes.max(settings.consensus.reserve_bytes);
-    let keeper = Keeper::new(host, transport.clone(), pins.clone(), live, board, pinning);
+    let keeper =
+        Keeper::new(host, transport.clone(), pins.clone(), live, cosignature_store, pinning);
     Ok((pins, keeper.with_reserve(reserve)))
 }
 
-/// Adds the routes of `pins`, or on a head those of its workers' pins. A node that has halted serves
-/// them too, since nobody believes a pin without checking it against a header.
+/// Adds the routes of `pins`, or on a head those of its workers' pins. A node that has halted
+/// serves them too, since nobody believes a pin without checking it against a header.
 pub fn serve(
     pins: Option<Pins>,
     transport: Transport,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rootbook_feed::Archive;
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, Crown, Digest, Header, HeaderHash, LedgerId, Published};
+use rootbook_protocol::{AssetList, Digest, Header, HeaderHash, LedgerId, Published, TopTree};
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
 
 use crate::state::State;
@@ -44,7 +44,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
         time_ms,
         previous: HeaderHash::ZERO,
         pre_root: Root::ZERO,
-        post_root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+        post_root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
         slicing,
         table: SliceSummary::table_digest(&table),
         asset_count: assets.count(),

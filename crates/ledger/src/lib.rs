@@ -1,9 +1,9 @@
 //! A ledger node: orders, recomputes, seals and signs batches.
 //!
 //! Whatever the exchange asks becomes a *command* in the replicated log, and a batch's rows go in
-//! ahead of its close. Every node *executes* each command for itself, on an unpublished version of its
-//! tree. When a majority reports the same *result*, the leader logs a *seal*, and the seal's commit is
-//! publication. Start with `machine.rs`, and see `docs/commit.md` for why it is safe.
+//! ahead of its close. Every node *executes* each command for itself, on an unpublished version of
+//! its tree. When a majority reports the same *result*, the leader logs a *seal*, and the seal's
+//! commit is publication. Start with `machine.rs`, and see `docs/commit.md` for why it is safe.
 
 // The rules. Nothing here does I/O, reads a clock or starts a task.
 mod command;
@@ -53,7 +53,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rootbook_feed::{Board, FeedServer, LiveTrust, WriteError};
+use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{Secret, SigningKey};
 use rootbook_raft::Consensus;
@@ -134,8 +134,13 @@ pub async fn run_on(
 ) -> Result<(), Error> {
     reached!("ledger start: opens its archive");
     let history = History::open(&host, &transport, trust.clone(), &settings).await?;
-    let board =
-        Board::open_beside(&history.archive, &host, trust.clone(), settings.feed.board).await?;
+    let cosignature_store = CosignatureStore::open_beside(
+        &history.archive,
+        &host,
+        trust.clone(),
+        settings.feed.cosignature_store,
+    )
+    .await?;
     let disk = host.disk.clone();
     let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
     reached!("ledger start: opens its log");
@@ -143,7 +148,7 @@ pub async fn run_on(
         if let Some(slicing) = history.archive.head().map(|head| head.header().slicing) {
             bases::keep_genesis(&host, slicing, slicing.all()).await;
         }
-        let live = (replica.reader(), Some(board.clone()));
+        let live = (replica.reader(), Some(cosignature_store.clone()));
         Some(bases::open(&host, &transport, &trust, live, &settings).await?).unzip()
     } else {
         (None, None)
@@ -159,7 +164,13 @@ pub async fn run_on(
         Arc::new(WorkersPieces(transport.clone()))
     };
     let archive = history.archive.clone();
-    let feed = FeedServer::new(&host, archive.clone(), board.clone(), pieces, settings.feed.server);
+    let feed = FeedServer::new(
+        &host,
+        archive.clone(),
+        cosignature_store.clone(),
+        pieces,
+        settings.feed.server,
+    );
     let node = Node::new(host, transport, keys, trust.clone(), settings, log, (history, memory));
     if let Some(halt) = node.witnesses.remembered_halt() {
         node.halt(&halt);
@@ -179,8 +190,8 @@ pub async fn run_on(
     let handler =
         bases::serve(pins, node.transport.clone(), routes::handler(node.clone(), feed.clone()));
     tasks.spawn(port.serve(handler, stop.clone()));
-    let as_hub = act_as_hub(node.clone(), feed, trust);
-    tasks.spawn(stop.clone().run_until_cancelled_owned(as_hub).map(drop));
+    let as_feed_server = act_as_feed_server(node.clone(), feed, trust);
+    tasks.spawn(stop.clone().run_until_cancelled_owned(as_feed_server).map(drop));
     tasks.spawn(
         stop.clone()
             .run_until_cancelled_owned(take_part(node.clone(), replica, events, fold_limit))
@@ -201,14 +212,14 @@ pub async fn run_on(
     };
     let archiving = archive.run(stop.clone()).inspect(|_| stop.cancel());
     let (archived, (), logged) =
-        tokio::join!(biased; archiving, board.run(stop.clone()), wind_down);
+        tokio::join!(biased; archiving, cosignature_store.run(stop.clone()), wind_down);
     tasks.join_all().await;
     archived.map_err(Error::Archive).and(logged)
 }
 
-/// Copies the history that other hubs have, until the node halts and its feed ends. Then it tells
-/// its peers, if they must halt too.
-async fn act_as_hub(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
+/// Copies the history that other feed servers have, until the node halts and its feed ends. Then it
+/// tells its peers, if they must halt too.
+async fn act_as_feed_server(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
     let settings = node.settings.feed.client;
     tokio::select! {
         biased;
@@ -237,7 +248,7 @@ async fn take_part(
         never = node.leadership.watch(&node) => match never {},
         never = checkpoints::run(&node, reader, fold_limit) => match never {},
         never = arrears::watch(&node) => match never {},
-        never = witness::canvass(&node) => match never {},
+        never = witness::rollback_check(&node) => match never {},
         never = clocks::watch(&node) => match never {},
         never = node.history.mend() => match never {},
     }

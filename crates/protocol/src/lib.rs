@@ -6,7 +6,7 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | From a balance to the root | `codec`, `amount`, `entry`, `tree`, `proof` |
-//! | What the ledger signs | `keys`, `slicing`, `header` |
+//! | What the ledger signs | `numbers`, `keys`, `slicing`, `header` |
 //! | Whose signatures count | `keyring`, `cosignature`, `trust` |
 //! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt` |
 //! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
@@ -30,6 +30,7 @@ mod joint_receipt;
 mod keyring;
 mod keys;
 mod liabilities;
+mod numbers;
 mod proof;
 mod published;
 mod receipt;
@@ -58,8 +59,9 @@ pub use keyring::{Keyring, LedgerKey};
 pub use keys::{KeyId, PublicKey, Signature, SigningKey};
 pub use liabilities::{Endorsement, Liabilities, OpenedSlice, Opening, Owed};
 pub use liabilities::{TotalsError, TotalsStatement};
+pub use numbers::{BatchId, BatchNumber};
 pub use proof::{PathProof, Proof, ProofError};
-pub use published::{Crown, Published, SliceSummary};
+pub use published::{Published, SliceSummary, TopTree};
 pub use receipt::{Receipt, ReceiptError, Statement};
 pub use slicing::{SliceRange, Slicing};
 pub use strict::Strict;

@@ -63,8 +63,8 @@ impl Published {
         self.header().batch
     }
 
-    pub fn crown(&self) -> Crown {
-        Crown::new(self.header().slicing, self.table.iter().map(|summary| summary.subtree))
+    pub fn top_tree(&self) -> TopTree {
+        TopTree::new(self.header().slicing, self.table.iter().map(|summary| summary.subtree))
     }
 
     /// Whether the slices make the post-root. If not, the ledger signed a contradiction.
@@ -72,7 +72,7 @@ impl Published {
     pub fn is_coherent(&self) -> bool {
         let is_sound = |subtree: Subtree| (subtree.count == 0) == (subtree.hash == Hash::EMPTY);
         self.table.iter().all(|summary| is_sound(summary.subtree))
-            && self.crown().root() == self.header().post_root
+            && self.top_tree().root() == self.header().post_root
     }
 }
 
@@ -103,13 +103,13 @@ impl Encoded for Published {
 
 /// The tree from the root down to the slices.
 #[derive(Clone, Debug)]
-pub struct Crown {
+pub struct TopTree {
     slicing: Slicing,
     /// The root is at 1, and the children of `n` are at `2n` and `2n + 1`.
     nodes: Vec<Subtree>,
 }
 
-impl Crown {
+impl TopTree {
     pub fn new(slicing: Slicing, slices: impl IntoIterator<Item = Subtree>) -> Self {
         let mut nodes = vec![Subtree::EMPTY; slicing.count()];
         nodes.extend(slices);

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use rootbook_protocol::{AssetList, Crown, Evidence, Header, Published, SignedHeader};
+use rootbook_protocol::{AssetList, Evidence, Header, Published, SignedHeader, TopTree};
 
 /// A published batch whose slice table makes its root.
 pub struct Edition {
     pub published: Arc<Published>,
     /// Empty in the blind form.
     pub assets: Arc<AssetList>,
-    pub crown: Crown,
+    pub top_tree: TopTree,
 }
 
 impl Edition {
@@ -20,7 +20,7 @@ impl Edition {
         if !published.is_coherent() {
             return Err(Box::new(Evidence::Incoherent(Box::new(Published::clone(&published)))));
         }
-        Ok(Arc::new(Self { crown: published.crown(), published, assets }))
+        Ok(Arc::new(Self { top_tree: published.top_tree(), published, assets }))
     }
 
     pub fn batch(&self) -> u64 {

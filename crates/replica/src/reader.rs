@@ -160,7 +160,8 @@ impl<R: Kept> Reader<R> {
 
 /// A published batch: its header for as long as this is held, and its tree while it is retained.
 ///
-/// A slow reader holds back none of the tree's memory. Once the batch has left the window, proofs are refused.
+/// A slow reader holds back none of the tree's memory. Once the batch has left the window, proofs
+/// are refused.
 #[derive(Clone)]
 pub struct Pinned<R = OpenRecord> {
     reader: Reader<R>,
@@ -200,11 +201,11 @@ impl<R: Kept> Pinned<R> {
         &self.edition().assets
     }
 
-    /// The slice that [`Self::prove`] reads: the path's own, unless its walk ends on a leaf that was
-    /// lifted out of another.
+    /// The slice that [`Self::prove`] reads: the path's own, unless its walk ends on a leaf that
+    /// was lifted out of another.
     pub fn slice_to_prove(&self, path: &Path) -> usize {
         let edition = self.edition();
-        edition.header().slicing.slice_of(&edition.crown.path_to_prove(path))
+        edition.header().slicing.slice_of(&edition.top_tree.path_to_prove(path))
     }
 
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
@@ -248,7 +249,7 @@ impl<R: Kept> Pinned<R> {
 
     fn begin(&self, path: &Path) -> Result<Begun<R>, ProveError> {
         let edition = self.edition();
-        let walked = edition.crown.path_to_prove(path);
+        let walked = edition.top_tree.path_to_prove(path);
         let slice = edition.header().slicing.slice_of(&walked);
         let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
         let tree = tree.pin(edition.batch()).map_err(|error| self.explain(slice, error))?;
@@ -263,7 +264,7 @@ impl<R: Kept> Pinned<R> {
 
     /// From the walk to `walked` within its slice, to that of `path` from the root.
     fn extend(&self, path: &Path, walked: &Path, (walk, entry): Walk<R>) -> Walk<R> {
-        (self.edition().crown.extend(path, walk), entry.filter(|_| walked == path))
+        (self.edition().top_tree.extend(path, walk), entry.filter(|_| walked == path))
     }
 
     fn explain(&self, slice: usize, error: Error) -> ProveError {

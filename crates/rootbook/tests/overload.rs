@@ -269,11 +269,11 @@ async fn auditors(rig: &mut Rig) {
 
     // A member's connections are limited, so a larger crowd would only be turned away.
     let ((auditor, key), size) = (rig.as_auditor(), rig.callers.min(600));
-    let hubs = [auditor.peers(Role::Ledger), auditor.peers(Role::Relay)].concat();
+    let feed_servers = [auditor.peers(Role::Ledger), auditor.peers(Role::Relay)].concat();
     let header = rig.prover.root(None, 0, PATIENCE).await.unwrap().header.header;
     let genuine = Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &key);
     let forged = (1..=64).flat_map(|ahead| Cosignature { batch: ahead << 32, ..genuine }.encode());
-    let (forged, targets): (Arc<[u8]>, _) = (forged.collect(), hubs.clone());
+    let (forged, targets): (Arc<[u8]>, _) = (forged.collect(), feed_servers.clone());
     let forgers = Crowd::of(size, move |caller| {
         let post = targets[caller % targets.len()].post("/v1/cosignatures", forged.to_vec());
         async move {
@@ -287,7 +287,7 @@ async fn auditors(rig: &mut Rig) {
 
     let paths = ["/v1/stream/blind?from=1", "/v1/pieces/blind/0", "/v1/cosignatures?from=0"];
     let deaf = Crowd::of(size, move |caller| {
-        let get = hubs[caller % hubs.len()].get(paths[caller % paths.len()]);
+        let get = feed_servers[caller % feed_servers.len()].get(paths[caller % paths.len()]);
         async move {
             let _never_read = get.send().await.map_err(io::Error::other)?;
             sleep(Duration::from_secs(1)).await;

@@ -231,8 +231,8 @@ impl Roster {
         self.members.iter().filter(move |member| member.head() == Some(head))
     }
 
-    /// Those of [`Self::workers_of`] that cover the slices together, oldest set first. A node has two
-    /// sets while it is being split anew, and takes up the newer when it starts.
+    /// Those of [`Self::workers_of`] that cover the slices together, oldest set first. A node has
+    /// two sets while it is being split anew, and takes up the newer when it starts.
     pub fn worker_sets(&self, head: &str) -> Vec<Vec<&Member>> {
         let workers = Vec::from_iter(self.workers_of(head));
         let goes_on = |one: &&Member, next: &&Member| {
@@ -256,7 +256,7 @@ impl Roster {
     }
 
     /// Where auditors fetch and report: the relays, or the ledger nodes if there are none.
-    pub fn hubs(&self) -> impl Iterator<Item = &Member> {
+    pub fn feed_servers(&self) -> impl Iterator<Item = &Member> {
         let has_relays = self.with_role(Role::Relay).next().is_some();
         self.with_role(if has_relays { Role::Relay } else { Role::Ledger })
     }

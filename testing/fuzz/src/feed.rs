@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending, ready};
-use rootbook_feed::hub::Report;
-use rootbook_feed::{Archive, Board, Chunks, FeedClient, FeedError, FeedServer, Pieces, Sources};
+use rootbook_feed::feed_server::Report;
+use rootbook_feed::{
+    Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, Pieces, Sources,
+};
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream};
 use rootbook_protocol::{Encoded, Form, FrameKind};
 use rootbook_rpc::{Member, Refusal, Role, Roster, State, Transport};
@@ -59,8 +61,9 @@ fn connected(name: &str) -> (Transport, DuplexStream) {
         let (name, address) = (name.into(), address.map(Into::into));
         Member { name, role, key: [key; 32], address, public_url: None, part: None }
     };
-    let hub = member("hub", Role::Relay, 1, Some("hub:1"));
-    let roster = Roster::new(vec![hub, member("auditor", Role::BlindAuditor, 2, None)]).unwrap();
+    let feed_server = member("hub", Role::Relay, 1, Some("hub:1"));
+    let roster =
+        Roster::new(vec![feed_server, member("auditor", Role::BlindAuditor, 2, None)]).unwrap();
     let (near, far) = duplex(1 << 20);
     (Transport::plain(Arc::new(Pipe(Arc::new(Some(near).into()))), name, roster), far)
 }
@@ -79,7 +82,8 @@ fn stream(form: Form) -> Vec<u8> {
     tagged((form == Form::Open).into(), frames.concat())
 }
 
-/// Whatever a hub streams, a follower gets the true batches in order, and blames no honest ledger.
+/// Whatever a feed server streams, a follower gets the true batches in order, and blames no honest
+/// ledger.
 pub const FRAMES: Target = Target {
     name: "feed-frames",
     seeds: || vec![stream(Form::Open), stream(Form::Blind)],
@@ -88,15 +92,20 @@ pub const FRAMES: Target = Target {
         let form = if choice == 1 { Form::Open } else { Form::Blind };
         let reply = [b"HTTP/1.1 200 OK\r\n\r\n", frames].concat();
         block_on(async {
-            let (transport, mut hub) = connected("auditor");
+            let (transport, mut feed_server) = connected("auditor");
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(1)).await;
-                let _follower_may_be_gone = hub.write_all(&reply).await;
+                let _follower_may_be_gone = feed_server.write_all(&reply).await;
                 pending::<()>().await
             });
             let host = Host::inline(MemoryDisk::new());
-            let client =
-                FeedClient::new(&host, transport, live_trust(), Sources::Hubs, Default::default());
+            let client = FeedClient::new(
+                &host,
+                transport,
+                live_trust(),
+                Sources::FeedServers,
+                Default::default(),
+            );
             let mut follower = client.follow(CHAIN[0].published.signed, form, None);
             for stage in &CHAIN[1..] {
                 let batch = match timeout(Duration::from_secs(4), follower.next()).await {
@@ -117,12 +126,12 @@ struct NoPieces;
 
 impl Pieces for NoPieces {
     fn piece(&self, _: Form, _: usize) -> BoxFuture<'_, Result<Chunks, Refusal>> {
-        ready(Err(Refusal::unavailable("this hub holds no tree"))).boxed()
+        ready(Err(Refusal::unavailable("this feed server holds no tree"))).boxed()
     }
 }
 
-/// Whatever a blind auditor asks of a hub, it never sees a tag. An input is a method and a path on
-/// one line, then the body.
+/// Whatever a blind auditor asks of a feed server, it never sees a tag. An input is a method and a
+/// path on one line, then the body.
 pub const REQUESTS: Target = Target {
     name: "feed-requests",
     seeds: || {
@@ -148,9 +157,15 @@ pub const REQUESTS: Target = Target {
         let reply = block_on(async {
             let host = Host::inline(archived().await);
             let archive = Archive::open(&host, Default::default()).await.unwrap();
-            let board = Board::open(&host, live_trust(), Default::default()).await.unwrap();
-            let feed =
-                FeedServer::new(&host, archive, board, Arc::new(NoPieces), Default::default());
+            let cosignature_store =
+                CosignatureStore::open(&host, live_trust(), Default::default()).await.unwrap();
+            let feed = FeedServer::new(
+                &host,
+                archive,
+                cosignature_store,
+                Arc::new(NoPieces),
+                Default::default(),
+            );
             let (transport, mut auditor) = connected("hub");
             let handle = move |caller, request| {
                 let feed = feed.clone();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootbook_feed::{Archive, Board};
+use rootbook_feed::{Archive, CosignatureStore};
 use rootbook_io::{Disk, Host, MemoryDisk};
 use rootbook_protocol::*;
 use rootbook_raft::LogId;
@@ -157,7 +157,7 @@ pub const SEGMENTS: Target = Target {
     },
 };
 
-/// A hub's disk with the whole chain in its archive.
+/// A feed server's disk with the whole chain in its archive.
 pub async fn archived() -> MemoryDisk {
     let disk = MemoryDisk::new();
     Archive::found(&disk, CHAIN[0].published.clone(), CHAIN[0].model.assets.clone()).unwrap();
@@ -213,8 +213,8 @@ pub const ARCHIVE: Target = Target {
     },
 };
 
-/// The board gives out only enrolled auditors' cosignatures of the header asked for.
-pub const BOARD: Target = Target {
+/// The cosignature store gives out only enrolled auditors' cosignatures of the header asked for.
+pub const COSIGNATURE_STORE: Target = Target {
     name: "board",
     seeds: || {
         let record = |auditor| [CHAIN[1].cosignature(auditor).encode(), vec![0; 4]].concat();
@@ -224,10 +224,12 @@ pub const BOARD: Target = Target {
         let (disk, file) = (MemoryDisk::new(), sealed_every(Cosignature::BYTES + 4, input));
         disk.folder("board").unwrap().replace("cosignatures", &file).unwrap();
         rootbook_feed::check(&disk).unwrap();
-        let settings = rootbook_feed::BoardSettings { keep_batches: 2, ..Default::default() };
-        let board = block_on(Board::open(&Host::inline(disk), live_trust(), settings)).unwrap();
+        let settings =
+            rootbook_feed::CosignatureStoreSettings { keep_batches: 2, ..Default::default() };
+        let cosignature_store =
+            block_on(CosignatureStore::open(&Host::inline(disk), live_trust(), settings)).unwrap();
         let (header, trust) = (CHAIN[1].published.header(), &crate::chain::TRUST);
-        let kept = board.cosignatures(header);
+        let kept = cosignature_store.cosignatures(header);
         assert!(kept.iter().all(|one| one.is_about(header) && trust.auditor_of(one).is_some()));
         !kept.is_empty()
     },

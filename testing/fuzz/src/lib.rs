@@ -30,7 +30,7 @@ pub const TARGETS: &[Target] = &[
     files::RAFT_LOG,
     files::SEGMENTS,
     files::ARCHIVE,
-    files::BOARD,
+    files::COSIGNATURE_STORE,
     files::LOGBOOK,
     feed::FRAMES,
     feed::REQUESTS,

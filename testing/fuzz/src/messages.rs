@@ -161,7 +161,7 @@ pub const RAFT_FRAMES: Target = Target {
                 &Appended::Conflict { previous: POSITION, hint: Some(vec![POSITION]) },
                 &[],
             ),
-            frame::encode(&Canvass { candidate: vote, last }, &[]),
+            frame::encode(&RollbackCheck { candidate: vote, last }, &[]),
             frame::encode(&Report { answers_ping: true, standing, cost }, &[]),
             frame::encode(&Snapshot { leader: vote, manifest: manifest() }, &[]),
             frame::encode(&Presence { boot: 1, term: 2, members, last, lost_up_to: last }, &[]),
@@ -175,7 +175,7 @@ pub const RAFT_FRAMES: Target = Target {
         let kinds = [
             message::<Append>,
             message::<Appended>,
-            message::<Canvass>,
+            message::<RollbackCheck>,
             message::<Ballot>,
             message::<Report>,
             message::<Snapshot>,

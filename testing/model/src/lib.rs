@@ -1,7 +1,7 @@
 //! A ledger in a plain map. Every hash is rebuilt from the definition for every batch.
 //!
-//! It is too plain to be wrong, so tests, fuzzers and the conformance vectors all rest on it. It can
-//! be told to lie. It never shares code with the engine.
+//! It is too plain to be wrong, so tests, fuzzers and the conformance vectors all rest on it. It
+//! can be told to lie. It never shares code with the engine.
 
 use std::collections::BTreeMap;
 
@@ -96,7 +96,7 @@ impl Draft {
     /// Makes the header's root that of the table as it now is.
     pub fn bind_root(&mut self) {
         let subtrees = self.table.iter().map(|summary| summary.subtree);
-        self.header.post_root = Crown::new(self.header.slicing, subtrees).root();
+        self.header.post_root = TopTree::new(self.header.slicing, subtrees).root();
     }
 
     pub fn sign(&self) -> Published {

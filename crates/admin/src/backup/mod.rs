@@ -39,7 +39,7 @@ pub struct Backup {
 impl Backup {
     fn at(published: &Published) -> Self {
         let header = published.header();
-        let (root, entries) = (header.post_root, published.crown().entries());
+        let (root, entries) = (header.post_root, published.top_tree().entries());
         Self { batch: header.batch, id: header.id, root, entries, time_ms: header.time_ms }
     }
 }

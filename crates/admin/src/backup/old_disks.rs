@@ -8,7 +8,7 @@ use rootbook_ledger::{Memory, OldLog, Sealed};
 use rootbook_protocol::{Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
-use super::witnesses::Testimony;
+use super::witnesses::RollbackAnswer;
 use crate::Cluster;
 use crate::folder::Folder;
 
@@ -17,13 +17,14 @@ use crate::folder::Folder;
 pub struct OldLogs(Vec<(String, OldLog)>);
 
 impl OldLogs {
-    /// Gives `mirror` the later batches in a disk's archive, and `testimony` all that it knows.
+    /// Gives `mirror` the later batches in a disk's archive, and `rollback_answer` all that it
+    /// knows.
     pub async fn salvage(
         &mut self,
         (name, folder): (String, Folder),
         cluster: &Cluster,
         mirror: &Mirror,
-        testimony: &mut Testimony,
+        rollback_answer: &mut RollbackAnswer,
     ) -> Result<()> {
         let read = async {
             let mut headers = Vec::from_iter(salvage_archive(&folder, cluster, mirror).await?);
@@ -40,15 +41,15 @@ impl OldLogs {
         let (headers, log) =
             read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;
         let who = format!("{name}'s disk");
-        testimony.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
-        testimony.numbers.push((who, log.checkpoint_batch));
+        rollback_answer.headers.extend(headers.into_iter().map(|signed| (who.clone(), signed)));
+        rollback_answer.numbers.push((who, log.checkpoint_batch));
         self.0.push((name, log));
         self.0.sort_by_key(|(_, log)| Reverse(log.last));
         Ok(())
     }
 
-    /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it may
-    /// be from before an earlier restore, after which terms start again.
+    /// Fails if damage has cut a log short. Another that seems to go as far is no excuse, since it
+    /// may be from before an earlier restore, after which terms start again.
     pub fn require_whole(&self) -> Result<()> {
         if let Some((name, _)) = self.0.iter().find(|(_, log)| log.lost_up_to > log.last) {
             bail!(
@@ -60,10 +61,14 @@ impl OldLogs {
 
     /// The seals that follow `newest`, and whose they are. Of the logs that no known header
     /// overrules and that reach that far, the latest decides: it knows which seals were voided.
-    pub fn after(&self, newest: &Header, testimony: &Testimony) -> Option<(&str, &[Sealed])> {
-        let standing = self.standing(newest, testimony).into_iter();
+    pub fn after(
+        &self,
+        newest: &Header,
+        rollback_answer: &RollbackAnswer,
+    ) -> Option<(&str, &[Sealed])> {
+        let standing = self.standing(newest, rollback_answer).into_iter();
         let standing = standing.filter(|(_, log)| log.checkpoint_batch <= newest.batch);
-        let furthest = testimony.furthest().map_or(0, |(batch, _)| batch);
+        let furthest = rollback_answer.furthest().map_or(0, |(batch, _)| batch);
         // Among equals `min_by_key` takes the first, which is the latest.
         let (name, log) =
             standing.min_by_key(|(_, log)| furthest.saturating_sub(log.newest_batch()))?;
@@ -72,9 +77,13 @@ impl OldLogs {
 
     /// Fails if any log has seals after the last known header. A later log that lacks them is no
     /// proof that they were voided: each restore begins a new log, whose terms start again.
-    pub fn require_none_unproven(&self, newest: &Header, testimony: &Testimony) -> Result<()> {
-        let shown = testimony.furthest_header().unwrap_or(0).max(newest.batch);
-        for (name, log) in self.standing(newest, testimony) {
+    pub fn require_none_unproven(
+        &self,
+        newest: &Header,
+        rollback_answer: &RollbackAnswer,
+    ) -> Result<()> {
+        let shown = rollback_answer.furthest_header().unwrap_or(0).max(newest.batch);
+        for (name, log) in self.standing(newest, rollback_answer) {
             let unproven = log.sealed.iter().filter(|one| one.batch > shown);
             let ids = Vec::from_iter(unproven.map(|one| one.id.to_string()));
             ensure!(
@@ -86,15 +95,15 @@ impl OldLogs {
         Ok(())
     }
 
-    /// Fails if another log has a rival to one of `name`'s seals that no header proves. Terms cannot
-    /// settle that, for the same reason.
+    /// Fails if another log has a rival to one of `name`'s seals that no header proves. Terms
+    /// cannot settle that, for the same reason.
     pub fn require_no_rival(
         &self,
         (name, unproven): (&str, &[Sealed]),
         newest: &Header,
-        testimony: &Testimony,
+        rollback_answer: &RollbackAnswer,
     ) -> Result<()> {
-        for (other, log) in self.standing(newest, testimony) {
+        for (other, log) in self.standing(newest, rollback_answer) {
             let is_rival = |one: &&Sealed| {
                 unproven.iter().any(|own| own.batch == one.batch && own.header != one.header)
             };
@@ -107,16 +116,17 @@ impl OldLogs {
         Ok(())
     }
 
-    /// Fails if a log holds the saved `id`, which `name`'s lacks though it passes for the latest. That
-    /// seal was voided and the id sent again, unless `name`'s is from before an earlier restore.
+    /// Fails if a log holds the saved `id`, which `name`'s lacks though it passes for the latest.
+    /// That seal was voided and the id sent again, unless `name`'s is from before an earlier
+    /// restore.
     pub fn require_none_hidden(
         &self,
         (name, id): (&str, u64),
         newest: &Header,
-        testimony: &Testimony,
+        rollback_answer: &RollbackAnswer,
     ) -> Result<()> {
         let holds_it = |(_, log): &&(_, OldLog)| log.sealed.iter().any(|one| one.id == id);
-        let holder = self.standing(newest, testimony).into_iter().find(holds_it);
+        let holder = self.standing(newest, rollback_answer).into_iter().find(holds_it);
         if let Some((other, _)) = holder.filter(|(_, log)| log.checkpoint_batch <= newest.batch) {
             bail!(
                 "{other}'s log holds id {id}, but that of {name} passes for later and lacks it. If {name} is from before an earlier restore, move its data/raft away. If not, bring the exchange's `seen`, or a newer disk"
@@ -126,8 +136,13 @@ impl OldLogs {
     }
 
     /// Those that no known header overrules.
-    fn standing(&self, newest: &Header, testimony: &Testimony) -> Vec<&(String, OldLog)> {
-        let known = || testimony.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
+    fn standing(
+        &self,
+        newest: &Header,
+        rollback_answer: &RollbackAnswer,
+    ) -> Vec<&(String, OldLog)> {
+        let known =
+            || rollback_answer.headers.iter().map(|(_, signed)| &signed.header).chain([newest]);
         let stands = |(_, log): &&(_, OldLog)| !known().any(|it| log.is_overruled_by(it));
         self.0.iter().filter(stands).collect()
     }

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use super::install::{NewLedger, copy_batches};
 use super::mirror::Mirror;
 use super::old_disks::OldLogs;
-use super::witnesses::Testimony;
+use super::witnesses::RollbackAnswer;
 use super::{Backup, verify_backup};
 use crate::files::{self, Draft, Readers};
 use crate::folder::{self, Folder};
@@ -32,7 +32,8 @@ use crate::{Cluster, Platform};
 
 /// Holds the copy and the new keys between runs, so that a restore can wait for an operator.
 const WORKBENCH: &str = ".restoring";
-/// There while the copy has batches from an old log that have not been held against everybody's word.
+/// There while the copy has batches from an old log that have not been held against everybody's
+/// word.
 const UNCHECKED: &str = "unchecked";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -46,7 +47,8 @@ pub struct Restoring {
     pub lost_batches: Vec<Rows>,
     /// The operator's override: go on without what an old disk's log held past its damage.
     pub accepts_damaged_log: bool,
-    /// The operator's word on the batches that only an old log holds: those up to this id were saved.
+    /// The operator's word on the batches that only an old log holds: those up to this id were
+    /// saved.
     pub last_saved_id: Option<u64>,
     pub patience: Duration,
 }
@@ -91,7 +93,8 @@ struct Restore<'a> {
     restoring: Restoring,
 }
 
-/// Only the final round signs a header that nobody has seen, since only then can nobody show another.
+/// Only the final round signs a header that nobody has seen, since only then can nobody show
+/// another.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
     Trial,
@@ -139,14 +142,15 @@ impl Restore<'_> {
     }
 
     async fn refuse_if_needless(&self) -> Result<()> {
-        let testimony = self.gather(0).await?;
-        if let Some(leader) = testimony.positions.iter().find(|node| node.leader) {
+        let rollback_answer = self.gather(0).await?;
+        if let Some(leader) = rollback_answer.positions.iter().find(|node| node.leader) {
             bail!(
                 "the ledger is running, led by {}: a node that is lost rejoins from its peers",
                 leader.name
             );
         }
-        let refusing = testimony.awaited.0.iter().filter(|(_, why)| **why == Why::RefusesOurKey);
+        let refusing =
+            rollback_answer.awaited.0.iter().filter(|(_, why)| **why == Why::RefusesOurKey);
         let refusing = Vec::from_iter(refusing.map(|(name, _)| &**name));
         ensure!(
             refusing.is_empty(),
@@ -177,31 +181,32 @@ impl Restore<'_> {
         Mirror::open(self.platform(), &self.bench, trust).await
     }
 
-    /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids of
-    /// those after it, which only a log has sealed.
+    /// Brings `mirror` to the newest batch that anybody has heard of, or fails. Also gives the ids
+    /// of those after it, which only a log has sealed.
     async fn catch_up(
         &self,
         mirror: &mut Mirror,
         round: Round,
     ) -> Result<(Arc<Published>, Vec<u64>)> {
         let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
-        let mut testimony = self.hear_everyone(round, newest(mirror)?.batch()).await?;
-        let logs = self.salvage(mirror, &mut testimony).await?;
-        let (batch, who) = testimony.furthest().unwrap_or_default();
+        let mut rollback_answer = self.hear_everyone(round, newest(mirror)?.batch()).await?;
+        let logs = self.salvage(mirror, &mut rollback_answer).await?;
+        let (batch, who) = rollback_answer.furthest().unwrap_or_default();
         let feed = mirror.feed(self.cluster.transport()?, Sources::RelaysThenLedgers);
         let Restoring { lost_batches, patience, .. } = &self.restoring;
 
         let fetched_up_to = batch.saturating_sub(lost_batches.len() as u64);
         let mut reached = mirror.advance(&feed, fetched_up_to, *patience).await.map(drop);
-        let (name, sealed) = logs.after(newest(mirror)?.header(), &testimony).unwrap_or_default();
-        let shown = testimony.furthest_header().unwrap_or(0);
+        let (name, sealed) =
+            logs.after(newest(mirror)?.header(), &rollback_answer).unwrap_or_default();
+        let shown = rollback_answer.furthest_header().unwrap_or(0);
         if self.restoring.last_saved_id.is_none() {
-            logs.require_none_unproven(newest(mirror)?.header(), &testimony)?;
+            logs.require_none_unproven(newest(mirror)?.header(), &rollback_answer)?;
         }
         let published = self.last_published(sealed, shown);
         let sealed = &sealed[..sealed.partition_point(|one| one.batch <= published)];
         let unproven = &sealed[sealed.partition_point(|one| one.batch <= shown)..];
-        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &testimony)?;
+        logs.require_no_rival((name, unproven), newest(mirror)?.header(), &rollback_answer)?;
         let last = if round == Round::Final { published } else { batch };
         let replayed = &sealed[..sealed.partition_point(|one| one.batch <= last)];
         self.replay_log(mirror, &feed, name, replayed).await?;
@@ -218,7 +223,8 @@ impl Restore<'_> {
         reached?;
         let still_lost = &lost_batches[lost_batches.len() - batch.saturating_sub(own) as usize..];
         for (rows, number) in still_lost.iter().zip(own + 1..) {
-            let signed = testimony.headers.iter().find(|(_, signed)| signed.header.batch == number);
+            let signed =
+                rollback_answer.headers.iter().find(|(_, signed)| signed.header.batch == number);
             let signed = match signed {
                 Some((_, signed)) => *signed,
                 None => feed.headers(number, 1).await.with_context(|| {
@@ -228,11 +234,11 @@ impl Restore<'_> {
             mirror.reenact(&self.cluster.secret()?, signed, rows.clone()).await?;
         }
         let newest = mirror.advance(&feed, batch, *patience).await?;
-        testimony.check_against(mirror).await?;
+        rollback_answer.check_against(mirror).await?;
         mirror.require_secret(&self.cluster.secret()?)?;
         let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, u64::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
-            logs.require_none_hidden((name, id), newest.header(), &testimony)?;
+            logs.require_none_hidden((name, id), newest.header(), &rollback_answer)?;
             bail!(
                 "id {id} was saved, but all that is at hand ends at id {last_id}. Bring the exchange's `seen`, or a newer disk"
             );
@@ -283,11 +289,11 @@ impl Restore<'_> {
         Ok(())
     }
 
-    async fn gather(&self, newest: u64) -> Result<Testimony> {
-        Testimony::gather(self.cluster, &self.restoring.absent, newest).await
+    async fn gather(&self, newest: u64) -> Result<RollbackAnswer> {
+        RollbackAnswer::gather(self.cluster, &self.restoring.absent, newest).await
     }
 
-    async fn hear_everyone(&self, round: Round, newest: u64) -> Result<Testimony> {
+    async fn hear_everyone(&self, round: Round, newest: u64) -> Result<RollbackAnswer> {
         let deadline = Instant::now() + self.restoring.patience;
         let advice = match round {
             Round::Final => {
@@ -296,30 +302,34 @@ impl Restore<'_> {
             Round::Trial => "Start what is down",
         };
         loop {
-            let mut testimony = self.gather(newest).await?;
-            if testimony.awaited.is_nobody() {
+            let mut rollback_answer = self.gather(newest).await?;
+            if rollback_answer.awaited.is_nobody() {
                 let given = self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one));
-                testimony.headers.extend(given);
-                return Ok(testimony);
+                rollback_answer.headers.extend(given);
+                return Ok(rollback_answer);
             }
             reached!("restore: waits for witnesses");
             ensure!(
                 Instant::now() < deadline,
                 "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer",
-                testimony.awaited
+                rollback_answer.awaited
             );
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// The last of `sealed` that may be applied. Those after `shown` are in nothing but a log, where a
-    /// published seal looks the same as one that was voided and reported rejected.
+    /// The last of `sealed` that may be applied. Those after `shown` are in nothing but a log,
+    /// where a published seal looks the same as one that was voided and reported rejected.
     fn last_published(&self, sealed: &[Sealed], shown: u64) -> u64 {
         let was_saved = |one: &&Sealed| Some(one.id) <= self.restoring.last_saved_id;
         sealed.iter().rfind(was_saved).map_or(shown, |one| one.batch.max(shown))
     }
 
-    async fn salvage(&self, mirror: &Mirror, testimony: &mut Testimony) -> Result<OldLogs> {
+    async fn salvage(
+        &self,
+        mirror: &Mirror,
+        rollback_answer: &mut RollbackAnswer,
+    ) -> Result<OldLogs> {
         let backup = &self.restoring.backup;
         let mut disks = vec![(backup.display().to_string(), Folder(backup.clone()))];
         for member in self.ledgers.iter().filter(|member| member.role == Role::Ledger) {
@@ -333,7 +343,7 @@ impl Restore<'_> {
         }
         let mut logs = OldLogs::default();
         for disk in disks {
-            logs.salvage(disk, self.cluster, mirror, testimony).await?;
+            logs.salvage(disk, self.cluster, mirror, rollback_answer).await?;
         }
         if !self.restoring.accepts_damaged_log {
             logs.require_whole()?;

@@ -34,7 +34,7 @@ pub fn encode(survey: &Survey) -> String {
     let states = metrics.gauges("member_state", help, ["node", "role", "state"]);
     let help = "How far a member is behind the newest published batch";
     let behind = metrics.gauges("member_batches_behind", help, ["node", "role"]);
-    let help = "From a batch's arrival at a hub until an auditor's newest cosignature";
+    let help = "From a batch's arrival at a feed server until an auditor's newest cosignature";
     let latency = metrics.gauges("member_latency_seconds", help, ["node", "role"]);
     for node in &status.nodes {
         let (name, role) = (node.name.as_str(), node.role.kind());

@@ -20,11 +20,11 @@ pub struct Survey {
     pub status: ClusterStatus,
     /// When the survey began, so that waiting for a silent node makes no root look older.
     pub time_ms: u64,
-    /// How long ago the newest batch was published, or closed if no hub saw that.
+    /// How long ago the newest batch was published, or closed if no feed server saw that.
     pub root_age_ms: Option<u64>,
     /// Newest first, each with an age.
     pub roots: Vec<RecentRoot>,
-    /// For each auditor's node, from a batch's arrival at a hub to its newest cosignature.
+    /// For each auditor's node, from a batch's arrival at a feed server to its newest cosignature.
     pub latencies_ms: BTreeMap<String, u64>,
 }
 
@@ -33,14 +33,14 @@ impl Survey {
         let (roster, time_ms) = (transport.roster(), SystemClock.unix_ms());
         let ask = |name| transport.peer(name).get("/v1/recent").timeout(TIMEOUT).json::<Recent>();
         // Ledger nodes too, or roots that reach no relay would never show as lacking cosignatures.
-        let hubs = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
-        let hubs = join_all(hubs.map(|hub| ask(&hub.name)));
-        let (status, hubs) = join(status(transport), hubs).await;
-        let hubs: Vec<Recent> = hubs.into_iter().flatten().collect();
+        let feed_servers = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
+        let feed_servers = join_all(feed_servers.map(|feed_server| ask(&feed_server.name)));
+        let (status, feed_servers) = join(status(transport), feed_servers).await;
+        let feed_servers: Vec<Recent> = feed_servers.into_iter().flatten().collect();
         let mut holders = status.nodes.iter().filter(|node| node.batch == status.batch);
         let closed_ago_ms = holders.find_map(|node| Some(time_ms.saturating_sub(node.time_ms?)));
         let (roots, latencies_ms) =
-            (roots(&hubs, time_ms), latencies(&hubs, &roster, status.batch));
+            (roots(&feed_servers, time_ms), latencies(&feed_servers, &roster, status.batch));
         let root_age_ms =
             roots.first().and_then(|root| root.age_ms).into_iter().chain(closed_ago_ms).min();
         Self { status, time_ms, root_age_ms, roots, latencies_ms }
@@ -51,17 +51,18 @@ impl Survey {
     }
 }
 
-/// Proof servers listen to every hub, so for each batch the hub that did best is what users get.
-fn roots(hubs: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
+/// Proof servers listen to every feed server, so for each batch the feed server that did best is
+/// what users get.
+fn roots(feed_servers: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
     let mut roots = BTreeMap::<u64, RecentRoot>::new();
-    for seen in hubs.iter().flat_map(|hub| &hub.roots) {
+    for seen in feed_servers.iter().flat_map(|feed_server| &feed_server.roots) {
         let best = roots.entry(seen.batch).or_insert(*seen);
         best.cosigners = best.cosigners.max(seen.cosigners);
         best.age_ms = best.age_ms.max(seen.age_ms);
         best.is_cosigned |= seen.is_cosigned;
         best.cosigned_ms = best.cosigned_ms.into_iter().chain(seen.cosigned_ms).min();
     }
-    let shown = hubs.iter().map(|hub| hub.roots.len()).max().unwrap_or(0);
+    let shown = feed_servers.iter().map(|feed_server| feed_server.roots.len()).max().unwrap_or(0);
     let with_age = |root: RecentRoot| RecentRoot {
         age_ms: root.age_ms.or(Some(now_ms.saturating_sub(root.time_ms))),
         ..root
@@ -69,11 +70,17 @@ fn roots(hubs: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
     roots.into_values().rev().take(shown).map(with_age).collect()
 }
 
-fn latencies(hubs: &[Recent], roster: &Roster, newest: Option<u64>) -> BTreeMap<String, u64> {
-    let mut times: Vec<_> = hubs.iter().flat_map(|hub| &hub.auditors).collect();
-    // The last for each name stays: the newest batch, at the hub that had it soonest.
+fn latencies(
+    feed_servers: &[Recent],
+    roster: &Roster,
+    newest: Option<u64>,
+) -> BTreeMap<String, u64> {
+    let mut times: Vec<_> =
+        feed_servers.iter().flat_map(|feed_server| &feed_server.auditors).collect();
+    // The last for each name stays: the newest batch, at the feed server that had it soonest.
     times.sort_by_key(|time| (time.batch, std::cmp::Reverse(time.latency_ms)));
-    // Hubs time only recent batches, so an auditor that is further behind would keep a good figure.
+    // Feed servers time only recent batches, so an auditor that is further behind would keep a good
+    // figure.
     let oldest = newest.unwrap_or(0).saturating_sub(TIMED_BATCHES - 1);
     let times = times.into_iter().filter(|time| time.batch >= oldest);
     times.filter_map(|it| Some((roster.admit(&it.key.0)?.name, it.latency_ms))).collect()
@@ -91,8 +98,8 @@ mod tests {
         let member = json!({ "name": "auditor-1", "role": Role::OpenAuditor, "key": key });
         let roster = Roster::new(vec![from_value(member).unwrap()]).unwrap();
         let time = from_value(json!({ "key": key, "batch": 76, "latency_ms": 20 })).unwrap();
-        let hubs = [Recent { roots: Vec::new(), auditors: vec![time] }];
-        assert_eq!(latencies(&hubs, &roster, Some(175))["auditor-1"], 20);
-        assert!(latencies(&hubs, &roster, Some(800)).is_empty());
+        let feed_servers = [Recent { roots: Vec::new(), auditors: vec![time] }];
+        assert_eq!(latencies(&feed_servers, &roster, Some(175))["auditor-1"], 20);
+        assert!(latencies(&feed_servers, &roster, Some(800)).is_empty());
     }
 }

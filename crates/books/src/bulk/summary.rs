@@ -1,6 +1,6 @@
 //! What the first header says of a dump, worked out with no store and no tree.
 
-use rootbook_protocol::{Asset, Crown, Digest, Hash, Root, Secret, Slicing, Subtree, Totals};
+use rootbook_protocol::{Asset, Digest, Hash, Root, Secret, Slicing, Subtree, TopTree, Totals};
 use rootbook_store::SubtreeHasher;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ pub struct Commitment {
 
 impl Commitment {
     pub fn of(slicing: Slicing, slices: impl IntoIterator<Item = Subtree>) -> Self {
-        let crown = Crown::new(slicing, slices);
-        Self { root: crown.root(), entries: crown.entries() }
+        let top_tree = TopTree::new(slicing, slices);
+        Self { root: top_tree.root(), entries: top_tree.entries() }
     }
 }
 

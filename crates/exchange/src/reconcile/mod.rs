@@ -21,7 +21,7 @@ use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
 use rootbook_history::{Past, Rebuild};
 use rootbook_io::Threads;
-use rootbook_protocol::{Account, Amount, Asset, Crown, Header, Path, Root, Secret, Subtree};
+use rootbook_protocol::{Account, Amount, Asset, Header, Path, Root, Secret, Subtree, TopTree};
 use rootbook_store::SubtreeHasher;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -110,12 +110,12 @@ impl Reconciled {
             let subtree = hasher.finish();
             Ok((subtree, (subtree != published.table[slice].subtree).then(|| entries.finish())))
         })?;
-        let crown = Crown::new(header.slicing, slices.iter().map(|(subtree, _)| *subtree));
+        let top_tree = TopTree::new(header.slicing, slices.iter().map(|(subtree, _)| *subtree));
         let differing = (0..).zip(slices).filter_map(|(slice, (_, tape))| Some((slice, tape?)));
         Ok(Self {
             header,
-            dump_root: crown.root(),
-            dump_entries: crown.entries(),
+            dump_root: top_tree.root(),
+            dump_entries: top_tree.entries(),
             dump: Arc::new(dump),
             secret,
             differing: differing.collect(),
@@ -129,7 +129,7 @@ impl Reconciled {
     }
 
     pub fn ledger_entries(&self) -> u64 {
-        self.rebuild.published().crown().entries()
+        self.rebuild.published().top_tree().entries()
     }
 
     /// Hands `take` every difference, on another thread: first those that have a line, in the

@@ -49,10 +49,11 @@ pub(super) fn excess(stored: Space, free: Space, settings: &ArchiveSettings) -> 
 }
 
 /// Where the retention's clock gets its first time. The newest header's will not do for an archive
-/// that joins late: that time may have leapt, and the other hubs still keep what came before.
+/// that joins late: that time may have leapt, and the other feed servers still keep what came
+/// before.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Start {
-    /// From its own past, or from the other hubs.
+    /// From its own past, or from the other feed servers.
     #[default]
     Known,
     Joined,
@@ -81,7 +82,7 @@ impl Archive {
         self.retention_ms().await.map_or(0, |now_ms| now_ms.saturating_sub(self.0.settings.keep_ms))
     }
 
-    /// The retention's time, if another hub may take it for its own.
+    /// The retention's time, if another feed server may take it for its own.
     pub(crate) async fn known_time_ms(&self) -> Option<u64> {
         let is_known = self.0.state.lock().start == Start::Known;
         self.retention_ms().await.filter(|_| is_known)
@@ -94,7 +95,7 @@ impl Archive {
             if std::mem::replace(&mut state.start, Start::Known) == Start::Known {
                 return;
             }
-            reached!("archive: took the retention's time from other hubs");
+            reached!("archive: took the retention's time from other feed servers");
             self.0.clock.set(now_ms)
         };
         saved.await;

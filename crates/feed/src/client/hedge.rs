@@ -75,7 +75,8 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
     }
 }
 
-/// Calls `hedge` if `batch` is late. Gives how long it took, and whether the main stream brought it.
+/// Calls `hedge` if `batch` is late. Gives how long it took, and whether the main stream brought
+/// it.
 async fn judge(
     Subscription { outlet, client, .. }: &Subscription,
     main: &Gauge,
@@ -152,7 +153,7 @@ async fn listen(
         };
         let listening = async {
             let Err(error) = hear(&source).await;
-            // A hub of release 0.3.0 has no such route.
+            // A feed server of release 0.3.0 has no such route.
             pause(if error.status().is_some() { settings.shun_ms } else { settings.retry_ms })
                 .await;
         };

@@ -50,7 +50,8 @@ async fn until_far_behind(subscription: &Subscription, main: &Gauge) {
     let Subscription { client, outlet, .. } = subscription;
     let settings = client.0.settings;
     // Only auditors are far away. Any other follower would just take more of its source's link.
-    if client.1 != Sources::Hubs || split(outlet.range, settings.catch_up_streams).len() == 1 {
+    if client.1 != Sources::FeedServers || split(outlet.range, settings.catch_up_streams).len() == 1
+    {
         return pending().await;
     }
     loop {

@@ -16,11 +16,12 @@ pub enum Sources {
     /// of which the leader is last.
     Upstream,
     /// For auditors: the relays, or the ledger nodes of a cluster that has none.
-    Hubs,
+    FeedServers,
     /// For proof servers: the relays, and the ledger nodes while those fail.
     RelaysThenLedgers,
-    /// For a ledger node that reads the past: its own port or its head's, and then as a proof server does.
-    ItselfThenHubs,
+    /// For a ledger node that reads the past: its own port or its head's, and then as a proof
+    /// server does.
+    ItselfThenFeedServers,
 }
 
 impl Sources {
@@ -46,9 +47,9 @@ impl Sources {
                 let relays = roster.with_role(Role::Relay).take(above.end).skip(above.start);
                 vec![relays.collect(), all(Role::Ledger)]
             }
-            Self::Hubs => vec![roster.hubs().collect()],
+            Self::FeedServers => vec![roster.feed_servers().collect()],
             Self::RelaysThenLedgers => vec![all(Role::Relay), all(Role::Ledger)],
-            Self::ItselfThenHubs => {
+            Self::ItselfThenFeedServers => {
                 let others = Self::RelaysThenLedgers.tiers(roster, follower, leader);
                 return [vec![vec![head.unwrap_or(follower).to_owned()]], others].concat();
             }
@@ -111,7 +112,8 @@ mod tests {
         let roster = roster(4);
         let mut followers = BTreeMap::<String, Vec<String>>::new();
         for number in 1..=100 {
-            let order = Sources::Hubs.tiers(&roster, &format!("auditor-{number}"), None).concat();
+            let order =
+                Sources::FeedServers.tiers(&roster, &format!("auditor-{number}"), None).concat();
             followers.entry(order[0].clone()).or_default().push(order[1].clone());
         }
         assert_eq!(Vec::from_iter(followers.keys()), ["relay-1", "relay-2", "relay-3", "relay-4"]);

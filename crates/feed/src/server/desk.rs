@@ -12,7 +12,7 @@ use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::hub::{Report, Reported};
+use crate::feed_server::{Report, Reported};
 
 const FOLDER: &str = "evidence";
 const SUFFIX: &str = ".evidence";
@@ -91,7 +91,7 @@ impl Desk {
                 own.map(|name| folder.open(name)?.size()).collect::<io::Result<Vec<_>>>()?;
             let bytes = sizes.iter().sum::<u64>() + encoded.len() as u64;
             if sizes.len() >= EVIDENCE_PER_MEMBER || bytes > EVIDENCE_BYTES as u64 {
-                let message = "this member has left as much evidence as a hub keeps";
+                let message = "this member has left as much evidence as a feed server keeps";
                 return Ok(Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message)));
             }
             folder.replace(&name, &encoded)?;

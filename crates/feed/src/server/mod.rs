@@ -25,9 +25,9 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::Wanted;
+use crate::feed_server::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
 use crate::frames::Extra;
-use crate::hub::{Cosigner, MAX_COSIGNATURES, MAX_GAPS, Report, joined};
-use crate::{Archive, Board, FeedClient, MAX_HEADERS, ServerSettings};
+use crate::{Archive, CosignatureStore, FeedClient, MAX_HEADERS, ServerSettings};
 use desk::Desk;
 use shelf::Shelf;
 use stopwatch::Stopwatch;
@@ -42,13 +42,13 @@ const STORING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Who may learn tags, assets and amounts. Everything else in the feed is for every member.
 const OPEN_READERS: &[Role] =
     &[Role::Ledger, Role::Worker, Role::Relay, Role::Prover, Role::OpenAuditor, Role::Exchange];
-const HUBS: &[Role] = &[Role::Ledger, Role::Relay];
+const FEED_SERVERS: &[Role] = &[Role::Ledger, Role::Relay];
 const EVIDENCE_READERS: &[Role] = &[Role::Exchange, Role::Ledger, Role::Relay];
 
 /// Bytes in chunks of any size. An error means that the rest will not come.
 pub type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
-/// Where a hub gets snapshot pieces.
+/// Where a feed server gets snapshot pieces.
 pub trait Pieces: Send + Sync {
     /// The encoding of a slice's newest piece. It is pulled only as fast as the caller reads.
     fn piece(&self, form: Form, slice: usize) -> BoxFuture<'_, Result<Chunks, Refusal>>;
@@ -65,7 +65,7 @@ pub struct FeedServer(Arc<Shared>);
 
 struct Shared {
     shelf: Arc<Shelf>,
-    board: Board,
+    cosignature_store: CosignatureStore,
     desk: Desk,
     stopwatch: Stopwatch,
     pieces: Arc<dyn Pieces>,
@@ -81,11 +81,11 @@ impl FeedServer {
     pub fn new(
         host: &Host,
         archive: Archive,
-        board: Board,
+        cosignature_store: CosignatureStore,
         pieces: Arc<dyn Pieces>,
         settings: ServerSettings,
     ) -> Self {
-        Self::over(host, Shelf::new(archive, None), board, pieces, settings)
+        Self::over(host, Shelf::new(archive, None), cosignature_store, pieces, settings)
     }
 
     /// Fetches from `upstream` the older batches that `archive` lacks.
@@ -93,26 +93,26 @@ impl FeedServer {
         host: &Host,
         archive: Archive,
         upstream: FeedClient,
-        board: Board,
+        cosignature_store: CosignatureStore,
         pieces: Arc<dyn Pieces>,
         settings: ServerSettings,
     ) -> Self {
-        Self::over(host, Shelf::new(archive, Some(upstream)), board, pieces, settings)
+        Self::over(host, Shelf::new(archive, Some(upstream)), cosignature_store, pieces, settings)
     }
 
     fn over(
         host: &Host,
         shelf: Shelf,
-        board: Board,
+        cosignature_store: CosignatureStore,
         pieces: Arc<dyn Pieces>,
         settings: ServerSettings,
     ) -> Self {
-        let stopwatch = Stopwatch::start(host, shelf.archive.clone(), board.clone());
+        let stopwatch = Stopwatch::start(host, shelf.archive.clone(), cosignature_store.clone());
         let (shelf, desk, seats) = (Arc::new(shelf), Desk::new(host), Mutex::default());
         let streams_end = CancellationToken::new();
         Self(Arc::new(Shared {
             shelf,
-            board,
+            cosignature_store,
             desk,
             stopwatch,
             pieces,
@@ -126,7 +126,7 @@ impl FeedServer {
     /// Answers any request, with 404 for a path that is not the feed's. So mount it last.
     pub async fn handle(&self, caller: Caller, request: Request) -> Result<Response, Refusal> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        let Shared { shelf, board, desk, pieces, settings, .. } = &*self.0;
+        let Shared { shelf, cosignature_store, desk, pieces, settings, .. } = &*self.0;
         let heartbeat = Duration::from_millis(settings.heartbeat_ms);
         let form = |text| {
             let form = parse(text, "the form")?;
@@ -185,12 +185,16 @@ impl FeedServer {
                 self.seated(&caller, async { pieces.piece(form, slice).await }).await
             }
             (Method::GET, ["v1", "cosignatures"]) => {
-                let stream =
-                    streams::cosignatures(board.clone(), shelf.clone(), from()?, heartbeat);
+                let stream = streams::cosignatures(
+                    cosignature_store.clone(),
+                    shelf.clone(),
+                    from()?,
+                    heartbeat,
+                );
                 self.seated(&caller, async { Ok(stream) }).await
             }
             (Method::GET, ["v1", "cosignatures", batch]) => {
-                let kept = board.of_batch(parse(batch, "the batch")?).await;
+                let kept = cosignature_store.of_batch(parse(batch, "the batch")?).await;
                 Ok(reply::bytes(joined(&kept.map_err(unreadable)?)))
             }
             (Method::POST, ["v1", "cosignatures"]) => {
@@ -198,13 +202,14 @@ impl FeedServer {
                 let body = read_body(request, MAX_COSIGNATURES * Cosignature::BYTES).await?;
                 let cosignatures =
                     Cosignature::decode_joined(&body).map_err(Refusal::bad_request)?;
-                // An auditor takes a 400 as final, and the two files of its enrolment come one by one.
+                // An auditor takes a 400 as final, and the two files of its enrolment come one by
+                // one.
                 let has_own = cosignatures.iter().any(|one| one.auditor.0 == caller.key);
-                if has_own && !board.knows(&caller.key) {
+                if has_own && !cosignature_store.knows(&caller.key) {
                     return Err(Refusal::unavailable("trust.json does not list your key yet"));
                 }
-                let verdict = board.add(cosignatures).await;
-                let stored = timeout(STORING_TIMEOUT, board.stored()).await;
+                let verdict = cosignature_store.add(cosignatures).await;
+                let stored = timeout(STORING_TIMEOUT, cosignature_store.stored()).await;
                 stored.unwrap_or_else(|late| Err(late.into())).map_err(unreadable)?;
                 verdict.map(|()| reply::empty()).map_err(Refusal::bad_request)
             }
@@ -213,7 +218,8 @@ impl FeedServer {
                 let slices = query(&uri, "slices")?;
                 let slices = slices.ok_or_else(|| Refusal::bad_request("slices is missing"))?;
                 let batches = from()?..=query(&uri, "to")?.unwrap_or(u64::MAX);
-                let gaps = board.uncosigned(Cosigner { auditor, form, slices }, batches);
+                let gaps =
+                    cosignature_store.uncosigned(Cosigner { auditor, form, slices }, batches);
                 let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();
                 let ends = newest.flat_map(|gap| [*gap.start(), *gap.end()]);
                 Ok(reply::bytes(Vec::from_iter(ends.flat_map(u64::to_be_bytes))))
@@ -244,17 +250,20 @@ impl FeedServer {
                 Ok(reply::bytes(desk.evidence(name).await?))
             }
             (Method::GET, ["v1", "inventory"]) => {
-                caller.require(HUBS)?;
+                caller.require(FEED_SERVERS)?;
                 Ok(reply::json(&self.inventory().await?))
             }
             (Method::GET, ["v1", "deltas"]) => Ok(reply::json(&shelf.archive.stretches().await)),
             (Method::GET, ["v1", "deltas", batch]) => {
-                caller.require(HUBS)?;
+                caller.require(FEED_SERVERS)?;
                 backfill::serve_delta(&shelf.archive, parse(batch, "the batch")?).await
             }
             (Method::GET, ["v1", "cosignature-groups", first]) => {
-                caller.require(HUBS)?;
-                let group = board.group(parse(first, "the batch")?).await.map_err(unreadable)?;
+                caller.require(FEED_SERVERS)?;
+                let group = cosignature_store
+                    .group(parse(first, "the batch")?)
+                    .await
+                    .map_err(unreadable)?;
                 Ok(reply::bytes(joined(&Vec::from_iter(group.into_values()))))
             }
             (Method::GET, ["v1", "backfill"]) => {
@@ -288,8 +297,8 @@ impl FeedServer {
         start: impl Future<Output = Result<Chunks, Refusal>>,
     ) -> Result<Response, Refusal> {
         // A relay asks on behalf of many, so only the port's limit on connections holds it.
-        let is_hub = HUBS.contains(&caller.role);
-        let limit = if is_hub { usize::MAX } else { self.0.settings.streams_per_follower };
+        let is_feed_server = FEED_SERVERS.contains(&caller.role);
+        let limit = if is_feed_server { usize::MAX } else { self.0.settings.streams_per_follower };
         let seat = self.seat(caller, "streams", limit)?;
         let chunks = start.await?.take_until(self.0.streams_end.clone().cancelled_owned());
         Ok(reply::stream(chunks.inspect(move |_| _ = &seat)))

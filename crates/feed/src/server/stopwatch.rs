@@ -1,7 +1,7 @@
-//! How long each batch takes to be cosigned, and by each auditor, as this hub sees it.
+//! How long each batch takes to be cosigned, and by each auditor, as this feed server sees it.
 //!
-//! Laps start when the batch gets here. A header's time is its close, which shows neither a root that
-//! was held up nor whether it is the auditors who are slow.
+//! Laps start when the batch gets here. A header's time is its close, which shows neither a root
+//! that was held up nor whether it is the auditors who are slow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,22 +13,24 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::recent::{AuditorTime, Recent, RecentRoot};
-use crate::{Ages, Archive, Board};
+use crate::{Ages, Archive, CosignatureStore};
 
 const ROOTS_SHOWN: usize = 20;
 /// Cosignatures that came before their batch did. Past this many the oldest go untimed.
 const EARLY_KEPT: usize = 4096;
 
-/// Reads the archive and the board from a task of its own, so neither ever waits for it.
+/// Reads the archive and the cosignature store from a task of its own, so neither ever waits for
+/// it.
 pub(super) struct Stopwatch {
-    board: Board,
+    cosignature_store: CosignatureStore,
     laps: Arc<Mutex<Laps>>,
     _task: AbortOnDropHandle<()>,
 }
 
 struct Laps {
     ages: Ages,
-    /// On a hub that auditors do not call, cosignatures come only with the backfill's rounds.
+    /// On a feed server that auditors do not call, cosignatures come only with the backfill's
+    /// rounds.
     is_second_hand: bool,
     by_auditor: Labelled<Histogram>,
     intervals: Histogram,
@@ -39,7 +41,7 @@ struct Laps {
 struct Lap {
     header: Header,
     hash: HeaderHash,
-    /// `None` for genesis, and if the hub had the batch before it started.
+    /// `None` for genesis, and if the feed server had the batch before it started.
     arrived: Option<Instant>,
     /// Kept only until they are enough.
     cosignatures: Option<Vec<Cosignature>>,
@@ -47,7 +49,11 @@ struct Lap {
 }
 
 impl Stopwatch {
-    pub(super) fn start(host: &Host, archive: Archive, board: Board) -> Self {
+    pub(super) fn start(
+        host: &Host,
+        archive: Archive,
+        cosignature_store: CosignatureStore,
+    ) -> Self {
         let help = "From a batch's arrival here until that of an auditor's cosignature";
         let between = "From one batch's arrival here to the next one's";
         let laps = Arc::new(Mutex::new(Laps {
@@ -59,8 +65,8 @@ impl Stopwatch {
             auditors: BTreeMap::new(),
         }));
         let held = archive.head().map_or(0, |head| head.batch());
-        let task = tokio::spawn(watch(archive, held, board.clone(), laps.clone()));
-        Self { board, laps, _task: AbortOnDropHandle::new(task) }
+        let task = tokio::spawn(watch(archive, held, cosignature_store.clone(), laps.clone()));
+        Self { cosignature_store, laps, _task: AbortOnDropHandle::new(task) }
     }
 
     pub(super) fn set_second_hand(&self, is_second_hand: bool) {
@@ -75,14 +81,14 @@ impl Stopwatch {
                 .map(|lap| (lap.header, lap.age_ms(), lap.cosignatures.is_none(), lap.cosigned_ms));
             (newest.collect(), laps.auditors.values().copied().collect())
         };
-        let trust = self.board.trust();
+        let trust = self.cosignature_store.trust();
         let root = |(header, age_ms, is_cosigned, cosigned_ms): (Header, _, _, _)| RecentRoot {
             batch: header.batch,
             id: header.id,
             root: header.post_root,
             time_ms: header.time_ms,
             age_ms,
-            cosigners: trust.cosigners(&header, &self.board.cosignatures(&header)),
+            cosigners: trust.cosigners(&header, &self.cosignature_store.cosignatures(&header)),
             is_cosigned,
             cosigned_ms,
         };
@@ -90,7 +96,12 @@ impl Stopwatch {
     }
 }
 
-async fn watch(archive: Archive, held: u64, board: Board, laps: Arc<Mutex<Laps>>) {
+async fn watch(
+    archive: Archive,
+    held: u64,
+    cosignature_store: CosignatureStore,
+    laps: Arc<Mutex<Laps>>,
+) {
     let mut heads = archive.watch_head();
     heads.mark_changed();
     let (mut next_batch, mut cursor, mut untimed) = (0_u64, 0, VecDeque::new());
@@ -103,17 +114,17 @@ async fn watch(archive: Archive, held: u64, board: Board, laps: Arc<Mutex<Laps>>
                        for batch in next_batch.max(end.saturating_sub(ROOTS_SHOWN as u64))..end {
                            if let Ok(signed) = archive.header(batch).await {
                                let arrived = (batch > held).then(Instant::now);
-        laps.lock().begin(signed.header, arrived, &board.trust());
+        laps.lock().begin(signed.header, arrived, &cosignature_store.trust());
                            }
                        }
                        next_batch = end;
                    }
-                   arrived = board.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
+                   arrived = cosignature_store.next(&mut cursor, next_batch.saturating_sub(PROVABLE_ROOTS)) => {
                        untimed.extend(arrived);
                        untimed.drain(..untimed.len().saturating_sub(EARLY_KEPT));
                    }
                }
-        let (mut laps, trust) = (laps.lock(), board.trust());
+        let (mut laps, trust) = (laps.lock(), cosignature_store.trust());
         untimed.retain(|one: &Cosignature| {
             let is_early = one.batch >= next_batch;
             if !is_early && !laps.is_second_hand {

@@ -16,10 +16,10 @@ use tokio::time::timeout;
 use super::pace::paced;
 use super::shelf::Shelf;
 use crate::archive::{Held, Wanted};
+use crate::feed_server::joined;
 use crate::frames::{Extra, frame, head_frame};
-use crate::hub::joined;
 use crate::short::MAX_SHORT_BYTES;
-use crate::{Archive, Board, Chunks, Inserts};
+use crate::{Archive, Chunks, CosignatureStore, Inserts};
 
 /// Slices derived ahead of the one being sent.
 const SLICES_AHEAD: usize = 8;
@@ -121,20 +121,23 @@ pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
 }
 
 pub(super) fn cosignatures(
-    board: Board,
+    cosignature_store: CosignatureStore,
     shelf: Arc<Shelf>,
     from: u64,
     heartbeat: Duration,
 ) -> Chunks {
     let head = move || head_frame(shelf.archive.head().map_or(0, |head| head.batch()));
     let opening = ready(head());
-    let rest = stream::unfold((board, head, 0), move |(board, head, mut cursor)| async move {
-        let next = match timeout(heartbeat, board.next(&mut cursor, from)).await {
-            Ok(some) => frame(FrameKind::Cosignatures, joined(&some)),
-            Err(_) => head(),
-        };
-        Some((ready(next), (board, head, cursor)))
-    });
+    let rest = stream::unfold(
+        (cosignature_store, head, 0),
+        move |(cosignature_store, head, mut cursor)| async move {
+            let next = match timeout(heartbeat, cosignature_store.next(&mut cursor, from)).await {
+                Ok(some) => frame(FrameKind::Cosignatures, joined(&some)),
+                Err(_) => head(),
+            };
+            Some((ready(next), (cosignature_store, head, cursor)))
+        },
+    );
     opening.chain(rest.flatten()).boxed()
 }
 

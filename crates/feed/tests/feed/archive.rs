@@ -150,7 +150,7 @@ async fn gaps_and_damage_are_mended_from_a_peer() {
     tokio::spawn(async move { archive.mend(&peers).await });
     // The peer comes up late, so the first tries fail.
     pass_seconds(5).await;
-    let _peer = cluster.hub("ledger-2", &chain, 0..=30).await;
+    let _peer = cluster.feed_server("ledger-2", &chain, 0..=30).await;
     pass_seconds(20).await;
 
     let disk = disk.power_cut(0);
@@ -167,7 +167,7 @@ async fn gaps_and_damage_are_mended_from_a_peer() {
 async fn a_gap_is_not_filled_with_headers_from_another_branch() {
     let (cluster, chain) = (Cluster::new(2, 0), Chain::new(9));
     let other = chain.branch(4, |header| header.id += 1).grown_to(9);
-    let _peer = cluster.hub("ledger-2", &other, 0..=9).await;
+    let _peer = cluster.feed_server("ledger-2", &other, 0..=9).await;
     let kept = Kept::uncached(&MemoryDisk::new()).await;
     kept.add(&chain, 0..=2).await;
     kept.add(&chain, 8..=9).await;

@@ -59,7 +59,7 @@ async fn either_copy_of_the_list_mends_the_other_and_a_peer_mends_both() {
         damaged.iter().for_each(|name| disk.flip_bit(&format!("archive/{name}.assets"), 999));
         assert_eq!(check(&disk).unwrap()[0].file, format!("archive/{}.assets", damaged[0]));
         let ledger = match damaged.len() {
-            2 => Some(cluster.hub("ledger-1", &chain, 6..=6).await),
+            2 => Some(cluster.feed_server("ledger-1", &chain, 6..=6).await),
             _ => None,
         };
         let relay = cluster.relay("relay-1", &disk);

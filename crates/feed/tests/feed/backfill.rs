@@ -1,12 +1,12 @@
-//! Relays that copy from the other hubs what they lack.
+//! Relays that copy from the other feed servers what they lack.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rootbook_feed::hub::{Backfilled, backfilled, cosignatures_of};
-use rootbook_feed::hub::{post_cosignatures, post_evidence};
+use rootbook_feed::feed_server::{Backfilled, backfilled, cosignatures_of};
+use rootbook_feed::feed_server::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
 use rootbook_io::{Disk, Host, Job, Lane, MemoryDisk, Workers};
 use rootbook_protocol::{Cosignature, Digest, Encoded, Evidence, Form};
@@ -19,9 +19,15 @@ fn cosign(chain: &Chain, batch: u64, auditor: u8) -> Cosignature {
     Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
 }
 
-async fn post(cluster: &Cluster, hub: &str, chain: &Chain, batches: RangeInclusive<u64>, by: u8) {
+async fn post(
+    cluster: &Cluster,
+    feed_server: &str,
+    chain: &Chain,
+    batches: RangeInclusive<u64>,
+    by: u8,
+) {
     let signed = Vec::from_iter(batches.map(|batch| cosign(chain, batch, by)));
-    post_cosignatures(&cluster.peer(&format!("auditor-{by}"), hub), &signed).await.unwrap();
+    post_cosignatures(&cluster.peer(&format!("auditor-{by}"), feed_server), &signed).await.unwrap();
 }
 
 async fn outcome(cluster: &Cluster, relay: &str) -> Backfilled {
@@ -39,10 +45,10 @@ fn deltas(disk: &MemoryDisk) -> Vec<u64> {
 }
 
 /// A ledger node that keeps only its newest delta, behind a relay that has seen them all.
-async fn with_full_relay(cluster: &mut Cluster, chain: &Chain, newest: u64) -> (Hub, Relay) {
+async fn with_full_relay(cluster: &mut Cluster, chain: &Chain, newest: u64) -> (TestServer, Relay) {
     let usual = cluster.settings;
     cluster.settings.archive.keep_bytes = 0;
-    let ledger = cluster.hub("ledger-1", chain, 0..=newest).await;
+    let ledger = cluster.feed_server("ledger-1", chain, 0..=newest).await;
     cluster.settings = usual;
     let relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(3).await;
@@ -55,7 +61,7 @@ async fn with_full_relay(cluster: &mut Cluster, chain: &Chain, newest: u64) -> (
 #[tokio::test(start_paused = true)]
 async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_another_relay_has() {
     let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
-    cluster.settings.board.keep_batches = 4;
+    cluster.settings.cosignature_store.keep_batches = 4;
     let (_ledger, first) = with_full_relay(&mut cluster, &chain, 150).await;
     post(&cluster, "relay-1", &chain, 1..=150, 2).await;
     let other = chain.branch(0, |header| header.id += 1);
@@ -74,7 +80,7 @@ async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_anothe
 
     assert_eq!(check(&disk).unwrap(), []);
     let (client, relay) =
-        (cluster.client("auditor-1", Sources::Hubs), cluster.peer("exchange-1", "relay-2"));
+        (cluster.client("auditor-1", Sources::FeedServers), cluster.peer("exchange-1", "relay-2"));
     for batch in 1..=150 {
         chain.assert_has(batch, &client.batch(batch, Form::Open, None).await.unwrap());
         assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&cosign(&chain, batch, 2)));
@@ -87,7 +93,7 @@ async fn an_empty_relay_copies_deltas_cosignatures_and_evidence_that_only_anothe
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
     let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(150), MemoryDisk::new());
-    cluster.settings.board.keep_batches = 4;
+    cluster.settings.cosignature_store.keep_batches = 4;
     let (ledger, _first) = with_full_relay(&mut cluster, &chain, 10).await;
     let second = cluster.relay("relay-2", &disk);
     pass_seconds(3).await;
@@ -117,8 +123,8 @@ async fn a_relay_that_was_down_or_damaged_fills_its_gaps_unasked() {
 #[tokio::test(start_paused = true)]
 async fn old_cosignatures_that_rot_under_a_running_relay_are_copied_again() {
     let (mut cluster, chain, disk) = (Cluster::new(1, 2), Chain::new(70), MemoryDisk::new());
-    cluster.settings.board.keep_batches = 4;
-    let _hubs = with_full_relay(&mut cluster, &chain, 70).await;
+    cluster.settings.cosignature_store.keep_batches = 4;
+    let _feed_servers = with_full_relay(&mut cluster, &chain, 70).await;
     post(&cluster, "relay-1", &chain, 1..=70, 2).await;
     let _second = cluster.relay("relay-2", &disk);
     pass_seconds(100).await;
@@ -142,7 +148,7 @@ async fn old_cosignatures_that_rot_under_a_running_relay_are_copied_again() {
 async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     let (mut cluster, chain, disk) = (Cluster::new(2, 1), Chain::new(20), MemoryDisk::new());
     cluster.settings.archive.keep_ms = 2000;
-    let forgetful = cluster.hub("ledger-1", &chain, 0..=20).await;
+    let forgetful = cluster.feed_server("ledger-1", &chain, 0..=20).await;
     forgetful.kept.archive.set_floor(u64::MAX);
     cluster.settings = Settings::default();
     let _relay = cluster.relay("relay-1", &disk);
@@ -151,14 +157,14 @@ async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     assert_eq!(waiting.lack.unwrap(), "lacks batch 15, and has no answer from ledger-2");
 
     // Once every peer has said what it has, the relay has all that there is.
-    let second = cluster.hub("ledger-2", &chain, 9..=20).await;
+    let second = cluster.feed_server("ledger-2", &chain, 9..=20).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     assert_eq!(deltas(&disk), Vec::from_iter(9..=20));
     second.stop.cancel();
     pass_seconds(1).await;
 
     // With nothing missing, a silent peer is only named.
-    let second = cluster.hub("ledger-2", &chain, 0..=20).await;
+    let second = cluster.feed_server("ledger-2", &chain, 0..=20).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     second.stop.cancel();
     pass_seconds(1).await;
@@ -174,7 +180,7 @@ async fn a_relay_copies_no_more_than_it_would_keep_and_then_rests() {
         ArchiveSettings { keep_bytes: 10 * chain.batch(40).bytes(), ..Default::default() };
     for (archive, counts) in [(by_age, 5..=5), (by_size, 7..=11)] {
         let (mut cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-        let ledger = cluster.hub("ledger-1", &chain, 0..=40).await;
+        let ledger = cluster.feed_server("ledger-1", &chain, 0..=40).await;
         ledger.kept.archive.set_floor(0);
         cluster.settings.archive = archive;
         let _relay = cluster.relay("relay-1", &disk);
@@ -217,7 +223,7 @@ async fn a_backfill_on_a_slow_machine_never_waits_for_its_own_fetches() {
     let chain = Chain::new(100);
     for seed in 0..12 {
         let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
-        let _ledger = cluster.hub("ledger-1", &chain, 0..=100).await;
+        let _ledger = cluster.feed_server("ledger-1", &chain, 0..=100).await;
         let workers = Arc::new(Sluggish(AtomicU64::new(seed << 32)));
         let _relay = cluster.relay_on("relay-1", Host { workers, ..Host::inline(disk.clone()) });
         pass_seconds(600).await;
@@ -228,21 +234,25 @@ async fn a_backfill_on_a_slow_machine_never_waits_for_its_own_fetches() {
 #[tokio::test(start_paused = true)]
 async fn a_delta_from_another_branch_or_with_a_wrong_slice_is_not_copied() {
     let (cluster, chain, disk) = (Cluster::new(3, 1), Chain::new(9), MemoryDisk::new());
-    let first = cluster.hub("ledger-1", &chain, 0..=9).await;
+    let first = cluster.feed_server("ledger-1", &chain, 0..=9).await;
     let slices = chain.batch(7).slices;
     first.conduct.lock().swap = Some((slices[1].clone(), vec![0; slices[1].len()].into()));
     let other = chain.branch(6, |header| header.id += 1);
-    let _second = cluster.hub("ledger-2", &other, 7..=7).await;
+    let _second = cluster.feed_server("ledger-2", &other, 7..=7).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(3).await;
     assert!(outcome(&cluster, "relay-1").await.lack.unwrap().contains("could not copy batch 7"));
     assert_eq!(deltas(&disk), [0, 1, 2, 3, 4, 5, 6, 8, 9]);
 
-    let _third = cluster.hub("ledger-3", &chain, 0..=9).await;
+    let _third = cluster.feed_server("ledger-3", &chain, 0..=9).await;
     assert_eq!(outcome(&cluster, "relay-1").await, Backfilled::default());
     chain.assert_has(
         7,
-        &cluster.client("auditor-1", Sources::Hubs).batch(7, Form::Open, None).await.unwrap(),
+        &cluster
+            .client("auditor-1", Sources::FeedServers)
+            .batch(7, Form::Open, None)
+            .await
+            .unwrap(),
     );
 }
 
@@ -251,7 +261,7 @@ async fn a_new_relay_keeps_what_the_others_keep_after_the_time_in_headers_has_le
     const YEAR_MS: u64 = 365 * 24 * 3_600_000;
     let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
     let chain = Chain::new(5).branch(5, |header| header.time_ms = YEAR_MS);
-    let ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
     ledger.kept.archive.set_floor(u64::MAX);
     pass_seconds(1).await;
     ledger.kept.add(&chain, 6..=6).await;

@@ -28,26 +28,26 @@ async fn expect_fault(cluster: &Cluster, follower: &mut Follower) -> Finding {
 }
 
 pub fn follow(cluster: &Cluster, chain: &Chain, after: u64) -> Follower {
-    cluster.client("auditor-1", Sources::Hubs).follow(chain.signed(after), Form::Open, None)
+    cluster.client("auditor-1", Sources::FeedServers).follow(chain.signed(after), Form::Open, None)
 }
 
 #[tokio::test(start_paused = true)]
 async fn old_and_new_batches_arrive_in_each_form_and_range_and_show_what_was_seen() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(9));
-    let hub = cluster.hub("ledger-1", &chain, 0..=4).await;
+    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=4).await;
     let mut followers = Vec::new();
     for form in [Form::Open, Form::Blind] {
         for range in [None, SliceRange::new(2, 3).ok()] {
-            let client = cluster.client("auditor-1", Sources::Hubs);
+            let client = cluster.client("auditor-1", Sources::FeedServers);
             followers.push(client.follow(chain.signed(1), form, range));
         }
     }
     pass_seconds(30).await;
-    hub.kept.add(&chain, 5..=9).await;
+    feed_server.kept.add(&chain, 5..=9).await;
     for follower in &mut followers {
         expect_batches(follower, &chain, 2..=9).await;
     }
-    let shown = Vec::from_iter(hub.conduct.lock().calls.iter().map(|(_, seen)| *seen));
+    let shown = Vec::from_iter(feed_server.conduct.lock().calls.iter().map(|(_, seen)| *seen));
     assert_eq!(shown, [Some(chain.signed(1)); 4]);
 }
 
@@ -56,7 +56,7 @@ async fn each_part_of_a_batch_is_corrupted_in_turn_and_fetched_elsewhere() {
     // Large enough that the first slices are passed on before the last are read.
     let chain = Chain::sized(3, 2, 3000);
     for form in [Form::Open, Form::Blind] {
-        let honest = Cluster::new(1, 0).hub("ledger-1", &chain, 0..=3).await;
+        let honest = Cluster::new(1, 0).feed_server("ledger-1", &chain, 0..=3).await;
         let batch = honest.kept.archive.batch(3, form, None).await.unwrap();
         let mut parts = batch.slices.clone();
         parts.push(batch.published.encode().into());
@@ -64,16 +64,16 @@ async fn each_part_of_a_batch_is_corrupted_in_turn_and_fetched_elsewhere() {
 
         for part in parts {
             let cluster = Cluster::new(2, 0);
-            let liar = cluster.hub("ledger-1", &chain, 0..=3).await;
-            let other = cluster.hub("ledger-2", &chain, 0..=3).await;
+            let liar = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+            let other = cluster.feed_server("ledger-2", &chain, 0..=3).await;
             let mut bad = part.to_vec();
             bad[part.len() / 3] ^= 1;
             liar.conduct.lock().swap = Some((part, Bytes::from(bad)));
 
-            let client = cluster.client("auditor-1", Sources::Hubs);
+            let client = cluster.client("auditor-1", Sources::FeedServers);
             expect_batches(&mut client.follow(chain.signed(0), form, None), &chain, 1..=3).await;
             assert_eq!(other.calls_to("stream"), 1);
-            let client = cluster.client("auditor-1", Sources::Hubs);
+            let client = cluster.client("auditor-1", Sources::FeedServers);
             chain.assert_has(3, &client.batch(3, form, None).await.unwrap());
         }
     }
@@ -89,14 +89,14 @@ async fn another_ledger_or_key_is_never_believed_and_is_no_evidence() {
     stranger.hand_over(67);
     for false_chain in [other_ledger.grown_to(4), stranger] {
         let cluster = Cluster::new(2, 0);
-        let _liar = cluster.hub("ledger-1", &false_chain, 0..=4).await;
-        let client = cluster.client("auditor-1", Sources::Hubs);
+        let _liar = cluster.feed_server("ledger-1", &false_chain, 0..=4).await;
+        let client = cluster.client("auditor-1", Sources::FeedServers);
         assert!(matches!(client.published(3).await, Err(FeedError::Unavailable(_))));
         assert!(matches!(client.headers(0, 5).await, Err(FeedError::Unavailable(_))));
 
         let mut follower = client.follow(chain.signed(2), Form::Open, None);
         assert!(tokio::time::timeout(Duration::from_secs(20), follower.next()).await.is_err());
-        let _honest = cluster.hub("ledger-2", &chain, 0..=4).await;
+        let _honest = cluster.feed_server("ledger-2", &chain, 0..=4).await;
         expect_batches(&mut follower, &chain, 3..=4).await;
     }
 }
@@ -104,10 +104,10 @@ async fn another_ledger_or_key_is_never_believed_and_is_no_evidence() {
 #[tokio::test(start_paused = true)]
 async fn a_swapped_middle_header_is_caught() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(6));
-    let hub = cluster.hub("ledger-1", &chain, 0..=2).await;
-    hub.kept.add(&chain.branch(2, |header| header.id += 1), 3..=3).await;
-    hub.kept.add(&chain, 4..=6).await;
-    let headers = cluster.client("auditor-1", Sources::Hubs).headers(0, 7).await;
+    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=2).await;
+    feed_server.kept.add(&chain.branch(2, |header| header.id += 1), 3..=3).await;
+    feed_server.kept.add(&chain, 4..=6).await;
+    let headers = cluster.client("auditor-1", Sources::FeedServers).headers(0, 7).await;
     assert!(matches!(headers, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
 
     let mut follower = follow(&cluster, &chain, 2);
@@ -123,12 +123,12 @@ async fn a_fork_is_surfaced_whether_it_is_streamed_or_only_probed() {
     let fork = Finding { batch: Some(3), fault: Fault::Fork };
 
     let cluster = Cluster::new(1, 0);
-    let _hub = cluster.hub("ledger-1", &other, 0..=5).await;
+    let _feed_server = cluster.feed_server("ledger-1", &other, 0..=5).await;
     assert_eq!(expect_fault(&cluster, &mut follow(&cluster, &chain, 3)).await, fork);
 
     let cluster = Cluster::new(2, 0);
-    let _ours = cluster.hub("ledger-1", &chain, 0..=3).await;
-    let _theirs = cluster.hub("ledger-2", &other, 0..=3).await;
+    let _ours = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+    let _theirs = cluster.feed_server("ledger-2", &other, 0..=3).await;
     assert_eq!(expect_fault(&cluster, &mut follow(&cluster, &chain, 3)).await, fork);
 }
 
@@ -136,7 +136,7 @@ async fn a_fork_is_surfaced_whether_it_is_streamed_or_only_probed() {
 async fn a_signed_asset_list_that_belies_its_header_is_evidence() {
     let cluster = Cluster::new(1, 0);
     let chain = Chain::new(2).branch(2, |header| header.asset_count += 1);
-    let _hub = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=3).await;
     let finding = expect_fault(&cluster, &mut follow(&cluster, &chain, 2)).await;
     assert_eq!(finding, Finding { batch: Some(3), fault: Fault::BadAssets });
 }
@@ -147,11 +147,11 @@ async fn an_old_trust_file_follows_changes_of_key() {
     chain.hand_over(1);
     chain.hand_over(2);
     let chain = chain.grown_to(8);
-    let hub = cluster.hub("ledger-1", &chain, 0..=8).await;
+    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=8).await;
 
     expect_batches(&mut follow(&cluster, &chain, 0), &chain, 1..=8).await;
-    assert_eq!(hub.calls_to("handovers"), 0);
-    let newcomer = cluster.client("auditor-2", Sources::Hubs);
+    assert_eq!(feed_server.calls_to("handovers"), 0);
+    let newcomer = cluster.client("auditor-2", Sources::FeedServers);
     assert_eq!(newcomer.head().await.unwrap().signed, chain.signed(8));
     assert_eq!(newcomer.handovers().await.unwrap(), [chain.signed(3), chain.signed(4)]);
 }
@@ -163,17 +163,17 @@ async fn a_key_that_only_a_retired_key_named_is_followed_no_further() {
     chain.hand_over(1);
     chain.hand_over(2);
     let chain = chain.grown_to(8);
-    let hub = cluster.hub("ledger-1", &chain, 0..=6).await;
+    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=6).await;
     let mut running = follow(&cluster, &chain, 0);
     expect_batches(&mut running, &chain, 1..=6).await;
 
     cluster.trust.send_modify(|trust| Arc::make_mut(trust).ledger_keys[0].last_batch = Some(3));
-    hub.kept.add(&chain, 7..=8).await;
+    feed_server.kept.add(&chain, 7..=8).await;
     let mut restarted = follow(&cluster, &chain, 6);
     for follower in [&mut running, &mut restarted] {
         assert!(timeout(Duration::from_secs(30), follower.next()).await.is_err());
     }
-    let client = cluster.client("auditor-2", Sources::Hubs);
+    let client = cluster.client("auditor-2", Sources::FeedServers);
     client.remember(&chain.signed(6)).unwrap();
     assert!(client.headers(6, 3).await.is_err());
 
@@ -190,8 +190,8 @@ async fn a_follower_moves_when_its_source_dies_stalls_or_lags() {
     let chain = Chain::new(6);
     for failure in ["dies", "stalls", "lags"] {
         let cluster = Cluster::new(2, 0);
-        let first = cluster.hub("ledger-1", &chain, 0..=3).await;
-        let second = cluster.hub("ledger-2", &chain, 0..=3).await;
+        let first = cluster.feed_server("ledger-1", &chain, 0..=3).await;
+        let second = cluster.feed_server("ledger-2", &chain, 0..=3).await;
         let mut follower = follow(&cluster, &chain, 0);
         expect_batches(&mut follower, &chain, 1..=3).await;
         assert_eq!(follower.source().unwrap(), "ledger-1");
@@ -213,8 +213,8 @@ async fn a_slow_source_is_left_but_a_slow_consumer_blames_nobody() {
     let chain = Chain::new(60);
     for (delay_ms, ends_on) in [(100, "ledger-2"), (0, "ledger-1")] {
         let cluster = Cluster::new(2, 0);
-        let first = cluster.hub("ledger-1", &chain, 0..=0).await;
-        let second = cluster.hub("ledger-2", &chain, 0..=0).await;
+        let first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+        let second = cluster.feed_server("ledger-2", &chain, 0..=0).await;
         first.conduct.lock().delay_per_chunk = Duration::from_millis(delay_ms);
         let mut follower = follow(&cluster, &chain, 0);
         let publish = async {
@@ -236,14 +236,14 @@ async fn a_slow_source_is_left_but_a_slow_consumer_blames_nobody() {
 #[tokio::test(start_paused = true)]
 async fn a_pruned_batch_is_sought_elsewhere_and_given_up_only_on_good_word() {
     let (cluster, chain) = (Cluster::new(3, 0), Chain::new(9));
-    let _first = cluster.hub("ledger-1", &chain, 7..=9).await;
+    let _first = cluster.feed_server("ledger-1", &chain, 7..=9).await;
     let mut follower = follow(&cluster, &chain, 4);
     assert!(tokio::time::timeout(Duration::from_secs(20), follower.next()).await.is_err());
 
-    let _second = cluster.hub("ledger-2", &chain, 5..=9).await;
+    let _second = cluster.feed_server("ledger-2", &chain, 5..=9).await;
     expect_batches(&mut follower, &chain, 5..=9).await;
     assert!(matches!(soon(follow(&cluster, &chain, 2).next()).await, Err(FeedError::Gone)));
-    let client = cluster.client("auditor-1", Sources::Hubs);
+    let client = cluster.client("auditor-1", Sources::FeedServers);
     assert!(matches!(client.published(2).await, Err(FeedError::Gone)));
     assert!(matches!(client.published(10).await, Err(FeedError::NotYet)));
 }
@@ -251,10 +251,10 @@ async fn a_pruned_batch_is_sought_elsewhere_and_given_up_only_on_good_word() {
 #[tokio::test(start_paused = true)]
 async fn a_proof_server_falls_back_to_the_ledger_while_all_relays_lag_and_then_returns() {
     let (cluster, chain) = (Cluster::new(1, 4), Chain::new(5));
-    let _ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
     let mut relays = Vec::new();
     for number in 1..=4 {
-        relays.push(cluster.hub(&format!("relay-{number}"), &chain, 0..=2).await);
+        relays.push(cluster.feed_server(&format!("relay-{number}"), &chain, 0..=2).await);
     }
     let client = cluster.client("prover-1", Sources::RelaysThenLedgers);
     let mut follower = client.follow(chain.signed(0), Form::Open, None);
@@ -274,18 +274,19 @@ async fn a_proof_server_falls_back_to_the_ledger_while_all_relays_lag_and_then_r
 #[tokio::test(start_paused = true)]
 async fn sources_that_lag_do_not_hide_that_a_batch_is_gone() {
     let (cluster, chain) = (Cluster::new(4, 0), Chain::new(9));
-    let _hubs = [
-        cluster.hub("ledger-1", &chain, 0..=2).await,
-        cluster.hub("ledger-2", &chain, 7..=9).await,
-        cluster.hub("ledger-3", &chain, 0..=2).await,
-        cluster.hub("ledger-4", &chain, 7..=9).await,
+    let _feed_servers = [
+        cluster.feed_server("ledger-1", &chain, 0..=2).await,
+        cluster.feed_server("ledger-2", &chain, 7..=9).await,
+        cluster.feed_server("ledger-3", &chain, 0..=2).await,
+        cluster.feed_server("ledger-4", &chain, 7..=9).await,
     ];
     assert!(matches!(soon(follow(&cluster, &chain, 2).next()).await, Err(FeedError::Gone)));
 }
 
-/// Publishes `batches` on both hubs, two a second, and gives the longest that one took to arrive.
+/// Publishes `batches` on both feed servers, two a second, and gives the longest that one took to
+/// arrive.
 pub async fn worst_delay(
-    hubs: [&Hub; 2],
+    feed_servers: [&TestServer; 2],
     follower: &mut Follower,
     chain: &Chain,
     batches: std::ops::RangeInclusive<u64>,
@@ -294,8 +295,8 @@ pub async fn worst_delay(
     let due = |batch: u64| start + Duration::from_millis(500 * (batch - batches.start()));
     let publish = async {
         for batch in batches.clone() {
-            for hub in hubs {
-                hub.kept.add(chain, batch..=batch).await;
+            for feed_server in feed_servers {
+                feed_server.kept.add(chain, batch..=batch).await;
             }
             sleep_until(due(batch + 1)).await;
         }
@@ -316,8 +317,8 @@ pub async fn worst_delay(
 #[tokio::test(start_paused = true)]
 async fn a_source_that_turns_slow_is_left_soon_and_tried_again_ever_more_rarely() {
     let (cluster, chain) = (Cluster::new(2, 0), Chain::new(330));
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
 
@@ -334,13 +335,13 @@ async fn a_source_that_turns_slow_is_left_soon_and_tried_again_ever_more_rarely(
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_finds_every_source_slow_hurries_only_once() {
     let (cluster, chain) = (Cluster::new(2, 0), Chain::new(20));
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
 
-    for hub in [&home, &other] {
-        hub.conduct.lock().delay_per_chunk = Duration::from_millis(100);
+    for feed_server in [&home, &other] {
+        feed_server.conduct.lock().delay_per_chunk = Duration::from_millis(100);
     }
     let began = Instant::now();
     worst_delay([&home, &other], &mut follower, &chain, 11..=20).await;
@@ -352,8 +353,8 @@ async fn a_follower_that_finds_every_source_slow_hurries_only_once() {
 #[tokio::test(start_paused = true)]
 async fn dead_sources_do_not_hide_one_that_lagged_earlier() {
     let (cluster, chain) = (Cluster::new(4, 0), Chain::new(110));
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     worst_delay([&home, &other], &mut follower, &chain, 1..=10).await;
     home.conduct.lock().delay_per_chunk = Duration::from_millis(300);

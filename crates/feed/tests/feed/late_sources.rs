@@ -15,8 +15,8 @@ async fn a_source_that_hangs_or_slows_delays_no_batch_by_more_than_the_hedge() {
     for (failure, hedge_ms) in [("hangs", 100), ("slows", 100), ("hangs", 0), ("slows", 0)] {
         let mut cluster = Cluster::new(2, 0);
         cluster.settings.client.hedge_ms = hedge_ms;
-        let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-        let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+        let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+        let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
         let mut follower = follow(&cluster, &chain, 0);
         worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
         assert_eq!(other.calls_to("stream"), 0, "nothing is fetched twice while all is well");
@@ -34,20 +34,21 @@ async fn a_source_that_hangs_or_slows_delays_no_batch_by_more_than_the_hedge() {
 #[tokio::test(start_paused = true)]
 async fn the_second_stream_ends_once_the_first_is_on_time() {
     let (cluster, chain) = (Cluster::new(2, 0), Chain::new(30));
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
     home.conduct.lock().delay_per_chunk = Duration::from_millis(30);
     worst_delay([&home, &other], &mut follower, &chain, 21..=21).await;
     home.conduct.lock().delay_per_chunk = Duration::ZERO;
     worst_delay([&home, &other], &mut follower, &chain, 22..=24).await;
-    assert_eq!([&home, &other].map(|hub| hub.calls_to("stream")), [1, 1]);
+    assert_eq!([&home, &other].map(|feed_server| feed_server.calls_to("stream")), [1, 1]);
 
     other.conduct.lock().hang_at = Some(chain.batch(30).slices[3].clone());
-    let sent = [&home, &other].map(|hub| hub.conduct.lock().sent_bytes);
+    let sent = [&home, &other].map(|feed_server| feed_server.conduct.lock().sent_bytes);
     worst_delay([&home, &other], &mut follower, &chain, 25..=30).await;
-    let [from_home, from_other] = [&home, &other].map(|hub| hub.conduct.lock().sent_bytes);
+    let [from_home, from_other] =
+        [&home, &other].map(|feed_server| feed_server.conduct.lock().sent_bytes);
     // It is still probed for its head, which is under half of such a batch.
     assert!(from_other - sent[1] < (from_home - sent[0]) * 2 / 3);
     assert_eq!(follower.source().unwrap(), "ledger-1");
@@ -57,8 +58,8 @@ async fn the_second_stream_ends_once_the_first_is_on_time() {
 async fn two_streams_never_make_one_batch_out_of_two_headers() {
     let (cluster, chain) = (Cluster::new(2, 0), Chain::new(21));
     let fork = chain.branch(20, |header| header.id += 1);
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     worst_delay([&home, &other], &mut follower, &chain, 1..=20).await;
     home.conduct.lock().hang_at = Some(chain.batch(21).slices[2].clone());
@@ -76,15 +77,15 @@ async fn an_auditor_far_behind_shares_its_slices_among_streams_until_it_is_level
         let mut cluster = Cluster::new(1, 0);
         (cluster.settings.client.catch_up_streams, cluster.settings.client.check_bytes) =
             (streams, 500);
-        let hub = cluster.hub("ledger-1", &chain, 0..=60).await;
-        hub.conduct.lock().delay_per_chunk = Duration::from_millis(2);
+        let feed_server = cluster.feed_server("ledger-1", &chain, 0..=60).await;
+        feed_server.conduct.lock().delay_per_chunk = Duration::from_millis(2);
         let (began, mut follower) = (Instant::now(), follow(&cluster, &chain, 0));
         expect_batches(&mut follower, &chain, 1..=60).await;
         times.push(began.elapsed());
 
-        hub.kept.add(&chain, 61..=64).await;
+        feed_server.kept.add(&chain, 61..=64).await;
         expect_batches(&mut follower, &chain, 61..=64).await;
-        let calls = [hub.calls_to("slices=0-31"), hub.calls_to("stream")];
+        let calls = [feed_server.calls_to("slices=0-31"), feed_server.calls_to("stream")];
         assert_eq!(calls, if streams == 1 { [1, 1] } else { [2, 10] });
     }
     assert!(times[1] < times[0] / 3, "{times:?}");
@@ -94,8 +95,8 @@ async fn an_auditor_far_behind_shares_its_slices_among_streams_until_it_is_level
 async fn a_bad_slice_in_one_of_several_streams_is_fetched_elsewhere() {
     let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(60, 5, 3));
     cluster.settings.client.check_bytes = 500;
-    let liar = cluster.hub("ledger-1", &chain, 0..=60).await;
-    let other = cluster.hub("ledger-2", &chain, 0..=60).await;
+    let liar = cluster.feed_server("ledger-1", &chain, 0..=60).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=60).await;
     let slices = chain.batch(40).slices;
     liar.conduct.lock().swap = Some((slices[14].clone(), slices[15].clone()));
     liar.conduct.lock().delay_per_chunk = Duration::from_millis(2);
@@ -108,10 +109,10 @@ async fn a_bad_slice_in_one_of_several_streams_is_fetched_elsewhere() {
 async fn going_back_to_its_own_source_delays_no_batch() {
     let (mut cluster, chain) = (Cluster::new(2, 0), Chain::new(40));
     cluster.settings.client.hedge_ms = 0;
-    let other = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let other = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let mut follower = follow(&cluster, &chain, 0);
     pass_seconds(1).await;
-    let home = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let home = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     home.conduct.lock().delay_per_chunk = Duration::from_millis(20);
 
     let mut batch = 1;

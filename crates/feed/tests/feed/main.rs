@@ -5,7 +5,7 @@ mod support;
 mod archive;
 mod asset_lists;
 mod backfill;
-mod board;
+mod cosignature_store;
 mod disks;
 mod following;
 mod late_sources;

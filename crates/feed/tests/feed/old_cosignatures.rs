@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use rootbook_feed::hub::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
+use rootbook_feed::feed_server::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
 use rootbook_io::MemoryDisk;
 use rootbook_protocol::{Cosignature, Form, Header};
 use rootbook_rpc::{CallError, StatusCode};
@@ -15,15 +15,15 @@ struct Site {
     chain: Chain,
     disk: MemoryDisk,
     relay: Relay,
-    _ledger: Hub,
+    _ledger: TestServer,
 }
 
 impl Site {
     async fn new(batches: u64) -> Self {
         let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
-        cluster.settings.board.keep_batches = 4;
+        cluster.settings.cosignature_store.keep_batches = 4;
         let (ledger, relay) =
-            (cluster.hub("ledger-1", &chain, 0..=0).await, cluster.relay("relay-1", &disk));
+            (cluster.feed_server("ledger-1", &chain, 0..=0).await, cluster.relay("relay-1", &disk));
         pass_seconds(3).await;
         ledger.kept.add(&chain, 1..=batches).await;
         pass_seconds(3).await;
@@ -168,16 +168,18 @@ async fn an_auditors_word_on_a_longer_chain_does_not_shut_out_its_true_word() {
         Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &key)
     };
     let astray = Vec::from_iter((1..=600).map(astray));
-    let board = site.cluster.board(&MemoryDisk::new()).await;
-    let (following, transport) = (board.clone(), site.cluster.transport("prover-1"));
-    tokio::spawn(async move { following.follow_hubs(&transport, Default::default(), || 98).await });
+    let cosignature_store = site.cluster.cosignature_store(&MemoryDisk::new()).await;
+    let (following, transport) = (cosignature_store.clone(), site.cluster.transport("prover-1"));
+    tokio::spawn(async move {
+        following.follow_feed_servers(&transport, Default::default(), || 98).await
+    });
     post_cosignatures(&site.cluster.peer("auditor-1", "relay-1"), &astray).await.unwrap();
     pass_seconds(3).await;
     assert!(site.gaps().await[0].contains(&97), "it asks for those that it has filed");
 
     site.post(1..=100).await.unwrap();
     pass_seconds(3).await;
-    assert_eq!(board.cosignatures(&site.chain.signed(100).header), [site.cosign(100)]);
+    assert_eq!(cosignature_store.cosignatures(&site.chain.signed(100).header), [site.cosign(100)]);
     let relay = site.cluster.peer("prover-1", "relay-1");
     for batch in 1..=100 {
         assert!(cosignatures_of(&relay, batch).await.unwrap().contains(&site.cosign(batch)));

@@ -23,12 +23,12 @@ async fn the_ledger_sends_the_same_for_thirty_auditors_as_for_one() {
     let mut sent = Vec::new();
     for auditors in [1, AUDITORS] {
         let cluster = Cluster::new(1, 1);
-        let ledger = cluster.hub("ledger-1", &chain, 0..=6).await;
+        let ledger = cluster.feed_server("ledger-1", &chain, 0..=6).await;
         let _relay = cluster.relay("relay-1", &MemoryDisk::new());
         pass_seconds(1).await;
         // They start from before the relay did, so it must fetch older batches too.
         let follow = |number| {
-            let client = cluster.client(&format!("auditor-{number}"), Sources::Hubs);
+            let client = cluster.client(&format!("auditor-{number}"), Sources::FeedServers);
             client.follow(chain.signed(0), Form::Blind, None)
         };
         let mut followers = Vec::from_iter((1..=auditors).map(follow));
@@ -46,10 +46,10 @@ async fn the_ledger_sends_the_same_for_thirty_auditors_as_for_one() {
 #[tokio::test(start_paused = true)]
 async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_another_node() {
     let (cluster, chain) = (Cluster::new(2, 1), Chain::sized(1, 2, 6000));
-    let first = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     assert_eq!(standing(&cluster).await, (State::Ready, Some(0)));
-    let client = cluster.client("auditor-2", Sources::Hubs);
+    let client = cluster.client("auditor-2", Sources::FeedServers);
     let mut early = client.follow(chain.signed(0), Form::Blind, "0-1".parse().ok());
     let mut whole = client.follow(chain.signed(0), Form::Blind, None);
 
@@ -58,7 +58,7 @@ async fn slices_are_forwarded_before_the_batch_is_whole_and_finished_from_anothe
     chain.assert_has(1, &soon(early.next()).await.unwrap());
     assert_eq!(client.head().await.unwrap().batch(), 0);
 
-    let _second = cluster.hub("ledger-2", &chain, 0..=1).await;
+    let _second = cluster.feed_server("ledger-2", &chain, 0..=1).await;
     chain.assert_has(1, &soon(whole.next()).await.unwrap());
 }
 
@@ -67,7 +67,7 @@ async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
     let (cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(20), MemoryDisk::new());
     let relay = cluster.relay("relay-1", &disk);
     assert_eq!(standing(&cluster).await, (State::Joining, None));
-    let ledger = cluster.hub("ledger-1", &chain, 0..=5).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
     assert_eq!(standing(&cluster).await, (State::Ready, Some(5)));
     relay.stop.cancel();
     soon(relay.task).await.unwrap().unwrap();
@@ -79,9 +79,9 @@ async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
     ledger.stop.cancel();
     assert_eq!(standing(&cluster).await, (State::Stale, Some(9)));
 
-    let _forgetful = cluster.hub("ledger-1", &chain, 18..=20).await;
+    let _forgetful = cluster.feed_server("ledger-1", &chain, 18..=20).await;
     assert_eq!(standing(&cluster).await, (State::Ready, Some(20)));
-    let client = cluster.client("auditor-1", Sources::Hubs);
+    let client = cluster.client("auditor-1", Sources::FeedServers);
     assert_eq!(client.headers(0, 100).await.unwrap().len(), 10);
     chain.assert_has(7, &client.batch(7, Form::Open, None).await.unwrap());
     assert!(matches!(client.published(12).await, Err(FeedError::Gone)));
@@ -91,14 +91,14 @@ async fn a_relay_starts_empty_resumes_and_skips_what_is_gone() {
 async fn a_damaged_copy_is_never_served_and_is_replaced() {
     let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(4), MemoryDisk::new());
     cluster.settings.archive.cache_bytes = 0;
-    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
     ledger.kept.add(&chain, 1..=4).await;
     pass_seconds(1).await;
 
     disk.flip_bit("archive/000000000002.batch", 8 * 1500);
-    let client = cluster.client("auditor-2", Sources::Hubs);
+    let client = cluster.client("auditor-2", Sources::FeedServers);
     chain.assert_has(2, &client.batch(2, Form::Blind, None).await.unwrap());
     pass_seconds(1).await;
     assert_eq!(check(&disk).unwrap(), []);
@@ -107,11 +107,11 @@ async fn a_damaged_copy_is_never_served_and_is_replaced() {
 #[tokio::test(start_paused = true)]
 async fn asking_again_for_a_piece_reaches_another_ledger_node() {
     let (cluster, chain) = (Cluster::new(2, 1), Chain::new(0));
-    let _first = cluster.hub("ledger-1", &chain, 0..=0).await;
-    let _second = cluster.hub("ledger-2", &chain, 0..=0).await;
+    let _first = cluster.feed_server("ledger-1", &chain, 0..=0).await;
+    let _second = cluster.feed_server("ledger-2", &chain, 0..=0).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(1).await;
-    let (client, mut pieces) = (cluster.client("auditor-2", Sources::Hubs), BTreeSet::new());
+    let (client, mut pieces) = (cluster.client("auditor-2", Sources::FeedServers), BTreeSet::new());
     for attempt in 0..2 {
         let piece = client.piece(Form::Blind, 3, attempt).await.unwrap();
         let chunks: Vec<_> = piece.chunks.try_collect().await.unwrap();
@@ -125,14 +125,14 @@ async fn asking_again_for_a_piece_reaches_another_ledger_node() {
 async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
     let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
     let chain = Chain::new(2).branch(2, |header| header.pre_root = Root::ZERO);
-    let ledger = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=2).await;
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
     ledger.kept.add(&chain, 3..=3).await;
     assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
     assert!(disk.files().iter().any(|(name, _)| name.starts_with("evidence/relay-1.")));
 
-    let client = cluster.client("auditor-1", Sources::Hubs);
+    let client = cluster.client("auditor-1", Sources::FeedServers);
     let ended = soon(client.follow(chain.signed(2), Form::Open, None).next()).await;
     assert!(matches!(ended, Err(FeedError::Contradiction(Evidence::BrokenLink(_)))));
 }
@@ -141,7 +141,7 @@ async fn a_broken_link_halts_the_relay_and_still_reaches_its_auditors() {
 async fn a_halted_relay_stays_halted_after_a_restart() {
     let (cluster, disk, chain) = (Cluster::new(1, 1), MemoryDisk::new(), Chain::new(3));
     let broken = chain.branch(2, |header| header.pre_root = Root::ZERO);
-    let ledger = cluster.hub("ledger-1", &broken, 0..=2).await;
+    let ledger = cluster.feed_server("ledger-1", &broken, 0..=2).await;
     let relay = cluster.relay("relay-1", &disk);
     pass_seconds(1).await;
     ledger.kept.add(&broken, 3..=3).await;
@@ -152,7 +152,7 @@ async fn a_halted_relay_stays_halted_after_a_restart() {
     pass_seconds(1).await;
 
     // This batch 3 follows batch 2, and is a second header for its number.
-    let _ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
     let _relay = cluster.relay("relay-1", &disk.power_cut(0));
     assert_eq!(standing(&cluster).await, (State::Halted, Some(2)));
 }
@@ -160,7 +160,7 @@ async fn a_halted_relay_stays_halted_after_a_restart() {
 #[tokio::test(start_paused = true)]
 async fn a_relay_shows_the_ledger_what_its_auditors_have_seen_if_it_is_signed() {
     let (cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
-    let ledger = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=2).await;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(1).await;
     let mut forged = chain.signed(9);
@@ -180,7 +180,7 @@ async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() 
     let (mut cluster, chain) = (Cluster::new(1, 1), Chain::sized(newest, 0, 0));
     let archive = &mut cluster.settings.archive;
     (archive.scrub_header_bytes, archive.scrub_pause_ms) = (1, 20_000);
-    let _ledger = cluster.hub("ledger-1", &chain, 0..=newest).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=newest).await;
     let disk = MemoryDisk::new();
     let _relay = cluster.relay("relay-1", &disk);
     // Stints take the newer and the older headers in turn.
@@ -195,13 +195,13 @@ async fn the_scrub_reads_a_bounded_share_of_the_headers_and_gets_round_to_all() 
 #[tokio::test(start_paused = true)]
 async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slices() {
     let (cluster, chain) = (Cluster::new(1, 14), Chain::new(40));
-    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
     let relays = Vec::from_iter((1..=14).map(start));
     pass_seconds(30).await;
     ledger.conduct.lock().calls.clear();
     // The 13th blind auditor's relay is on the third level: 13 reads 9, which reads 1.
-    let client = cluster.client("auditor-17", Sources::Hubs);
+    let client = cluster.client("auditor-17", Sources::FeedServers);
     let mut short = client.follow_short(chain.signed(0), Form::Blind, chain.batch(0).range);
     let mut plain = client.follow(chain.signed(0), Form::Blind, None);
     let inserts = Inserts::of([false, true, false].into_iter());
@@ -229,11 +229,11 @@ async fn more_relays_ask_no_more_of_the_ledger_and_pass_on_what_makes_short_slic
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_a_relay_will_not_keep_is_fetched_once_for_all_its_slices() {
     let (mut cluster, chain) = (Cluster::new(1, 1), Chain::new(9));
-    let ledger = cluster.hub("ledger-1", &chain, 0..=9).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=9).await;
     cluster.settings.archive.keep_bytes = 1;
     let _relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(3).await;
-    let client = cluster.client("auditor-1", Sources::Hubs);
+    let client = cluster.client("auditor-1", Sources::FeedServers);
     let calls = ledger.calls_to("/3");
     chain.assert_has(3, &client.batch(3, Form::Open, None).await.unwrap());
     pass_seconds(1).await;
@@ -246,7 +246,7 @@ async fn a_batch_that_a_relay_will_not_keep_is_fetched_once_for_all_its_slices()
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
     let (cluster, chain) = (Cluster::new(1, 5), Chain::new(3));
-    let ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
     let start = |number| cluster.relay(&format!("relay-{number}"), &MemoryDisk::new());
     let _relays = [1, 2, 3, 4, 5].map(start);
     let fifth = async || {
@@ -257,6 +257,6 @@ async fn a_relay_that_another_feeds_is_stale_while_no_ledger_node_runs() {
     assert_eq!(fifth().await, State::Ready);
     ledger.stop.cancel();
     assert_eq!(fifth().await, State::Stale);
-    let _ledger = cluster.hub("ledger-1", &chain, 0..=3).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, 0..=3).await;
     assert_eq!(fifth().await, State::Ready);
 }

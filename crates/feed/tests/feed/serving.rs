@@ -1,6 +1,6 @@
 //! Rights, refusals and limits of the feed server.
 
-use rootbook_feed::hub::{Report, Reported, post_evidence, post_report};
+use rootbook_feed::feed_server::{Report, Reported, post_evidence, post_report};
 use rootbook_feed::*;
 use rootbook_protocol::{Encoded, Evidence, Form};
 use rootbook_rpc::{Body, Call, State};
@@ -14,7 +14,7 @@ async fn status(call: Call) -> u16 {
 #[tokio::test(start_paused = true)]
 async fn a_blind_key_reads_nothing_open() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
-    let _hub = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=2).await;
     let [open, blind] = ["auditor-1", "auditor-2"].map(|name| cluster.peer(name, "ledger-1"));
     for path in ["batches/1/FORM/0", "stream/FORM?from=1", "pieces/FORM/0"] {
         let path = |form| format!("/v1/{path}").replace("FORM", form);
@@ -42,7 +42,7 @@ async fn a_blind_key_reads_nothing_open() {
 #[tokio::test(start_paused = true)]
 async fn bad_requests_get_the_right_refusal() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(5));
-    let _hub = cluster.hub("ledger-1", &chain, 3..=5).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 3..=5).await;
     let peer = cluster.peer("auditor-1", "ledger-1");
     for (path, wanted) in [
         ("batches/6", 404),
@@ -82,15 +82,15 @@ async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
     cluster.settings.archive.cache_bytes = 0;
     // Then nothing but the stuck reader could make the other wait.
     cluster.settings.server.pace_bytes_per_s = 0;
-    let hub = cluster.hub("ledger-1", &chain, 0..=0).await;
+    let feed_server = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let stuck = cluster.peer("auditor-2", "ledger-1").get("/v1/stream/blind?from=1");
     let _stuck = stuck.send().await.unwrap();
-    let client = cluster.client("auditor-3", Sources::Hubs);
+    let client = cluster.client("auditor-3", Sources::FeedServers);
     let mut follower = client.follow(chain.signed(0), Form::Blind, None);
 
     let start = tokio::time::Instant::now();
     for batch in 1..=30 {
-        hub.kept.add(&chain, batch..=batch).await;
+        feed_server.kept.add(&chain, batch..=batch).await;
         chain.assert_has(batch, &follower.next().await.unwrap());
     }
     assert!(start.elapsed().is_zero(), "the paused clock moves only when every task waits");
@@ -103,7 +103,7 @@ async fn a_stuck_reader_delays_nobody_and_pins_one_batch_at_most() {
 async fn streams_are_limited_for_each_follower_and_freed_when_dropped() {
     let (mut cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
     cluster.settings.server.streams_per_follower = 2;
-    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
     let stream = |name| cluster.peer(name, "ledger-1").get("/v1/stream/blind?from=1");
     let held =
         [stream("auditor-2").send().await.unwrap(), stream("auditor-2").send().await.unwrap()];
@@ -117,7 +117,7 @@ async fn streams_are_limited_for_each_follower_and_freed_when_dropped() {
 #[tokio::test(start_paused = true)]
 async fn reports_and_evidence_reach_the_operator() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
-    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
     let [auditor, operator] =
         ["auditor-2", "exchange-1"].map(|name| cluster.peer(name, "ledger-1"));
 
@@ -144,11 +144,11 @@ async fn reports_and_evidence_reach_the_operator() {
     assert_eq!(status(operator.get("/v1/evidence/..")).await, 404);
 }
 
-/// Every auditor could once have a hub hold 256 MiB for it, all at the same time.
+/// Every auditor could once have a feed server hold 256 MiB for it, all at the same time.
 #[tokio::test(start_paused = true)]
 async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
-    let _hub = cluster.hub("ledger-1", &chain, 0..=1).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=1).await;
     let endless = |name| {
         let start = futures::stream::iter([Ok("RBE".into())]);
         let body = Body::stream(futures::StreamExt::chain(start, futures::stream::pending()));
@@ -165,7 +165,7 @@ async fn large_evidence_is_taken_from_two_at_once_and_shuts_out_no_small_one() {
 #[tokio::test(start_paused = true)]
 async fn only_a_stream_that_asked_for_extras_is_kept_warm() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(2));
-    let _hub = cluster.hub("ledger-1", &chain, 0..=2).await;
+    let _feed_server = cluster.feed_server("ledger-1", &chain, 0..=2).await;
     let peer = cluster.peer("auditor-1", "ledger-1");
     for (extra, silence_ms) in [("", 1000), ("&extra=short", 150), ("&extra=inserts", 150)] {
         let call = peer.get(&format!("/v1/stream/open?from=3{extra}"));
@@ -184,13 +184,18 @@ async fn a_batch_that_is_read_from_disk_still_comes_short_unless_its_slices_are_
     for (rows, short_slices) in [(3, 4), (30_000, 0)] {
         let (mut cluster, chain) = (Cluster::new(1, 0), Chain::sized(2, 2, rows));
         cluster.settings.archive.cache_bytes = 0;
-        let hub = cluster.hub("ledger-1", &chain, 0..=0).await;
+        let feed_server = cluster.feed_server("ledger-1", &chain, 0..=0).await;
         for number in 1..=2 {
             let inserts = vec![Inserts::of([false].into_iter()); 4];
-            hub.kept.archive.append(Batch { inserts, ..chain.batch(number) }).await.unwrap();
+            feed_server
+                .kept
+                .archive
+                .append(Batch { inserts, ..chain.batch(number) })
+                .await
+                .unwrap();
         }
         pass_seconds(1).await;
-        let client = cluster.client("auditor-2", Sources::Hubs);
+        let client = cluster.client("auditor-2", Sources::FeedServers);
         let mut follower = client.follow_short(chain.signed(0), Form::Blind, chain.batch(1).range);
         assert_eq!(soon(follower.next()).await.unwrap().short.len(), short_slices);
     }

@@ -1,48 +1,48 @@
-//! Giving a hub the older cosignatures that it lacks.
+//! Giving a feed server the older cosignatures that it lacks.
 //!
-//! None is stored. The hub says which batches it keeps without one, the hash chain from an accepted
-//! header shows that its headers for them are the ones that were replayed, and signing a header
-//! again gives the very same bytes. `journal/owed-cosignatures.md` has the other designs.
+//! None is stored. The feed server says which batches it keeps without one, the hash chain from an
+//! accepted header shows that its headers for them are the ones that were replayed, and signing a
+//! header again gives the very same bytes. `journal/owed-cosignatures.md` has the other designs.
 
 use std::ops::RangeInclusive;
 
-use rootbook_feed::hub::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
+use rootbook_feed::feed_server::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{Cosignature, Encoded, HeaderHash, SignedHeader};
 use rootbook_replica::{Accepted, ended_stretches};
 use rootbook_rpc::{CallError, Peer};
 
-use crate::auditor::courier::Outbox;
+use crate::auditor::uploader::Outbox;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error(transparent)]
     Call(#[from] CallError),
-    #[error("the hub's header of batch {0} is not the one that was replayed")]
+    #[error("the feed server's header of batch {0} is not the one that was replayed")]
     OtherHeader(u64),
 }
 
 impl Outbox {
-    /// Posts all that `hub` says it lacks, newest first.
-    pub async fn fill_gaps(&self, hub: &Peer) -> Result<(), Failure> {
+    /// Posts all that `feed_server` says it lacks, newest first.
+    pub async fn fill_gaps(&self, feed_server: &Peer) -> Result<(), Failure> {
         let newest = self.recent.borrow().back().map(|(accepted, _)| *accepted);
         let Some(newest) = newest else { return Ok(()) };
-        self.fill_stretch(hub, newest).await?;
+        self.fill_stretch(feed_server, newest).await?;
         let disk = self.host.disk.clone();
         let ended = self.host.workers.run(Lane::Disk, move || ended_stretches(&*disk)).await;
         for last in ended.into_iter().rev() {
-            self.fill_stretch(hub, last).await?;
+            self.fill_stretch(feed_server, last).await?;
         }
         Ok(())
     }
 
     /// For the batches from `last.since` to `last`, which were replayed without a break.
-    async fn fill_stretch(&self, hub: &Peer, last: Accepted) -> Result<(), Failure> {
+    async fn fill_stretch(&self, feed_server: &Peer, last: Accepted) -> Result<(), Failure> {
         let Accepted { form, slices, since, .. } = last;
         let cosigner = Cosigner { auditor: self.key.public(), form, slices };
-        let gaps = uncosigned(hub, cosigner, since..=last.batch()).await?;
+        let gaps = uncosigned(feed_server, cosigner, since..=last.batch()).await?;
         let Some(oldest) = gaps.first().map(|gap| since.max(*gap.start())) else { return Ok(()) };
-        reached!("auditor: a hub lacks cosignatures");
+        reached!("auditor: a feed server lacks cosignatures");
 
         let (mut run, mut first) = (vec![last.signed], last.batch());
         loop {
@@ -53,13 +53,16 @@ impl Outbox {
                 Cosignature::new(&signed.header, form, slices, since, &key)
             };
             let sign_all = move || Vec::from_iter(run.into_iter().map(sign));
-            post_cosignatures(hub, &self.host.workers.run(Lane::Background, sign_all).await)
-                .await?;
+            post_cosignatures(
+                feed_server,
+                &self.host.workers.run(Lane::Background, sign_all).await,
+            )
+            .await?;
             if first <= oldest {
                 return Ok(());
             }
             let from = oldest.max(first.saturating_sub(MAX_COSIGNATURES as u64));
-            (run, first) = (headers_up_to(previous, hub, from..=first - 1).await?, from);
+            (run, first) = (headers_up_to(previous, feed_server, from..=first - 1).await?, from);
         }
     }
 }
@@ -67,13 +70,13 @@ impl Outbox {
 /// The headers of `batches`, if they lead to one whose hash is `hash`.
 async fn headers_up_to(
     mut hash: HeaderHash,
-    hub: &Peer,
+    feed_server: &Peer,
     batches: RangeInclusive<u64>,
 ) -> Result<Vec<SignedHeader>, Failure> {
     let (mut run, (mut from, last)) = (Vec::new(), batches.into_inner());
     while from <= last {
         let count = (last - from + 1) as usize;
-        let call = hub.get(&format!("/v1/headers?from={from}&count={count}"));
+        let call = feed_server.get(&format!("/v1/headers?from={from}&count={count}"));
         let more = SignedHeader::decode_joined(&call.bytes(count * SignedHeader::BYTES).await?);
         let more = more.ok().filter(|more| !more.is_empty()).ok_or(Failure::OtherHeader(from))?;
         from += more.len() as u64;

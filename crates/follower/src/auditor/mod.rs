@@ -1,10 +1,10 @@
 //! Replays every batch, then cosigns it or halts with evidence.
 //!
 //! Replay, repair and the halt are the [`Follower`]'s. This crate signs what it accepts, and keeps
-//! every hub told. An auditor only dials out, and no hub can hold it up.
+//! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
 mod backlog;
-mod courier;
+mod uploader;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -20,14 +20,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use courier::{MOST_UNSENT, Outbox};
+use uploader::{MOST_UNSENT, Outbox};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// How often each hub hears where the auditor stands.
+    /// How often each feed server hears where the auditor stands.
     pub report_ms: u64,
-    /// How often each hub is asked which cosignatures it lacks, and sent the recent ones again.
+    /// How often each feed server is asked which cosignatures it lacks, and sent the recent ones
+    /// again.
     pub repost_ms: u64,
     /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
     pub short_slices: bool,
@@ -93,7 +94,8 @@ impl<R: Kept> Auditor<R> {
         // With two, folding stops a batch short, and a restart gets its blinders from that delta.
         settings.replica.store.retained_versions = if R::FORM == Form::Open { 2 } else { 1 };
         settings.replica.store.serves_proofs = false;
-        let feed = FeedClient::new(&host, transport.clone(), trust, Sources::Hubs, settings.feed);
+        let feed =
+            FeedClient::new(&host, transport.clone(), trust, Sources::FeedServers, settings.feed);
         let follower = Follower::new(host.clone(), feed.clone(), settings.replica.clone())
             .auditing()
             .with_short_slices(settings.short_slices);
@@ -120,7 +122,7 @@ impl<R: Kept> Auditor<R> {
         };
         let watched = outbox.clone();
         let _answering = outbox.transport.vitals().answer_from(move || ready(watched.status()));
-        let couriers = shutdown.run_until_cancelled(outbox.serve_hubs());
-        tokio::join!(follower.run(cosign, shutdown.clone()), couriers);
+        let uploaders = shutdown.run_until_cancelled(outbox.serve_feed_servers());
+        tokio::join!(follower.run(cosign, shutdown.clone()), uploaders);
     }
 }

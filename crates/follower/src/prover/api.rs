@@ -132,16 +132,17 @@ async fn root(prover: &Prover, batch: &str, request: &Request) -> Result<Respons
     let is_enough = |held: &[Cosignature]| {
         held.len() >= cosigners && prover.trust.borrow().cosigners(header, held) >= cosigners
     };
-    // A pin keeps the cosignatures that the board has let go.
+    // A pin keeps the cosignatures that the cosignature store has let go.
     let with_pinned = |held: Vec<_>| match &pin {
         Some(pin) => pin.cosignatures_with(held),
         None => held,
     };
-    let enough = prover.board.wait_for(header, |held| {
+    let enough = prover.cosignature_store.wait_for(header, |held| {
         is_enough(held) || (pin.is_some() && is_enough(&with_pinned(held.to_vec())))
     });
     let held = timeout_at(deadline, enough).await;
-    let cosignatures = with_pinned(held.unwrap_or_else(|_| prover.board.cosignatures(header)));
+    let cosignatures =
+        with_pinned(held.unwrap_or_else(|_| prover.cosignature_store.cosignatures(header)));
     let attested = Attested { header: signed, handovers, cosignatures };
     Ok(Format::named_by(request, header::ACCEPT).reply(&attested, None))
 }

@@ -21,8 +21,8 @@ use std::io;
 use std::sync::Arc;
 
 use futures::future::{Either, ready};
-use rootbook_feed::witness::testify;
-use rootbook_feed::{Board, FeedClient, LiveTrust, Sources};
+use rootbook_feed::witness::answer_rollback_check;
+use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_history::{Duty, Keeper, Pins};
 use rootbook_io::{Host, reached};
 use rootbook_protocol::PROVABLE_ROOTS;
@@ -49,7 +49,8 @@ pub async fn run(
         PublicServer::listen(&*host.network, &settings.public_address, &exposure, settings.limits)
             .await?
             .counting_refusals_in(transport.vitals());
-    let board = Board::open(&host, trust.clone(), settings.board).await?;
+    let cosignature_store =
+        CosignatureStore::open(&host, trust.clone(), settings.cosignature_store).await?;
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let follower =
@@ -58,17 +59,32 @@ pub async fn run(
     reached!("start: the proof server's pins are open");
     let live = (follower.reader(), Duty::Proofs(settings.replica.slices));
     let pinning = (settings.pins, settings.feed);
-    let keeper = Keeper::new(&host, transport.clone(), pins.clone(), live, board.clone(), pinning);
+    let keeper = Keeper::new(
+        &host,
+        transport.clone(),
+        pins.clone(),
+        live,
+        cosignature_store.clone(),
+        pinning,
+    );
     let _keeping = AbortOnDropHandle::new(tokio::spawn(keeper.run()));
-    let prover =
-        Arc::new(Prover::new(&host, &transport, trust, &follower, board.clone(), pins, &settings));
+    let prover = Arc::new(Prover::new(
+        &host,
+        &transport,
+        trust,
+        &follower,
+        cosignature_store.clone(),
+        pins,
+        &settings,
+    ));
     let (watched, name) = (prover.clone(), transport.name().to_owned());
     let _answering = transport.vitals().answer_from(move || {
         let (prover, name) = (watched.clone(), name.clone());
         async move { prover.status(&name).await }
     });
 
-    // Every request waits on the rounds, so they have a task to themselves, and if possible a thread.
+    // Every request waits on the rounds, so they have a task to themselves, and if possible a
+    // thread.
     let _rounds = AbortOnDropHandle::new(users.side_runtime().spawn({
         let (prover, transport) = (prover.clone(), transport.clone());
         let rounds = settings.rounds;
@@ -81,14 +97,17 @@ pub async fn run(
     let oldest_wanted =
         move || reader.window().map_or(0, |held| held.end().saturating_sub(PROVABLE_ROOTS));
     let keeping_up = async {
-        let copying = || board.follow_hubs(&transport, settings.feed, oldest_wanted.clone());
+        let copying = || {
+            cosignature_store.follow_feed_servers(&transport, settings.feed, oldest_wanted.clone())
+        };
         let catching_up = async {
             tokio::select! {
                 biased;
                 () = prover.catch_up(&feed) => {}
                 never = copying() => match never {},
             }
-            // Over again, since only now does the board know which batches it must not let go.
+            // Over again, since only now does the cosignature store know which batches it must not
+            // let go.
             copying().await
         };
         tokio::join!(catching_up, prover.handovers.keep_current(&prover.reader, &feed))
@@ -106,11 +125,11 @@ pub async fn run(
         let (feed, progress) = (feed.clone(), follower.progress());
         move |caller, request| {
             // Any sooner, a ledger on old disks would take it for a witness that holds no header.
-            let may_testify = progress.borrow().has_read_logbook;
-            match testify(&request, || feed.newest_seen()) {
-                Some(answer) => {
-                    Either::Left(ready(may_testify.then_some(answer).ok_or_else(catching_up)))
-                }
+            let may_answer_rollback_check = progress.borrow().has_read_logbook;
+            match answer_rollback_check(&request, || feed.newest_seen()) {
+                Some(answer) => Either::Left(ready(
+                    may_answer_rollback_check.then_some(answer).ok_or_else(catching_up),
+                )),
                 None => Either::Right(members::handle(
                     prover.clone(),
                     transport.clone(),
@@ -125,7 +144,7 @@ pub async fn run(
     tokio::join!(
         follower.run(|_| {}, shutdown.clone()),
         shutdown.run_until_cancelled(keeping_up),
-        board.run(shutdown.clone()),
+        cosignature_store.run(shutdown.clone()),
         members.serve(answer_member, shutdown.clone()),
     );
     Ok(users.await?)

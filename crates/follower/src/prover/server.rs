@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use rootbook_feed::{Board, FeedClient, LiveTrust};
+use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_history::{Pins, Standing};
 use rootbook_io::{Host, Lane, Turns, reached};
 use rootbook_protocol::{SliceRange, Tag};
@@ -31,7 +31,7 @@ const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Prover {
     pub reader: Reader,
-    pub board: Board,
+    pub cosignature_store: CosignatureStore,
     pub handovers: Handovers,
     pub freshness: Freshness,
     pub holders: Holders,
@@ -54,13 +54,13 @@ impl Prover {
         transport: &Transport,
         trust: LiveTrust,
         follower: &Follower,
-        board: Board,
+        cosignature_store: CosignatureStore,
         pins: Pins,
         settings: &Settings,
     ) -> Self {
         Self {
             reader: follower.reader(),
-            board,
+            cosignature_store,
             handovers: Handovers::default(),
             freshness: Freshness::default(),
             holders: Holders::new(transport.clone(), settings.routing),
@@ -78,8 +78,8 @@ impl Prover {
         }
     }
 
-    /// Opens the server once it has reached the feed's head. The feed decides, not the ledger nodes,
-    /// so that a server can start while they are down and answer `stale`.
+    /// Opens the server once it has reached the feed's head. The feed decides, not the ledger
+    /// nodes, so that a server can start while they are down and answer `stale`.
     ///
     /// Its window is full by then, unless its segments were folded by a node that retained fewer
     /// versions. Only new batches can fill it, and they may never come.
@@ -132,7 +132,8 @@ impl Prover {
         self.reader.newest().ok_or_else(catching_up)
     }
 
-    /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be had.
+    /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be
+    /// had.
     pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
         if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {

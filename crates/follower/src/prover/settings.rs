@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use rootbook_feed::{BoardSettings, ClientSettings};
+use rootbook_feed::{ClientSettings, CosignatureStoreSettings};
 use rootbook_history::PinSettings;
 use rootbook_rpc::Limits;
 use serde::{Deserialize, Serialize};
@@ -21,15 +21,16 @@ pub struct Settings {
     pub large_requests_at_once: usize,
     /// Requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
-    /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no room
-    /// for. More get 503.
+    /// Requests for proofs that read the disk: of a pinned batch, or of a root that memory has no
+    /// room for. More get 503.
     pub pinned_requests_at_once: usize,
     pub pins: PinSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
     pub limits: Limits,
     pub feed: ClientSettings,
-    pub board: BoardSettings,
+    #[serde(rename = "board")]
+    pub cosignature_store: CosignatureStoreSettings,
     pub replica: rootbook_replica::Settings,
 }
 
@@ -47,7 +48,7 @@ impl Default for Settings {
             routing: RoutingSettings::default(),
             limits: Limits::default(),
             feed: ClientSettings::default(),
-            board: BoardSettings::default(),
+            cosignature_store: CosignatureStoreSettings::default(),
             replica: rootbook_replica::Settings::default(),
         }
     }

@@ -1,4 +1,5 @@
-//! Every batch that was replayed ends up cosigned at every hub that keeps it, and no other does.
+//! Every batch that was replayed ends up cosigned at every feed server that keeps it, and no other
+//! does.
 
 use std::time::Duration;
 
@@ -7,40 +8,40 @@ use rootbook_protocol::{Encoded, Form, SignedHeader};
 use crate::Rig;
 use crate::support::*;
 
-/// A hub that was out of touch was once sent only the last hundred.
+/// A feed server that was out of touch was once sent only the last hundred.
 #[tokio::test(start_paused = true)]
-async fn a_hub_that_was_away_gets_the_very_same_ones_even_from_a_restarted_auditor() {
+async fn a_feed_server_that_was_away_gets_the_very_same_ones_even_from_a_restarted_auditor() {
     let mut rig = Rig::new(Form::Open, 2).await;
-    rig.world.hubs[1].lock().is_down = true;
+    rig.world.feed_servers[1].lock().is_down = true;
     rig.start();
     rig.cosigns(rig.world.grow(1200)).await;
     until("the first has them all", || rig.cosigned().len() == 1201).await;
     rig.cut_power(1).await;
     rig.start();
 
-    rig.world.hubs[1].lock().is_down = false;
-    let all = rig.world.hub().cosignatures.clone();
-    until("the second has them all", || rig.world.hubs[1].lock().cosignatures == all).await;
+    rig.world.feed_servers[1].lock().is_down = false;
+    let all = rig.world.feed_server().cosignatures.clone();
+    until("the second has them all", || rig.world.feed_servers[1].lock().cosignatures == all).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn batches_before_a_new_start_are_cosigned_again_but_not_those_that_it_skipped() {
     let mut rig = Rig::following(Form::Blind, 3).await;
-    rig.world.hub().is_down = true;
+    rig.world.feed_server().is_down = true;
     settle().await;
     rig.world.grow(17);
-    rig.world.hub().kept_from = 12;
-    rig.world.hub().pieces = vec![16; 4];
-    rig.world.hub().is_down = false;
+    rig.world.feed_server().kept_from = 12;
+    rig.world.feed_server().pieces = vec![16; 4];
+    rig.world.feed_server().is_down = false;
     rig.cosigns(20).await;
     rig.cosigns(rig.world.grow(200)).await;
     until("it has them all", || rig.cosigned().len() == 4 + 205).await;
     rig.cut_power(1).await;
 
-    let all = std::mem::take(&mut rig.world.hub().cosignatures);
-    rig.world.hub().kept_from = 0;
+    let all = std::mem::take(&mut rig.world.feed_server().cosignatures);
+    rig.world.feed_server().kept_from = 0;
     rig.start();
-    until("it has them again", || rig.world.hub().cosignatures == all).await;
+    until("it has them again", || rig.world.feed_server().cosignatures == all).await;
     assert!(rig.cosigned().into_iter().eq((0..=3).chain(16..=220)));
 }
 
@@ -49,19 +50,20 @@ async fn batches_before_a_new_start_are_cosigned_again_but_not_those_that_it_ski
 async fn a_header_that_does_not_lead_to_an_accepted_one_is_never_cosigned() {
     let rig = Rig::following(Form::Blind, 150).await;
     until("it has them all", || rig.cosigned().len() == 151).await;
-    rig.world.hub().tamper = Some(Box::new(|name, bytes| {
+    rig.world.feed_server().tamper = Some(Box::new(|name, bytes| {
         if name == "header 7" {
             let mut header = SignedHeader::decode(bytes).unwrap().header;
             header.time_ms += 1;
             *bytes = header.sign(&ledger_key()).encode();
         }
     }));
-    let lost = rig.world.hub().cosignatures.remove(&7);
+    let lost = rig.world.feed_server().cosignatures.remove(&7);
     tokio::time::sleep(Duration::from_millis(3 * rig.settings.repost_ms)).await;
     assert!(!rig.cosigned().contains(&7));
 
-    rig.world.hub().tamper = None;
-    until("the true one is", || rig.world.hub().cosignatures.get(&7) == lost.as_ref()).await;
+    rig.world.feed_server().tamper = None;
+    until("the true one is", || rig.world.feed_server().cosignatures.get(&7) == lost.as_ref())
+        .await;
 }
 
 /// It once waited for that file for ever, and cosigned nothing.
@@ -69,12 +71,12 @@ async fn a_header_that_does_not_lead_to_an_accepted_one_is_never_cosigned() {
 async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {
     let rig = Rig::following(Form::Blind, 3).await;
     for head in [20, 40, 60, 80] {
-        rig.world.hub().is_down = true;
+        rig.world.feed_server().is_down = true;
         settle().await;
         rig.world.grow(if head == 20 { 17 } else { 20 });
-        rig.world.hub().kept_from = head - 8;
-        rig.world.hub().pieces = vec![head - 4; 4];
-        rig.world.hub().is_down = false;
+        rig.world.feed_server().kept_from = head - 8;
+        rig.world.feed_server().pieces = vec![head - 4; 4];
+        rig.world.feed_server().is_down = false;
         rig.cosigns(head).await;
         if head == 40 {
             rig.disk.set_unreadable("stretches", Some(0));
@@ -83,8 +85,8 @@ async fn a_bad_sector_in_the_list_of_new_starts_costs_only_the_stretch_on_it() {
     rig.cosigns(rig.world.grow(200)).await;
     until("it has them all", || rig.cosigned().len() == 4 + 20 + 200).await;
 
-    let mut all = std::mem::take(&mut rig.world.hub().cosignatures);
+    let mut all = std::mem::take(&mut rig.world.feed_server().cosignatures);
     all.retain(|&batch, _| batch > 3);
-    rig.world.hub().kept_from = 0;
-    until("it has the others again", || rig.world.hub().cosignatures == all).await;
+    rig.world.feed_server().kept_from = 0;
+    until("it has the others again", || rig.world.feed_server().cosignatures == all).await;
 }

@@ -16,7 +16,7 @@ const HEAD: u64 = 6;
 async fn joining(form: Form) -> Rig {
     let rig = Rig::new(form, 1).await;
     rig.world.grow(HEAD);
-    rig.world.hub().pieces = vec![1, 0, 2, 1];
+    rig.world.feed_server().pieces = vec![1, 0, 2, 1];
     rig
 }
 
@@ -35,9 +35,9 @@ async fn calls(form: Form) -> u64 {
 
 async fn carries_on_with_no_gap(rig: &Rig) {
     rig.cosigns(rig.world.grow(2)).await;
-    let hub = rig.world.hub();
-    assert!(hub.cosignatures.keys().copied().eq(2..=HEAD + 2));
-    assert!(hub.cosignatures.values().all(|cosignature| cosignature.since == 2));
+    let feed_server = rig.world.feed_server();
+    assert!(feed_server.cosignatures.keys().copied().eq(2..=HEAD + 2));
+    assert!(feed_server.cosignatures.values().all(|cosignature| cosignature.since == 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +84,7 @@ async fn a_failed_call_anywhere_whether_it_landed_or_not() {
             rig.start();
             rig.cosigns(HEAD).await;
             rig.cut_power(call).await;
-            rig.world.hub().cosignatures.clear();
+            rig.world.feed_server().cosignatures.clear();
             rig.start();
             carries_on_with_no_gap(&rig).await;
         }
@@ -97,7 +97,7 @@ async fn a_full_disk_is_reported_and_waited_out() {
     rig.disk.set_capacity(Some(5000));
     rig.start();
     settle().await;
-    let detail = rig.world.hub().reports.last().unwrap().detail.clone().unwrap();
+    let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
     assert!(detail.contains("disk") && rig.cosigned().is_empty(), "{detail}");
     rig.disk.set_capacity(None);
     carries_on_with_no_gap(&rig).await;
@@ -120,12 +120,15 @@ async fn a_halt_is_durable_when_reported_and_a_dead_disk_does_not_silence_it() {
         rig.world.serve(&second);
         until("it halted", || rig.has_halted()).await;
         if is_disk_dead {
-            until("the hub has the evidence", || rig.world.hub().evidence.is_some()).await;
+            until("the feed server has the evidence", || {
+                rig.world.feed_server().evidence.is_some()
+            })
+            .await;
             continue;
         }
         rig.cut_power(1).await;
         rig.world.serve(&honest);
-        rig.world.hub().reports.clear();
+        rig.world.feed_server().reports.clear();
         rig.start();
         assert_eq!(rig.halts().await.fault, Fault::Fork);
     }

@@ -36,10 +36,10 @@ async fn flipped_bits_in_the_tree_never_halt_it_or_cost_a_batch() {
             rig.flip_bit(path, round % 4, round * 29 % 512);
             rig.cosigns(rig.world.grow(1)).await;
         }
-        let hub = rig.world.hub();
-        assert!(hub.cosignatures.keys().copied().eq(0..=122));
-        assert!(hub.cosignatures.values().all(|cosignature| cosignature.since == 0));
-        let repairs = hub.reports.iter().filter_map(|report| report.detail.as_ref());
+        let feed_server = rig.world.feed_server();
+        assert!(feed_server.cosignatures.keys().copied().eq(0..=122));
+        assert!(feed_server.cosignatures.values().all(|cosignature| cosignature.since == 0));
+        let repairs = feed_server.reports.iter().filter_map(|report| report.detail.as_ref());
         assert!(repairs.filter(|detail| detail.contains("own damage")).count() > 20);
     }
 }
@@ -55,13 +55,15 @@ async fn a_flipped_bit_in_a_segment_costs_that_slices_piece_alone() {
             // From the head of the file to its tail.
             rig.disk.flip_bit(&file, (8 * size - 1) * round / 23);
             assert_eq!(rootbook_replica::check(&rig.disk).unwrap()[0].file, file);
-            rig.world.hub().pieces_served.clear();
-            rig.world.hub().pieces = vec![round; 4];
+            rig.world.feed_server().pieces_served.clear();
+            rig.world.feed_server().pieces = vec![round; 4];
             rig.start();
             rig.cosigns(rig.world.grow(1)).await;
-            assert_eq!(rig.world.hub().pieces_served, [slice]);
+            assert_eq!(rig.world.feed_server().pieces_served, [slice]);
         }
-        assert!(rig.world.hub().cosignatures.values().all(|cosignature| cosignature.since == 0));
+        assert!(
+            rig.world.feed_server().cosignatures.values().all(|cosignature| cosignature.since == 0)
+        );
     }
 }
 
@@ -77,7 +79,9 @@ async fn its_own_damage_does_not_hide_a_bad_batch() {
         assert!(matches!(finding.fault, Fault::BadSlice { slice: 0, .. }));
         assert_eq!((finding.batch, rig.cosigned()), (Some(5), vec![0, 1, 2, 3, 4]));
         let repaired = |detail: &String| detail.contains("own damage");
-        assert!(rig.world.hub().reports.iter().any(|report| report.detail.iter().any(repaired)));
+        assert!(
+            rig.world.feed_server().reports.iter().any(|report| report.detail.iter().any(repaired))
+        );
     }
 }
 
@@ -90,17 +94,17 @@ async fn a_repair_never_lands_past_a_batch_whose_replay_differed() {
     chain.grow(5);
     rig.flip_bit(&beside, 1, 0);
     rig.disk.flip_bit(&segment_of(&rig, 0).0, 1000);
-    rig.world.hub().pieces = vec![7; 4];
+    rig.world.feed_server().pieces = vec![7; 4];
     rig.world.serve(&chain);
     settle().await;
     rig.cut_power(1).await;
     rig.start();
     settle().await;
     assert_eq!(rig.cosigned(), [0, 1, 2, 3, 4]);
-    let detail = rig.world.hub().reports.last().unwrap().detail.clone().unwrap();
+    let detail = rig.world.feed_server().reports.last().unwrap().detail.clone().unwrap();
     assert!(detail.contains("batch 5 is unjudged"), "{detail}");
 
-    rig.world.hub().pieces = vec![4; 4];
+    rig.world.feed_server().pieces = vec![4; 4];
     rig.cosigns(10).await;
     assert!(rig.cosigned().into_iter().eq(0..=10));
 }
@@ -132,7 +136,7 @@ async fn damaged_evidence_still_keeps_it_halted() {
     let mut honest = chain.fork_after(3);
     honest.grow(2);
     rig.world.serve(&honest);
-    rig.world.hub().reports.clear();
+    rig.world.feed_server().reports.clear();
     rig.start();
     settle().await;
     assert!(rig.has_halted() && rig.cosigned() == [0, 1, 2, 3]);
@@ -150,10 +154,10 @@ async fn a_sound_segment_with_other_contents_counts_as_missing() {
     segment.push(&Vec::from_iter(records)).unwrap();
     segment.finish(&Default::default()).unwrap();
 
-    rig.world.hub().pieces_served.clear();
+    rig.world.feed_server().pieces_served.clear();
     rig.start();
     settle().await;
-    assert_eq!(rig.world.hub().pieces_served, [1]);
+    assert_eq!(rig.world.feed_server().pieces_served, [1]);
     rig.cosigns(rig.world.grow(1)).await;
 }
 
@@ -175,7 +179,7 @@ async fn a_bad_sector_in_the_accepted_headers_costs_no_batch_and_lets_no_fork_in
             } else {
                 rig.start();
                 rig.cosigns(rig.world.grow(1)).await;
-                assert!(rig.world.hub().cosignatures.values().all(|one| one.since == 0));
+                assert!(rig.world.feed_server().cosignatures.values().all(|one| one.since == 0));
             }
             assert!(rootbook_replica::check(&rig.disk).unwrap().is_empty());
         }

@@ -57,7 +57,7 @@ fn rewrite(unsigned: &mut Unsigned, change: fn(&mut Vec<u8>)) {
 async fn check(forgery: Forgery, seen_by: &[Form], is_expected: impl Fn(Fault) -> bool) {
     for (form, shortens) in FORMS.into_iter().flat_map(|form| [(form, false), (form, true)]) {
         let mut rig = Rig::following(form, 3).await;
-        rig.world.hub().shortens = shortens;
+        rig.world.feed_server().shortens = shortens;
         let honest = rig.world.chain();
         let mut chain = honest.clone();
         forgery.commit(&mut chain);
@@ -68,15 +68,15 @@ async fn check(forgery: Forgery, seen_by: &[Form], is_expected: impl Fn(Fault) -
         }
         let Finding { batch, fault } = rig.halts().await;
         assert!(batch == Some(4) && is_expected(fault), "{form}: {batch:?}: {fault}");
-        let detail = rig.world.hub().reports.last().unwrap().detail.clone();
+        let detail = rig.world.feed_server().reports.last().unwrap().detail.clone();
         assert_eq!(detail, Some(format!("batch 4: {fault}")));
 
         // Not even a restart and a mended ledger bring it back.
         rig.cut_power(1).await;
         rig.world.serve(&honest);
         rig.world.grow(3);
-        rig.world.hub().reports.clear();
-        rig.world.hub().evidence = None;
+        rig.world.feed_server().reports.clear();
+        rig.world.feed_server().evidence = None;
         rig.start();
         assert_eq!(rig.halts().await.fault, fault);
         settle().await;
@@ -229,7 +229,7 @@ async fn a_bad_batch_between_the_pieces_of_a_join() {
         Forgery::Changes(|draft, chain| draft.slices[SLICE] = vec![held(chain)]).commit(&mut chain);
         chain.grow(3);
         rig.world.serve(&chain);
-        rig.world.hub().pieces = vec![6, 5, 2, 6];
+        rig.world.feed_server().pieces = vec![6, 5, 2, 6];
         rig.start();
         assert_eq!(rig.halts().await.batch, Some(4));
         assert_eq!(rig.cosigned(), [0; 0]);
@@ -254,19 +254,19 @@ async fn both_headers_of_a_fork_are_kept() {
             panic!()
         };
         let both = Evidence::Fork(Box::new([first.signed(batch), second.signed(batch)]));
-        assert_eq!(rig.world.hub().evidence, Some(both));
+        assert_eq!(rig.world.feed_server().evidence, Some(both));
         assert_eq!(rig.cosigned(), [0, 1, 2, 3, 4, 5]);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fork_on_a_hub_that_is_not_being_read() {
+async fn a_fork_on_a_feed_server_that_is_not_being_read() {
     let mut rig = Rig::new(Form::Blind, 2).await;
     rig.start();
     rig.cosigns(rig.world.grow(5)).await;
     let mut second = rig.world.chain().fork_after(2);
     second.grow(2);
-    rig.world.hubs[1].lock().chain = second;
+    rig.world.feed_servers[1].lock().chain = second;
     assert_eq!(rig.halts().await, Finding { batch: Some(4), fault: Fault::Fork });
 }
 
@@ -277,8 +277,8 @@ async fn a_fork_is_not_hidden_by_pruning_the_batches_since() {
     let mut second = rig.world.chain().fork_after(4);
     second.grow(200);
     rig.world.serve(&second);
-    rig.world.hub().kept_from = 190;
-    rig.world.hub().pieces = vec![195; 4];
+    rig.world.feed_server().kept_from = 190;
+    rig.world.feed_server().pieces = vec![195; 4];
     rig.start();
     assert_eq!(rig.halts().await, Finding { batch: Some(5), fault: Fault::Fork });
 }
@@ -291,13 +291,13 @@ async fn a_swapped_header_in_the_middle_of_a_pruned_stretch() {
     let mut other = rig.world.chain().fork_after(8);
     other.grow(1);
     let swapped = other.signed(9).encode();
-    rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+    rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
         if name == "header 9" {
             bytes.clone_from(&swapped);
         }
     }));
-    rig.world.hub().kept_from = 15;
-    rig.world.hub().pieces = vec![18; 4];
+    rig.world.feed_server().kept_from = 15;
+    rig.world.feed_server().pieces = vec![18; 4];
     rig.start();
     assert_eq!(rig.halts().await.fault, Fault::BrokenLink(LinkError::Previous));
     assert_eq!(rig.cosigned(), [0, 1, 2]);
@@ -312,12 +312,12 @@ async fn a_piece_from_one_side_of_a_fork_does_not_join_the_other() {
     let mut other = rig.world.chain().at(20).published.clone();
     other.signed = Header { time_ms: 1, ..other.signed.header }.sign(&ledger_key());
     let mut once = Some(other.encode());
-    rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+    rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
         if let Some(other) = once.take_if(|_| name == "published 20") {
             *bytes = other;
         }
     }));
-    rig.world.hub().pieces = vec![0, 20, 300, 300];
+    rig.world.feed_server().pieces = vec![0, 20, 300, 300];
     let feed = rig.world.feed(&host(&rig.disk));
     feed.headers(150, 150).await.unwrap();
     let mut replica = Replica::<BlindRecord>::new(host(&rig.disk), settings(1));
@@ -338,13 +338,13 @@ async fn evidence_after_a_restart_needs_no_blinder_from_the_ledger() {
         let mut rig = Rig::following(Form::Open, batches).await;
         settle().await;
         rig.cut_power(1).await;
-        rig.world.hub().reports.clear();
+        rig.world.feed_server().reports.clear();
         rig.start();
-        let is_ready = |report: &rootbook_feed::hub::Report| report.state == State::Ready;
-        until("it was ready", || rig.world.hub().reports.iter().any(is_ready)).await;
+        let is_ready = |report: &rootbook_feed::feed_server::Report| report.state == State::Ready;
+        until("it was ready", || rig.world.feed_server().reports.iter().any(is_ready)).await;
 
         let withheld = if batches == 0 { "/v1/pieces" } else { "/v1/batches/9/open" };
-        rig.world.hub().refusal = Some((withheld, StatusCode::GONE));
+        rig.world.feed_server().refusal = Some((withheld, StatusCode::GONE));
         let mut chain = rig.world.chain();
         wrong_totals().commit(&mut chain);
         rig.world.serve(&chain);
@@ -355,11 +355,11 @@ async fn evidence_after_a_restart_needs_no_blinder_from_the_ledger() {
 #[tokio::test(start_paused = true)]
 async fn evidence_is_posted_again_after_a_403() {
     let rig = Rig::following(Form::Open, 1).await;
-    rig.world.hub().refusal = Some(("/v1/evidence", StatusCode::FORBIDDEN));
+    rig.world.feed_server().refusal = Some(("/v1/evidence", StatusCode::FORBIDDEN));
     let mut chain = rig.world.chain();
     wrong_totals().commit(&mut chain);
     rig.world.serve(&chain);
-    until("it was refused", || rig.world.hub().refused > 0).await;
-    rig.world.hub().refusal = None;
+    until("it was refused", || rig.world.feed_server().refused > 0).await;
+    rig.world.feed_server().refusal = None;
     assert_eq!(rig.halts().await.batch, Some(2));
 }

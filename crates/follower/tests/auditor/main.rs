@@ -1,11 +1,11 @@
-//! A whole auditor, in each form, against mock hubs and a ledger that can be told to lie.
+//! A whole auditor, in each form, against mock feed servers and a ledger that can be told to lie.
 
 mod backlogs;
 mod comparing;
 mod crashes;
 mod damage;
+mod feed_servers;
 mod forgeries;
-mod hubs;
 mod short_slices;
 #[path = "../../../replica/tests/replica/support/mod.rs"]
 mod support;
@@ -25,7 +25,7 @@ const FORMS: [Form; 2] = [Form::Blind, Form::Open];
 
 type FlipBit = Box<dyn Fn(&Path, usize, usize)>;
 
-/// An auditor with its disk and its hubs.
+/// An auditor with its disk and its feed servers.
 struct Rig {
     world: World,
     disk: MemoryDisk,
@@ -36,8 +36,8 @@ struct Rig {
 
 impl Rig {
     /// Not yet started, and with four slices of about 50 entries.
-    async fn new(form: Form, hubs: u8) -> Self {
-        let world = World::new(Chain::new(2, 200), hubs).await;
+    async fn new(form: Form, feed_servers: u8) -> Self {
+        let world = World::new(Chain::new(2, 200), feed_servers).await;
         let settings = Settings { replica: support::settings(1), ..Settings::default() };
         Self { world, disk: MemoryDisk::new(), form, settings, running: None }
     }
@@ -78,30 +78,31 @@ impl Rig {
     }
 
     fn cosigned(&self) -> Vec<u64> {
-        self.world.hub().cosignatures.keys().copied().collect()
+        self.world.feed_server().cosignatures.keys().copied().collect()
     }
 
     fn has_halted(&self) -> bool {
-        self.world.hub().reports.iter().any(|report| report.state == State::Halted)
+        self.world.feed_server().reports.iter().any(|report| report.state == State::Halted)
     }
 
     async fn cosigns(&self, batch: u64) {
         until(&format!("batch {batch} was cosigned"), || {
-            assert!(!self.has_halted(), "it halted: {:?}", self.world.hub().reports.last());
+            assert!(!self.has_halted(), "it halted: {:?}", self.world.feed_server().reports.last());
             self.cosigned().contains(&batch)
         })
         .await;
-        let hub = self.world.hub();
-        let cosignature = hub.cosignatures[&batch];
-        assert!(cosignature.is_about(&hub.chain.signed(batch).header));
+        let feed_server = self.world.feed_server();
+        let cosignature = feed_server.cosignatures[&batch];
+        assert!(cosignature.is_about(&feed_server.chain.signed(batch).header));
         assert_eq!(cosignature.form, self.form);
     }
 
-    /// What a third party finds in the evidence, which must be on disk and at the hub.
+    /// What a third party finds in the evidence, which must be on disk and at the feed server.
     async fn halts(&self) -> Finding {
-        until("it halted", || self.has_halted() && self.world.hub().evidence.is_some()).await;
+        until("it halted", || self.has_halted() && self.world.feed_server().evidence.is_some())
+            .await;
         let kept = Evidence::decode(&self.disk.read(EVIDENCE_FILE).unwrap().unwrap()).unwrap();
-        assert_eq!(self.world.hub().evidence.as_ref(), Some(&kept));
+        assert_eq!(self.world.feed_server().evidence.as_ref(), Some(&kept));
         kept.check(&keyring()).unwrap()
     }
 }

@@ -32,7 +32,7 @@ pub enum Need {
 /// What is known of one scheduled batch.
 #[derive(Clone, Copy, Debug)]
 struct Mark {
-    /// All of them as far as the next mark, each at some hub.
+    /// All of them as far as the next mark, each at some feed server.
     deltas: Knowledge<()>,
     /// How many proof servers have said that they hold the slice that fewest hold.
     copies: usize,
@@ -185,10 +185,10 @@ mod tests {
             let marks = [1, count, count * count].map(|step| each[at / step % count]);
             let heard = decide(&marks);
             for place in 0..marks.len() {
-                let (mut silent_hub, mut silent_server) = (marks, marks);
-                silent_hub[place].deltas = Knowledge::Unknown;
+                let (mut silent_feed_server, mut silent_server) = (marks, marks);
+                silent_feed_server[place].deltas = Knowledge::Unknown;
                 silent_server[place].copies = marks[place].copies.saturating_sub(1);
-                for unheard in [silent_hub, silent_server] {
+                for unheard in [silent_feed_server, silent_server] {
                     let mut needs = decide(&unheard).into_iter().zip(&heard);
                     assert!(needs.all(|(now, &was)| now != Spare || was == Spare), "{unheard:?}");
                 }

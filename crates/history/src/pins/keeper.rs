@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rootbook_feed::hub::cosignatures_of;
-use rootbook_feed::{Board, ClientSettings, RetentionClock, Sources};
+use rootbook_feed::feed_server::cosignatures_of;
+use rootbook_feed::{ClientSettings, CosignatureStore, RetentionClock, Sources};
 use rootbook_io::{Clock, Disk, Gauge, Host, reached};
 use rootbook_protocol::{Cosignature, Header, SliceRange};
 use rootbook_replica::Reader;
@@ -38,8 +38,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 pub enum Duty {
     /// A proof server's: the scheduled pins and the ordered ones, for its key range.
     Proofs(Option<SliceRange>),
-    /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers orders, for
-    /// new servers. A worker has a key range.
+    /// A ledger node's: the [bases](super::bases) that proof servers lack. It only remembers
+    /// orders, for new servers. A worker has a key range.
     Bases(Option<SliceRange>),
 }
 
@@ -57,8 +57,8 @@ pub struct Keeper {
     pub(super) to_scrub: Notify,
     duty: Duty,
     pub(super) reader: Reader,
-    /// Without one, cosignatures are fetched from the hubs.
-    board: Option<Board>,
+    /// Without one, cosignatures are fetched from the feed servers.
+    cosignature_store: Option<CosignatureStore>,
     clock: Arc<dyn Clock>,
     pub(super) schedule: tokio::sync::Mutex<Schedule>,
     /// Follows the headers, since scheduled pins are dated by them.
@@ -80,13 +80,13 @@ impl Keeper {
         transport: Transport,
         pins: Pins,
         (reader, duty): (Reader, Duty),
-        board: impl Into<Option<Board>>,
+        cosignature_store: impl Into<Option<CosignatureStore>>,
         (settings, feed): (PinSettings, ClientSettings),
     ) -> Self {
         let host = Host { workers: Arc::new(Unhurried(host.workers.clone())), ..host.clone() };
         let (range, sources) = match duty {
             Duty::Proofs(range) => (range, Sources::RelaysThenLedgers),
-            Duty::Bases(range) => (range, Sources::ItselfThenHubs),
+            Duty::Bases(range) => (range, Sources::ItselfThenFeedServers),
         };
         let past = Past::on(&host, transport, pins.0.trust.clone(), (sources, feed));
         let (needs_sweep, (wanted, needs)) = (AtomicBool::new(true), Default::default());
@@ -105,7 +105,7 @@ impl Keeper {
             to_scrub,
             duty,
             reader,
-            board: board.into(),
+            cosignature_store: cosignature_store.into(),
             clock,
             schedule: Default::default(),
             schedule_clock,
@@ -169,7 +169,7 @@ impl Keeper {
                 }
             }
             for pin in self.pins.all() {
-                self.board
+                self.cosignature_store
                     .iter()
                     .for_each(|it| pin.add_cosignatures(it.cosignatures(pin.header())));
                 self.save(&pin).await;
@@ -202,7 +202,8 @@ impl Keeper {
         });
     }
 
-    /// The newest header, and the time for orders. It takes the exchange's clock and ours to end a pin.
+    /// The newest header, and the time for orders. It takes the exchange's clock and ours to end a
+    /// pin.
     pub(super) async fn now(&self) -> Option<(Header, u64)> {
         let newest = *self.reader.newest()?.published().header();
         let own_ms = or_never(self.orders_clock.now_ms(self.clock.unix_ms()).await);
@@ -375,15 +376,19 @@ impl Keeper {
         }
     }
 
-    /// For a batch that had left this server's board when it was pinned.
+    /// For a batch that had left this server's cosignature store when it was pinned.
     async fn fetch_late_cosignatures(&self) {
         let (transport, trust) = (&self.past.transport, self.pins.0.trust.borrow().clone());
-        let mut hubs = Vec::from_iter(transport.roster().hubs().map(|it| transport.peer(&it.name)));
+        let mut feed_servers =
+            Vec::from_iter(transport.roster().feed_servers().map(|it| transport.peer(&it.name)));
         for pin in self.pins.all().into_iter().filter(|pin| !pin.listed(&trust, 0).is_cosigned) {
-            let answers = join_all(hubs.iter().map(|hub| cosignatures_of(hub, pin.batch()))).await;
-            // A silent hub costs a round one time-out, and not one for each pin.
+            let answers = join_all(
+                feed_servers.iter().map(|feed_server| cosignatures_of(feed_server, pin.batch())),
+            )
+            .await;
+            // A silent feed server costs a round one time-out, and not one for each pin.
             let mut has_answered = answers.iter().map(Result::is_ok);
-            hubs.retain(|_| has_answered.next() == Some(true));
+            feed_servers.retain(|_| has_answered.next() == Some(true));
             self.add_if_sound(pin, answers.into_iter().flatten().flatten().collect()).await;
         }
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, Cosignature, Crown, DecodeError, Encoded, Header, OpenRecord};
+use rootbook_protocol::{
+    AssetList, Cosignature, DecodeError, Encoded, Header, OpenRecord, TopTree,
+};
 use rootbook_protocol::{Path, PathProof, Published, Reader, SliceRange, Trust};
 use rootbook_replica::ProveError;
 use tokio::sync::Notify;
@@ -18,7 +20,7 @@ pub struct Pin {
     disk: Arc<dyn Disk>,
     published: Arc<Published>,
     assets: Arc<AssetList>,
-    crown: Crown,
+    top_tree: TopTree,
     /// Wakes the writer.
     to_write: Arc<Notify>,
     state: Mutex<State>,
@@ -47,7 +49,7 @@ impl Pin {
     pub(super) fn new(disk: Arc<dyn Disk>, to_write: Arc<Notify>, front: Front) -> Self {
         let Front { published, assets, cosignatures } = front;
         let state = Mutex::new(State { cosignatures, ..State::default() });
-        Self { disk, crown: published.crown(), published, assets, to_write, state }
+        Self { disk, top_tree: published.top_tree(), published, assets, to_write, state }
     }
 
     pub fn published(&self) -> &Arc<Published> {
@@ -66,7 +68,7 @@ impl Pin {
 
     /// The slice that [`Self::prove`] reads.
     pub fn slice_to_prove(&self, path: &Path) -> usize {
-        self.header().slicing.slice_of(&self.crown.path_to_prove(path))
+        self.header().slicing.slice_of(&self.top_tree.path_to_prove(path))
     }
 
     /// Whether the slice is on disk, with no damage found.
@@ -77,14 +79,14 @@ impl Pin {
 
     /// The walk from the root, and the entry at `path` if there is one, both checked. Blocks.
     pub fn prove(&self, path: &Path) -> Result<(PathProof, Option<OpenRecord>), ProveError> {
-        let (walked, slice) = (self.crown.path_to_prove(path), self.slice_to_prove(path));
+        let (walked, slice) = (self.top_tree.path_to_prove(path), self.slice_to_prove(path));
         if !self.state().written.contains(&slice) {
             return Err(ProveError::NotHeld { slice });
         }
         let (depth, signed) = (self.header().slicing.bits(), self.published.table[slice].subtree);
         match self.file(slice).walk(&walked, &self.assets) {
             Ok((walk, entry)) if walk.hash(&walked, depth) == signed.hash => {
-                return Ok((self.crown.extend(path, walk), entry.filter(|_| walked == *path)));
+                return Ok((self.top_tree.extend(path, walk), entry.filter(|_| walked == *path)));
             }
             Ok(_) => self.found_damage(slice, &"a walk does not lead to the root"),
             Err(error) => self.found_damage(slice, &error),

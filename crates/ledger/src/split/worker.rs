@@ -1,8 +1,8 @@
 //! A worker's process: a replica of one key range, which does as its head says.
 //!
-//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the link,
-//! and the next link begins with a restore. With no link it follows its head's archive, so a node that
-//! is being split goes on computing until its new workers are level.
+//! It keeps only segments and pins, and has no key that signs. Whatever goes wrong, it ends the
+//! link, and the next link begins with a restore. With no link it follows its head's archive, so a
+//! node that is being split goes on computing until its new workers are level.
 
 use std::future::{pending, ready};
 use std::io;
@@ -31,10 +31,11 @@ use crate::status::{STATUS_PATH, Status};
 use crate::witness::is_witness;
 use crate::{Error, Settings, bases};
 
-/// Auditors get their pieces from hubs, which limit how many each may have open.
+/// Auditors get their pieces from feed servers, which limit how many each may have open.
 const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::Exchange];
 
-/// A few kB, which is all that is then left for the close. Fewer would only wake the head more often.
+/// A few kB, which is all that is then left for the close. Fewer would only wake the head more
+/// often.
 const ROWS_A_TELLING: usize = 512;
 
 /// A head that has lost a link calls again sooner than this.
@@ -250,8 +251,8 @@ impl Worker {
         }
     }
 
-    /// Emptied followers that learnt an old disk's history from here would then vouch for it. So they
-    /// get nothing that the head would refuse them.
+    /// Emptied followers that learnt an old disk's history from here would then vouch for it. So
+    /// they get nothing that the head would refuse them.
     async fn require_vouched_head(&self) -> Result<(), Refusal> {
         let status = self.head.get(STATUS_PATH).json::<Status>().await;
         match status {

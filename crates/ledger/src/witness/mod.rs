@@ -2,13 +2,14 @@
 //!
 //! The roll call covers a minority of old disks. If most are old, no node can tell, so others show
 //! the newest signed header that they hold. After each start a node has no say in any seal, and
-//! shows followers nothing, until the [`canvass`] has gathered their answers and the [`rule`] awaits
-//! nobody. A header that it lacks is a [`contradiction`], and halts every ledger node.
+//! shows followers nothing, until the [`rollback_check`] has gathered their answers and the
+//! [`rule`] awaits nobody. A header that it lacks is a [`contradiction`], and halts every ledger
+//! node.
 
-mod canvass;
 mod contradiction;
 mod hearings;
 mod memory;
+mod rollback_check;
 mod routes;
 mod rule;
 mod survey;
@@ -23,11 +24,11 @@ use rootbook_rpc::{Caller, Method, Refusal, Role};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::canvass::canvass;
 use self::contradiction::{Signature, signature};
 pub use self::contradiction::{hear_exchange, spread};
 use self::hearings::{Hearings, Shown};
 pub use self::memory::{Memory, mark};
+pub use self::rollback_check::rollback_check;
 pub use self::routes::{DISMISS_PATH, ROUTE_PREFIX, handle};
 pub use self::rule::{Answers, Awaited, Reach, Rule, Why};
 pub use self::survey::Survey;
@@ -35,20 +36,21 @@ use crate::halt::Halt;
 use crate::node::Node;
 
 /// A node that nobody has vouched for asks again this often in each `canvass_ms`.
-const ROUNDS_PER_CANVASS: u32 = 4;
+const ROUNDS_PER_ROLLBACK_CHECK: u32 = 4;
 
 /// What others have said of this node's history since it started.
 pub struct Witnesses {
     started: Instant,
     /// The newest batch in the archive at the start.
     archived: Option<u64>,
-    /// The newest header that each witness has shown, and when it last did. None is a known forgery.
+    /// The newest header that each witness has shown, and when it last did. None is a known
+    /// forgery.
     shown: Mutex<BTreeMap<String, (SignedHeader, Instant)>>,
     hearings: Hearings,
     /// As the disk has it.
     reach: Mutex<Reach>,
     contradiction: Mutex<Knowledge<SignedHeader>>,
-    /// As of the last round of the canvass.
+    /// As of the last round of the rollback check.
     awaited: Mutex<Awaited>,
     dismissed: Mutex<BTreeSet<String>>,
     vouched: CancellationToken,
@@ -98,7 +100,7 @@ impl Witnesses {
         if self.have_vouched() { Awaited::default() } else { self.awaited.lock().clone() }
     }
 
-    /// What the canvass is waiting for, if it is more than a moment.
+    /// What the rollback check is waiting for, if it is more than a moment.
     pub fn doubt(&self) -> Option<String> {
         let awaited = self.awaited();
         (!awaited.is_nobody()).then(|| format!(
@@ -155,7 +157,7 @@ pub fn note(node: &Node, caller: &Caller, method: &Method, seen: SignedHeader) {
     }
 }
 
-/// Keeps a witness's header for the canvass, this node's or a peer's.
+/// Keeps a witness's header for the rollback check, this node's or a peer's.
 fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
     if node.is_at(&seen) || signature(node, &seen) != Signature::Forged {
         let mut shown = node.witnesses.shown.lock();
@@ -165,7 +167,7 @@ fn take_down(node: &Node, witness: &str, seen: SignedHeader) {
     }
 }
 
-/// Waits a little for the canvass, which a node that takes over as leader has long finished.
+/// Waits a little for the rollback check, which a node that takes over as leader has long finished.
 pub async fn require_vouched(node: &Node) -> Result<(), Refusal> {
     let vouched = timeout(patience(node), node.witnesses.until_vouched());
     vouched.await.map_err(|_| node.witnesses.refusal())
@@ -183,5 +185,5 @@ fn patience(node: &Node) -> Duration {
 }
 
 async fn pause(node: &Node) {
-    sleep((patience(node) / ROUNDS_PER_CANVASS).max(Duration::from_millis(1))).await;
+    sleep((patience(node) / ROUNDS_PER_ROLLBACK_CHECK).max(Duration::from_millis(1))).await;
 }

@@ -1,4 +1,5 @@
-//! What ledger nodes and the operator say to one another about witnesses. A halted node answers too.
+//! What ledger nodes and the operator say to one another about witnesses. A halted node answers
+//! too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,8 +14,8 @@ use super::rule::Reach;
 use crate::node::Node;
 
 pub const ROUTE_PREFIX: &str = "/v1/witnesses/";
-/// Takes the caller's uptime, and gives a [`Testimony`].
-pub const TESTIMONY_PATH: &str = "/v1/witnesses/testimony";
+/// Takes the caller's uptime, and gives a [`RollbackAnswer`].
+pub const ROLLBACK_ANSWER_PATH: &str = "/v1/witnesses/testimony";
 /// Takes the header that halted the caller.
 pub const CONTRADICTION_PATH: &str = "/v1/witnesses/contradiction";
 /// Takes the names that this start need not wait for, and gives those of them that it was awaiting.
@@ -24,7 +25,7 @@ pub const DISMISS_PATH: &str = "/v1/witnesses/dismiss";
 const MAX_JSON_BYTES: usize = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RollbackAnswer {
     pub reach: Reach,
     /// What witnesses have shown since the caller started. The exchange may call only one node.
     pub shown: Vec<(String, SignedHeader)>,
@@ -36,14 +37,14 @@ pub async fn handle(node: &Node, caller: Caller, request: Request) -> Result<Res
     let (method, uri, witnesses) =
         (request.method().clone(), request.uri().clone(), &node.witnesses);
     match (method, uri.path()) {
-        (Method::POST, TESTIMONY_PATH) => {
+        (Method::POST, ROLLBACK_ANSWER_PATH) => {
             caller.require(&[Role::Ledger])?;
             let uptime: Duration = read_json(request, MAX_JSON_BYTES).await?;
             if witnesses.contradiction() != HasNone {
                 return Err(Refusal::unavailable("a header that it lacks has halted the node"));
             }
             let [shown, ever_shown] = [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
-            Ok(reply::json(&Testimony { reach: witnesses.reach(), shown, ever_shown }))
+            Ok(reply::json(&RollbackAnswer { reach: witnesses.reach(), shown, ever_shown }))
         }
         (Method::POST, CONTRADICTION_PATH) => {
             caller.require(&[Role::Ledger])?;

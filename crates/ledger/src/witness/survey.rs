@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_feed::hub::{Reported, newest_seen};
+use rootbook_feed::feed_server::{Reported, newest_seen};
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
 use rootbook_protocol::SignedHeader;
 use rootbook_rpc::{Member, Role, State, StatusCode, Transport};
@@ -22,18 +22,24 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Auditors cannot be called, so their answer is a report of at most `max_age` at some hub.
+    /// Auditors cannot be called, so their answer is a report of at most `max_age` at some feed
+    /// server.
     pub async fn take(transport: &Transport, patience: Duration, max_age: Duration) -> Self {
         let roster = transport.roster();
         let servers =
             || [Role::Relay, Role::Prover].into_iter().flat_map(|it| roster.with_role(it));
         let ask =
             async |server: &Member| newest_seen(&transport.peer(&server.name), patience).await;
-        let read_reports = |hub: &Member| {
-            transport.peer(&hub.name).get("/v1/reports").timeout(patience).json::<Vec<Reported>>()
+        let read_reports = |feed_server: &Member| {
+            transport
+                .peer(&feed_server.name)
+                .get("/v1/reports")
+                .timeout(patience)
+                .json::<Vec<Reported>>()
         };
         let (answers, reports) =
-            join(join_all(servers().map(ask)), join_all(roster.hubs().map(read_reports))).await;
+            join(join_all(servers().map(ask)), join_all(roster.feed_servers().map(read_reports)))
+                .await;
 
         let (followers, headers, numbers, refusing) = Default::default();
         let mut survey = Self { followers, headers, numbers, refusing };
@@ -49,7 +55,7 @@ impl Survey {
             }
             _ = survey.followers.insert(name.clone(), Knowledge::of(answer));
         }
-        // An auditor that reported only to a silent hub is left unknown.
+        // An auditor that reported only to a silent feed server is left unknown.
         let reports: Vec<Reported> = reports.into_iter().flatten().flatten().collect();
         for Reported { name, report, .. } in &reports {
             survey.headers.extend(report.header.map(|header| (name.clone(), header)));

@@ -31,7 +31,7 @@ async fn a_power_cut_everywhere_resumes_at_the_last_root_with_the_whole_window()
     for node in cluster.nodes() {
         for signed in headers.iter().rev().take(PROVABLE_ROOTS as usize) {
             let pinned = cluster.holder(node, 0).pin(signed.header.batch).unwrap();
-            assert_eq!(pinned.published().crown().root(), signed.header.post_root);
+            assert_eq!(pinned.published().top_tree().root(), signed.header.post_root);
         }
     }
 }
@@ -393,8 +393,8 @@ async fn a_leader_that_is_short_of_room_hands_over_and_nothing_is_refused() {
     assert_ne!(cluster.leader().await, leader);
 }
 
-/// A full leader answers a repeat without logging it, so the ledger never learns its digest. The next
-/// batch named that digest, and was told that it followed a rejected one.
+/// A full leader answers a repeat without logging it, so the ledger never learns its digest. The
+/// next batch named that digest, and was told that it followed a rejected one.
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_saved_behind_a_repeat_that_a_full_leader_answered() {
     let mut cluster = Cluster::start(3).await;

@@ -267,7 +267,7 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
     assert_eq!(signers, [1, 1, 2, 2, 2].map(|number| key(number).public().id()));
 }
 
-/// Hubs find changes of key by bisection, which would miss a change and its undoing.
+/// Feed servers find changes of key by bisection, which would miss a change and its undoing.
 #[tokio::test(start_paused = true)]
 async fn a_retired_signing_key_never_comes_back() {
     let mut cluster = Cluster::found(1);

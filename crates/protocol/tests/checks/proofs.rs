@@ -44,7 +44,7 @@ fn every_set_of_paths_is_proved_in_every_small_tree() {
 }
 
 #[test]
-fn the_crown_gives_the_same_root_and_walks_as_one_tree() {
+fn the_top_tree_gives_the_same_root_and_walks_as_one_tree() {
     for (shared, bits) in (0..4).flat_map(|shared| [0, 1, 2, 3, 8].map(|bits| (shared, bits))) {
         let (paths, slicing) = (cluster(shared), Slicing::new(bits).unwrap());
         for held in 0..64 {
@@ -57,14 +57,14 @@ fn the_crown_gives_the_same_root_and_walks_as_one_tree() {
                     .collect()
             };
             let subtrees = (0..slicing.count()).map(|s| Subtree::of(&in_slice(s), slicing.bits()));
-            let crown = Crown::new(slicing, subtrees);
-            assert_eq!(crown.root(), Subtree::of(&leaves, 0).root());
+            let top_tree = TopTree::new(slicing, subtrees);
+            assert_eq!(top_tree.root(), Subtree::of(&leaves, 0).root());
             for path in paths.iter().chain([&Path([0xFF; 32])]) {
-                let proved = crown.path_to_prove(path);
+                let proved = top_tree.path_to_prove(path);
                 let within = walk(&in_slice(slicing.slice_of(&proved)), &proved, slicing.bits());
-                let whole = crown.extend(path, within);
+                let whole = top_tree.extend(path, within);
                 assert_eq!(whole, walk(&leaves, path, 0));
-                assert_eq!(whole.hash(path, 0).0, crown.root().0);
+                assert_eq!(whole.hash(path, 0).0, top_tree.root().0);
             }
         }
     }

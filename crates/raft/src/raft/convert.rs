@@ -15,7 +15,7 @@ use super::{Data, Tenant, Types, Vote};
 use crate::log::{Kind, Logged, Manifest};
 use crate::members::id_of;
 use crate::proposals::Receipt;
-use crate::rpc::messages::{self, Append, Appended, Ballot, Canvass};
+use crate::rpc::messages::{self, Append, Appended, Ballot, RequestVote};
 use crate::{Command, LogId, Members};
 
 pub type RaftId = openraft::LogId<CommittedLeaderId<u64>>;
@@ -164,7 +164,7 @@ impl From<Appended> for AppendResult<Types> {
     }
 }
 
-impl From<VoteRequest<Types>> for Canvass {
+impl From<VoteRequest<Types>> for RequestVote {
     fn from(request: VoteRequest<Types>) -> Self {
         Self { candidate: request.vote.into(), last: request.last_log_id.map(Into::into) }
     }
@@ -172,10 +172,10 @@ impl From<VoteRequest<Types>> for Canvass {
 
 /// openraft refuses votes while the leader of `current` has a lease, unless that leader has handed
 /// over. So every candidate is passed off as its choice.
-pub fn vote_request(canvass: Canvass, current: Vote) -> VoteRequest<Types> {
+pub fn vote_request(request: RequestVote, current: Vote) -> VoteRequest<Types> {
     VoteRequest {
-        vote: canvass.candidate.into(),
-        last_log_id: canvass.last.map(Into::into),
+        vote: request.candidate.into(),
+        last_log_id: request.last.map(Into::into),
         leadership_transfer_from: Some(current),
     }
 }

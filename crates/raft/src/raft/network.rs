@@ -25,7 +25,7 @@ use crate::Settings;
 use crate::links::Links;
 use crate::log::Manifest;
 use crate::node::Node;
-use crate::rpc::messages::{Canvass, HandOver, Question, Snapshot};
+use crate::rpc::messages::{HandOver, Question, RequestVote, Snapshot};
 use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
 
@@ -117,7 +117,7 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _hint: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        Ok(self.ask(Canvass::from(request)).await?.into())
+        Ok(self.ask(RequestVote::from(request)).await?.into())
     }
 }
 

@@ -26,7 +26,7 @@ macro_rules! routes {
 
 routes! {
     "heartbeat": Append => Appended,
-    "vote": Canvass => Ballot,
+    "vote": RequestVote => Ballot,
     "snapshot": Snapshot => Vote,
     "may-lead": MayLead => bool,
     "how-ready": HowReady => Readiness,
@@ -110,7 +110,7 @@ pub enum Appended {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Canvass {
+pub struct RequestVote {
     pub candidate: Vote,
     pub last: Option<LogId>,
 }

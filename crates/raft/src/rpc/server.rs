@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::messages::{
-    Append, Appended, Ballot, Barrier, Canvass, Fetch, HandOver, HowReady, HowSlow, MayLead,
-    PING_ROUTE, Question, REPLICATE_ROUTE, RollCall, Snapshot, Vote, Vouch,
+    Append, Appended, Ballot, Barrier, Fetch, HandOver, HowReady, HowSlow, MayLead, PING_ROUTE,
+    Question, REPLICATE_ROUTE, RequestVote, RollCall, Snapshot, Vote, Vouch,
 };
 use super::{ROUTE_PREFIX, frame};
 use crate::log::Logged;
@@ -56,7 +56,7 @@ impl Node {
         let body = read_body(request, MAX_QUESTION_BYTES).await?;
         match route.as_str() {
             Append::ROUTE => answer(body, |it| self.append(it, Vec::new())).await,
-            Canvass::ROUTE => answer(body, |it| self.vote(it)).await,
+            RequestVote::ROUTE => answer(body, |it| self.vote(it)).await,
             Snapshot::ROUTE => answer(body, |it| self.install(it)).await,
             HandOver::ROUTE => answer(body, |it| self.take_over(it)).await,
             MayLead::ROUTE => answer(body, |MayLead| async { Ok(self.may_lead()) }).await,
@@ -78,10 +78,10 @@ impl Node {
         }
     }
 
-    async fn vote(&self, canvass: Canvass) -> Result<Ballot, Refusal> {
+    async fn vote(&self, request: RequestVote) -> Result<Ballot, Refusal> {
         let raft = self.raft()?;
         let current = raft.with_raft_state(|state| *state.vote_ref()).await;
-        let request = convert::vote_request(canvass, current.map_err(Refusal::unavailable)?);
+        let request = convert::vote_request(request, current.map_err(Refusal::unavailable)?);
         let response = raft.vote(request).await;
         Ok(response.map_err(Refusal::unavailable)?.into())
     }
@@ -115,7 +115,8 @@ impl Node {
         request: Request,
         talk: impl FnOnce(Arc<Self>, Box<dyn Stream>) -> F + Send + 'static,
     ) -> Result<Response, Refusal> {
-        // An idle stream from a machine that vanished never closes by itself. Its successor ends it.
+        // An idle stream from a machine that vanished never closes by itself. Its successor ends
+        // it.
         let replaced = CancellationToken::new();
         self.streams.lock().insert((caller.name.clone(), route), replaced.clone().drop_guard());
         let node = self.clone();

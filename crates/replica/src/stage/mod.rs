@@ -4,8 +4,8 @@
 //! *step*, which nets them into the working version of its tree. The close takes a last step, and
 //! hashes each slice's delta and rows. Nothing in the result depends on how the rows were cut.
 //!
-//! A split node does the same in halves. Its head has the [`Dealer`], each worker's replica closes a
-//! [`Part`], and the head [joins](Staged::join) those.
+//! A split node does the same in halves. Its head has the [`Dealer`], each worker's replica closes
+//! a [`Part`], and the head [joins](Staged::join) those.
 
 mod abridged;
 mod dealer;
@@ -23,7 +23,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use rootbook_client::submit::{Kind, Malformed, Reason};
 use rootbook_feed::Inserts;
-use rootbook_protocol::{AssetList, Blinder, Crown, DecodeError, Digest, Header, OpenRecord, Root};
+use rootbook_protocol::{
+    AssetList, Blinder, DecodeError, Digest, Header, OpenRecord, Root, TopTree,
+};
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
 
 pub use self::abridged::RowKeys;
@@ -81,7 +83,7 @@ impl Staged {
         assert_eq!(table.len(), slicing.count(), "a batch has every slice");
         Self {
             batch,
-            root: Crown::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+            root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
             table_digest: SliceSummary::table_digest(&table),
             table,
             open,
@@ -153,8 +155,8 @@ impl Replica<OpenRecord> {
         })
     }
 
-    /// Adds the rows of `chunks`, in order, to the open batch. `read` decodes one chunk, and runs on
-    /// several at once. After an error the batch takes no more, and its close gives that error.
+    /// Adds the rows of `chunks`, in order, to the open batch. `read` decodes one chunk, and runs
+    /// on several at once. After an error the batch takes no more, and its close gives that error.
     pub fn apply<C: Sync>(
         &mut self,
         chunks: &[C],
@@ -245,7 +247,8 @@ impl Replica<OpenRecord> {
         advance(&mut open.slices, |open| open.step(self.slices.values_mut(), &self.hurry))
     }
 
-    /// What the steps of at least `rows` more rows have written in each slice, for [`RowKeys::delta`].
+    /// What the steps of at least `rows` more rows have written in each slice, for
+    /// [`RowKeys::delta`].
     pub fn tell_writes(&mut self, rows: usize) -> Option<Vec<Bytes>> {
         let shares = &mut self.opened().slices.as_mut().ok()?.shares;
         let is_due = shares.iter().map(Share::untold).sum::<usize>() >= rows;

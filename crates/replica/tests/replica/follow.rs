@@ -36,7 +36,7 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
     let mut chain = Chain::new(2, 30);
     chain.grow(110);
     let (world, disk) = (World::new(chain, 1).await, MemoryDisk::new());
-    world.hub().pieces = vec![11, 0, 7, 3];
+    world.feed_server().pieces = vec![11, 0, 7, 3];
     let joined = start(&world, &disk, settings(100));
     joined.reaches(50).await;
     assert!(!joined.reader.holds_full_window());
@@ -46,11 +46,11 @@ async fn the_last_hundred_roots_are_provable_after_a_join_and_after_a_restart() 
     settle().await;
     drop(joined);
 
-    world.hub().pieces_served.clear();
+    world.feed_server().pieces_served.clear();
     let restarted = start(&world, &disk.power_cut(3), settings(100));
     restarted.reaches(head).await;
     assert_eq!(restarted.reader.window(), Some(21..=120));
-    assert_eq!(world.hub().pieces_served, [0; 0]);
+    assert_eq!(world.feed_server().pieces_served, [0; 0]);
     let chain = world.chain();
     (21..=120).step_by(9).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
 }
@@ -83,7 +83,7 @@ async fn a_range_holds_and_fetches_its_own_slices_alone() {
     let (world, disk) = (World::new(Chain::new(2, 200), 1).await, MemoryDisk::new());
     let follower = start(&world, &disk, Settings { slices: "1-2".parse().ok(), ..settings(4) });
     follower.reaches(world.grow(5)).await;
-    assert_eq!(world.hub().pieces_served.iter().copied().max(), Some(2));
+    assert_eq!(world.feed_server().pieces_served.iter().copied().max(), Some(2));
     let newest = follower.reader.newest().unwrap();
     assert_eq!(newest.prove(&Path::ZERO).err(), Some(ProveError::NotHeld { slice: 0 }));
     let record = world.chain().entries(5, 2)[0];
@@ -101,12 +101,12 @@ async fn strides_of_any_length_land_on_the_same_window() {
     chain.grow(60);
     for stride_bytes in [0, 80_000, 320_000, u64::MAX] {
         let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-        world.hub().pieces = vec![57, 0, 17, 3];
+        world.feed_server().pieces = vec![57, 0, 17, 3];
         let follower = start(&world, &disk, Settings { stride_bytes, ..settings(4) });
         follower.reaches(60).await;
         assert_eq!(follower.reader.window(), Some(57..=60));
         (57..=60).for_each(|batch| prove_everything(&follower.reader, &chain, batch));
-        assert_eq!(world.hub().pieces_served.len(), 4);
+        assert_eq!(world.feed_server().pieces_served.len(), 4);
     }
 }
 
@@ -116,7 +116,7 @@ async fn a_restart_leaps_from_segments_of_any_age_in_strides_of_any_length() {
     let mut chain = Chain::new(2, 30);
     chain.grow(60);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.hub().pieces = vec![57, 0, 17, 3];
+    world.feed_server().pieces = vec![57, 0, 17, 3];
     let joined = start(&world, &disk, Settings { upkeep_ms: 1 << 30, ..settings(4) });
     joined.reaches(60).await;
     settle().await;
@@ -127,7 +127,7 @@ async fn a_restart_leaps_from_segments_of_any_age_in_strides_of_any_length() {
         restarted.reaches(60).await;
         assert_eq!(restarted.reader.window(), Some(57..=60));
         (57..=60).for_each(|batch| prove_everything(&restarted.reader, &chain, batch));
-        assert_eq!(world.hub().pieces_served.len(), 4);
+        assert_eq!(world.feed_server().pieces_served.len(), 4);
     }
 }
 
@@ -148,7 +148,7 @@ async fn a_leap_that_lands_on_a_wrong_root_is_traced_to_its_batch() {
     let mut pieces = vec![6; 4];
     pieces[chain.slicing.slice_of(&hidden.tag.path())] = 0;
     let world = World::new(chain, 1).await;
-    world.hub().pieces = pieces;
+    world.feed_server().pieces = pieces;
     let follower = start(&world, &MemoryDisk::new(), settings(1));
     until("it halted", || follower.progress.borrow().phase == Phase::Halted).await;
     let evidence = follower.progress.borrow().evidence.clone().unwrap();

@@ -114,7 +114,7 @@ impl Node {
 
 pub async fn lone_world(chain: &Chain) -> World {
     let world = World::new(chain.clone(), 1).await;
-    world.hub().is_down = true;
+    world.feed_server().is_down = true;
     world
 }
 
@@ -191,12 +191,12 @@ async fn an_empty_disk_is_filled_from_peers_and_then_needs_none() {
     let mut chain = Chain::new(2, 200);
     chain.grow(12);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.hub().pieces = vec![5, 8, 6, 5];
+    world.feed_server().pieces = vec![5, 8, 6, 5];
     let node = Node::start(&world, &disk, 12).await;
     node.archive.flush().await.unwrap();
     drop(node);
 
-    world.hub().is_down = true;
+    world.feed_server().is_down = true;
     let restarted = disk.power_cut(1);
     let node = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &restarted, 12));
     let reader = node.await.expect("it waited for a peer").replica.reader();
@@ -210,8 +210,8 @@ async fn a_node_far_behind_catches_up_from_pieces() {
     let world = World::new(chain.clone(), 1).await;
     let mut node = Node::start(&world, &found(&chain), 2).await;
     node.stage(&chain, 3, 0).unwrap();
-    world.hub().pieces = vec![15, 14, 16, 17];
-    world.hub().kept_from = 12;
+    world.feed_server().pieces = vec![15, 14, 16, 17];
+    world.feed_server().kept_from = 12;
 
     let feed = world.feed(&node.host);
     node.replica.restore(&feed, Some(&node.archive), 20).await.unwrap();
@@ -224,16 +224,16 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
-    world.hub().pieces = vec![5; 4];
-    world.hub().tamper = Some(Box::new(|name, bytes| {
+    world.feed_server().pieces = vec![5; 4];
+    world.feed_server().tamper = Some(Box::new(|name, bytes| {
         if name.starts_with("slice 5 ") {
             bytes.clear();
         }
     }));
     let prune = async {
         settle().await;
-        world.hub().pieces = vec![16; 4];
-        world.hub().kept_from = 12;
+        world.feed_server().pieces = vec![16; 4];
+        world.feed_server().kept_from = 12;
     };
     let start = tokio::time::timeout(Duration::from_secs(60), Node::start(&world, &disk, 5));
     let (node, ()) = tokio::join!(start, prune);

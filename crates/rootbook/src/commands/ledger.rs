@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use rootbook_admin::Cluster;
 
-use super::hubs::{Add, Remove};
+use super::feed_servers::{Add, Remove};
 use super::split::{Split, Unsplit};
 use crate::output::Output;
 

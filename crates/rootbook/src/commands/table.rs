@@ -9,8 +9,8 @@ use clap::Subcommand;
 use tokio::runtime::Builder;
 
 use super::{
-    auditor, backup, books, can_stop, certificates, check, dismiss, explain, hubs, issue, ledger,
-    monitor, past,
+    auditor, backup, books, can_stop, certificates, check, dismiss, explain, feed_servers, issue,
+    ledger, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, split_keys, spool, status, stream, submit, verify,
@@ -198,7 +198,7 @@ pub enum Operate {
     Ledger(ledger::Ledger),
     /// Add or remove a relay
     #[command(subcommand)]
-    Relay(hubs::Relay),
+    Relay(feed_servers::Relay),
     /// Add or remove a proof server, for all keys or a range of them
     #[command(subcommand)]
     Prover(prover::Prover),

@@ -39,8 +39,8 @@ fn every_batch_is_cosigned_though_the_only_relay_restarts_in_the_backlog() {
 
     // Nobody stores them now, so they can only be signed again.
     drop([ledger, relay, auditor]);
-    for hub in ["ledger-1", "relay-1"] {
-        std::fs::remove_dir_all(shell.path(&format!("c/{hub}/data/board"))).unwrap();
+    for feed_server in ["ledger-1", "relay-1"] {
+        std::fs::remove_dir_all(shell.path(&format!("c/{feed_server}/data/board"))).unwrap();
     }
     let _nodes = NODES.map(start);
     wait_until_all_are_cosigned(&shell);

@@ -195,7 +195,8 @@ fn a_full_disk_is_reported_and_the_pin_is_written_once_there_is_room() {
 #[test]
 fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     let shell = cluster(1, "--auditors 2");
-    // The ledger's own pieces move on, and its board forgets, so only the pins can serve.
+    // The ledger's own pieces move on, and its cosignature store forgets, so only the pins can
+    // serve.
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.feed.board.keep_batches = 3");
     let up = shell.up();
@@ -436,9 +437,10 @@ fn a_later_pin_never_shortens_an_earlier_even_one_that_only_a_stopped_server_kno
     assert!(pin_for("1day") < long);
 }
 
-/// Hubs once forgot a batch's cosignatures after a few minutes, and kept its delta for days.
+/// Feed servers once forgot a batch's cosignatures after a few minutes, and kept its delta for
+/// days.
 #[test]
-fn a_batch_that_is_pinned_long_after_every_board_has_moved_on_has_receipts() {
+fn a_batch_that_is_pinned_long_after_every_cosignature_store_has_moved_on_has_receipts() {
     let shell =
         Shell::with_cluster("--ledgers 1 --relays 1 --slice-bits 2 --provers 1 --auditors 1");
     configure(&shell, "prover-1", FORGETFUL);

@@ -1,4 +1,4 @@
-//! Replacing every hub in turn, as the runbook says, loses nothing.
+//! Replacing every feed server in turn, as the runbook says, loses nothing.
 
 use std::fs;
 
@@ -36,7 +36,7 @@ fn replace(site: &Site, name: &str) {
 
 /// A new disk once took only the headers, and the deltas that somebody happened to ask for.
 #[test]
-fn an_older_backup_is_restored_and_an_old_batch_pinned_after_every_hub_was_replaced() {
+fn an_older_backup_is_restored_and_an_old_batch_pinned_after_every_feed_server_was_replaced() {
     let site = forgetful_site();
     site.pay(1);
     site.shell.run("backup -c c b").succeeds();

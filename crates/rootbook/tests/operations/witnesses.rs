@@ -82,9 +82,10 @@ fn read_the_feed_and_show_it_back(site: &Site) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let head = transport.peer("ledger-1").get("/v1/head").bytes(1 << 20).await.unwrap();
         let seen = Published::decode(&head).unwrap().signed.to_string();
-        for hub in LEDGERS.iter().chain(&["relay-1"]) {
-            let call = transport.peer(hub).get("/v1/head").header("rootbook-seen", seen.clone());
-            assert!(call.send().await.is_ok() || *hub == "relay-1");
+        for feed_server in LEDGERS.iter().chain(&["relay-1"]) {
+            let call =
+                transport.peer(feed_server).get("/v1/head").header("rootbook-seen", seen.clone());
+            assert!(call.send().await.is_ok() || *feed_server == "relay-1");
         }
     });
 }

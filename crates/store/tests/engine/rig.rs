@@ -8,7 +8,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rootbook_hash::Lanes;
 use rootbook_io::{Disk, MemoryDisk};
-use rootbook_protocol::{Amount, AssetList, BlindRecord, Crown, Leaf, OpenRecord, Path, PathProof};
+use rootbook_protocol::{
+    Amount, AssetList, BlindRecord, Leaf, OpenRecord, Path, PathProof, TopTree,
+};
 use rootbook_protocol::{Root, Slicing, Subtree, Tag, ValueHash};
 use rootbook_store::{Applied, Folder, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store};
 
@@ -158,7 +160,7 @@ impl<R: Sample> Rig<R> {
     }
 
     pub fn root(&self) -> Root {
-        Crown::new(self.slicing, self.slices.iter().map(Slice::subtree)).root()
+        TopTree::new(self.slicing, self.slices.iter().map(Slice::subtree)).root()
     }
 
     /// Stages a batch, and checks its changes and subtrees against the model.

@@ -5,12 +5,13 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rootbook_hash::Lanes;
-use rootbook_protocol::{Amount, BlindRecord, Crown, OpenRecord, Path, Record, Slicing};
+use rootbook_protocol::{Amount, BlindRecord, OpenRecord, Path, Record, Slicing, TopTree};
 use rootbook_store::{ApplyError, Error, Flaw, SubtreeHasher};
 
 use crate::rig::*;
 
-/// Grows, churns and drains a ledger, with steps, stacked batches, discards, folds and restarts between.
+/// Grows, churns and drains a ledger, with steps, stacked batches, discards, folds and restarts
+/// between.
 fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32]>) {
     println!("seed {seed}");
     let rng = &mut rng(seed);
@@ -117,7 +118,7 @@ fn every_back_end_depth_budget_and_way_of_loading_gives_one_root() {
                 assert_eq!(loader.finish_without_tree(&ASSETS).unwrap(), subtree);
                 subtree
             });
-            roots.push(Crown::new(slicing, hash_only).root());
+            roots.push(TopTree::new(slicing, hash_only).root());
             roots.extend([bulk.root(), stepwise.root(), restored.root()]);
         }
     }

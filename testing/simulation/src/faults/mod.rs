@@ -320,9 +320,11 @@ impl Faults {
     }
 
     fn cut_link(&mut self, fault: Fault, from: &str, to: &str, until: Duration) {
-        let is_hub = |name: &str| name.starts_with("ledger") || name.starts_with("relay");
+        let is_feed_server = |name: &str| name.starts_with("ledger") || name.starts_with("relay");
         let mended_at = if fault == Delay { until } else { until + TIME_OUT };
-        for (name, _) in [(from, to), (to, from)].into_iter().filter(|(_, other)| is_hub(other)) {
+        for (name, _) in
+            [(from, to), (to, from)].into_iter().filter(|(_, other)| is_feed_server(other))
+        {
             self.world.record.lock().disturb(name, mended_at);
         }
         let link = (from.to_owned(), to.to_owned());

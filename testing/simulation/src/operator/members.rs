@@ -25,7 +25,7 @@ const MOST_NODES: usize = 18;
 const POLL: Duration = Duration::from_millis(100);
 
 impl Operator<'_> {
-    /// Gives each hub with that role an empty disk in turn, and some a new address and key.
+    /// Gives each feed server with that role an empty disk in turn, and some a new address and key.
     pub(super) async fn replace_disks(&mut self, role: Role) -> Result<()> {
         let nodes = self.nodes(role);
         for node in nodes.iter().filter(|_| nodes.len() > 1) {
@@ -57,7 +57,7 @@ impl Operator<'_> {
         Ok(())
     }
 
-    pub(super) async fn add_hub(&mut self, role: Role) -> Result<()> {
+    pub(super) async fn add_feed_server(&mut self, role: Role) -> Result<()> {
         let name = self.free_name(role.kind()).filter(|_| self.nodes(role).len() < 5);
         let Some(at) = name.map(|name| format!("{name}:7000")) else { return Ok(()) };
         let add = async |cluster: &Cluster| match role {
@@ -69,7 +69,7 @@ impl Operator<'_> {
 
     /// As many are left as there were at first, and those ledger nodes vote, so that the faults'
     /// idea of a minority holds throughout.
-    pub(super) async fn choose_hub_to_remove(&mut self, role: Role) -> Result<()> {
+    pub(super) async fn choose_feed_server_to_remove(&mut self, role: Role) -> Result<()> {
         let (shape, nodes) = (&self.world.shape, self.nodes(role));
         let Some((leaving, staying)) = nodes.split_first() else { return Ok(()) };
         let states = status(&self.cluster.transport()?).await.nodes;
@@ -94,7 +94,7 @@ impl Operator<'_> {
         let may_fail = self.world.record.lock().has_lost_most();
         let (was_running, _) = match removed {
             Err(_) if may_fail => return Ok(()),
-            removed => self.in_the_end(removed.context("a hub cannot be removed"))?,
+            removed => self.in_the_end(removed.context("a feed server cannot be removed"))?,
         };
         self.notebook().removing = None;
         self.notebook().removed.insert(name.clone());

@@ -1,8 +1,8 @@
-//! The operator, who runs commands by the runbook while the faults go on, and holds each to what the
-//! documents promise of it.
+//! The operator, who runs commands by the runbook while the faults go on, and holds each to what
+//! the documents promise of it.
 //!
-//! The shell's process ends whenever a command fails or is interrupted, as a real command's does. So
-//! all that the operator remembers is in the [`Notebook`].
+//! The shell's process ends whenever a command fails or is interrupted, as a real command's does.
+//! So all that the operator remembers is in the [`Notebook`].
 
 mod backup;
 mod disaster;
@@ -53,8 +53,8 @@ enum Chore {
     EnrolAuditor,
     RevokeAuditor,
     Split,
-    AddHub(Role),
-    RemoveHub(Role),
+    AddFeedServer(Role),
+    RemoveFeedServer(Role),
 }
 
 use Chore::*;
@@ -79,12 +79,12 @@ const CHORES: [Chore; 15] = [
 ];
 
 const CHANGES_OF_MEMBERS: [Chore; 6] = [
-    AddHub(Role::Ledger),
-    AddHub(Role::Ledger),
-    AddHub(Role::Relay),
-    RemoveHub(Role::Ledger),
-    RemoveHub(Role::Ledger),
-    RemoveHub(Role::Relay),
+    AddFeedServer(Role::Ledger),
+    AddFeedServer(Role::Ledger),
+    AddFeedServer(Role::Relay),
+    RemoveFeedServer(Role::Ledger),
+    RemoveFeedServer(Role::Ledger),
+    RemoveFeedServer(Role::Relay),
 ];
 
 #[derive(Default)]
@@ -107,9 +107,9 @@ pub struct Notebook {
     revoking: Option<String>,
     /// A ledger node that has yet to be restarted onto its new workers.
     splitting: Option<String>,
-    /// A hub whose removal was begun, and must be finished.
+    /// A feed server whose removal was begun, and must be finished.
     removing: Option<(Role, String)>,
-    /// The hubs that it has removed, which a roster that was put back may list again.
+    /// The feed servers that it has removed, which a roster that was put back may list again.
     removed: BTreeSet<String>,
     /// Nodes that the operator has started with no data.
     pub newcomers: BTreeSet<String>,
@@ -193,8 +193,8 @@ impl Operator<'_> {
             AddProver => self.add_prover(),
             RemoveProver => self.remove_prover().await,
             EnrolAuditor => self.enrol_auditor(),
-            AddHub(role) => self.add_hub(role).await,
-            RemoveHub(role) => self.choose_hub_to_remove(role).await,
+            AddFeedServer(role) => self.add_feed_server(role).await,
+            RemoveFeedServer(role) => self.choose_feed_server_to_remove(role).await,
             Split => self.split().await,
             RevokeAuditor => self.choose_auditor_to_revoke(),
         }

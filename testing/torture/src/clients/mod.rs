@@ -134,7 +134,10 @@ impl Clients {
             Ok(recovered) => recovered?,
             Err(_) => {
                 self.look().await?;
-                try_join_all(self.hubs().iter().map(|hub| self.read_archive(hub))).await?;
+                try_join_all(
+                    self.feed_servers().iter().map(|feed_server| self.read_archive(feed_server)),
+                )
+                .await?;
             }
         }
         self.recorder.flush()
@@ -144,10 +147,9 @@ impl Clients {
     async fn recover(&self, exchange: &mut Exchange, random: Rng) -> Result<()> {
         let head = exchange.finish().await?;
         loop {
-            let archives = self
-                .hubs()
-                .into_iter()
-                .map(|hub| async move { anyhow::Ok(self.read_archive(&hub).await? > head) });
+            let archives = self.feed_servers().into_iter().map(|feed_server| async move {
+                anyhow::Ok(self.read_archive(&feed_server).await? > head)
+            });
             let windows = (0..self.proof_servers.len()).map(|server| {
                 let mut random = random.clone();
                 async move {

@@ -1,4 +1,4 @@
-//! Watches every node's status, every hub's headers and every proof server's cosignatures.
+//! Watches every node's status, every feed server's headers and every proof server's cosignatures.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,23 +29,24 @@ impl Clients {
     pub(super) fn start_operator(self: &Arc<Self>, tasks: &mut JoinSet<Result<()>>) {
         tasks.spawn(self.clone().watch_status());
         tasks.spawn(self.clone().show_progress());
-        for hub in self.hubs() {
-            tasks.spawn(self.clone().watch_headers(hub));
+        for feed_server in self.feed_servers() {
+            tasks.spawn(self.clone().watch_headers(feed_server));
         }
         for server in 0..self.proof_servers.len() {
             tasks.spawn(self.clone().watch_cosignatures(server));
         }
     }
 
-    pub(super) fn hubs(&self) -> Vec<Peer> {
+    pub(super) fn feed_servers(&self) -> Vec<Peer> {
         [Role::Ledger, Role::Relay]
             .into_iter()
             .flat_map(|role| self.transport.peers(role))
             .collect()
     }
 
-    /// After most ledger nodes restart, only an operator can tell that members whose disks were wiped
-    /// held nothing later. No fault here puts most ledger disks back. Nobody else is dismissed.
+    /// After most ledger nodes restart, only an operator can tell that members whose disks were
+    /// wiped held nothing later. No fault here puts most ledger disks back. Nobody else is
+    /// dismissed.
     pub(super) async fn dismiss_the_wiped(&self) {
         #[derive(Deserialize)]
         struct Waiting {
@@ -95,23 +96,24 @@ impl Clients {
         }
     }
 
-    async fn watch_headers(self: Arc<Self>, hub: Peer) -> Result<()> {
+    async fn watch_headers(self: Arc<Self>, feed_server: Peer) -> Result<()> {
         let mut next = 0;
         loop {
-            // A hub that lacks old headers for now may still show a new one that no other has.
-            next = self.read_headers(&hub, next).await?.max(self.head().saturating_sub(10));
+            // A feed server that lacks old headers for now may still show a new one that no other
+            // has.
+            next = self.read_headers(&feed_server, next).await?.max(self.head().saturating_sub(10));
             sleep(PAUSE).await;
         }
     }
 
-    /// Gives the first batch whose header the hub did not give.
-    async fn read_headers(&self, hub: &Peer, mut next: u64) -> Result<u64> {
+    /// Gives the first batch whose header the feed server did not give.
+    async fn read_headers(&self, feed_server: &Peer, mut next: u64) -> Result<u64> {
         loop {
-            let call = hub.get(&format!("/v1/headers?from={next}&count={HEADERS_AT_ONCE}"));
+            let call = feed_server.get(&format!("/v1/headers?from={next}&count={HEADERS_AT_ONCE}"));
             let joined = call.timeout(TIMEOUT).bytes(HEADERS_AT_ONCE * SIGNED_HEADER_BYTES).await;
             let joined = joined.unwrap_or_default();
             for signed in joined.chunks(SIGNED_HEADER_BYTES) {
-                self.recorder.header(hub.name(), signed)?;
+                self.recorder.header(feed_server.name(), signed)?;
                 next += 1;
             }
             if joined.len() < HEADERS_AT_ONCE * SIGNED_HEADER_BYTES {
@@ -120,10 +122,10 @@ impl Clients {
         }
     }
 
-    /// Gives how many headers the hub has from genesis on.
-    pub(super) async fn read_archive(&self, hub: &Peer) -> Result<u64> {
-        let headers = self.read_headers(hub, 0).await?;
-        self.recorder.event(Event::Archive { node: hub.name().to_owned(), headers })?;
+    /// Gives how many headers the feed server has from genesis on.
+    pub(super) async fn read_archive(&self, feed_server: &Peer) -> Result<u64> {
+        let headers = self.read_headers(feed_server, 0).await?;
+        self.recorder.event(Event::Archive { node: feed_server.name().to_owned(), headers })?;
         Ok(headers)
     }
 

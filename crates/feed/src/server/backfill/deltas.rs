@@ -1,4 +1,4 @@
-//! `GET /v1/deltas/N`: a whole batch from one hub to another, as the frames of a stream.
+//! `GET /v1/deltas/N`: a whole batch from one feed server to another, as the frames of a stream.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::batch::slice_count;
 use crate::frames::{Frames, frame, malformed};
 use crate::{Archive, Batch};
 
-/// From the hub's own archive only, and without the asset list, which the caller has.
+/// From the feed server's own archive only, and without the asset list, which the caller has.
 pub(in crate::server) async fn serve(archive: &Archive, batch: u64) -> Result<Response, Refusal> {
     let Batch { published, slices, .. } = archive.batch(batch, Form::Open, None).await?;
     let front = frame(FrameKind::Published, published.encode());

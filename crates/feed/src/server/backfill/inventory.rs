@@ -1,4 +1,4 @@
-//! What a hub holds, and what that says of the deltas which another lacks.
+//! What a feed server holds, and what that says of the deltas which another lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

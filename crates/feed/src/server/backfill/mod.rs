@@ -1,4 +1,5 @@
-//! The backfill: a hub copies from the other hubs whatever it would keep and does not have.
+//! The backfill: a feed server copies from the other feed servers whatever it would keep and does
+//! not have.
 //!
 //! It goes in rounds, and each starts from what the disks hold. So an empty disk, an old one,
 //! damage, an outage and a crash in the middle of a copy are all one case.
@@ -21,7 +22,7 @@ use inventory::Inventory;
 use round::Copier;
 
 use super::{FeedServer, unreadable};
-use crate::hub::{BACKFILL_PATIENCE, Backfilled};
+use crate::feed_server::{BACKFILL_PATIENCE, Backfilled};
 use crate::{ClientSettings, LiveTrust};
 
 /// A round that falls short is tried again after twice the last pause, up to this many doublings.
@@ -39,8 +40,8 @@ pub(super) struct Rounds {
 }
 
 impl FeedServer {
-    /// Copies older headers, deltas, cosignatures and evidence from the other hubs. Drop the future
-    /// to stop it.
+    /// Copies older headers, deltas, cosignatures and evidence from the other feed servers. Drop
+    /// the future to stop it.
     pub async fn backfill(
         &self,
         host: &Host,
@@ -58,7 +59,7 @@ impl FeedServer {
             *rounds.begun.lock() = number;
             let outcome = copier.round().await;
             if let Some(lack) = outcome.lack.as_ref().filter(|_| failures == MOST_DOUBLINGS / 2) {
-                tracing::warn!("this hub {lack}");
+                tracing::warn!("this feed server {lack}");
             }
             let is_done = outcome.lack.is_none() && outcome.unheard.is_empty();
             failures = if is_done { 0 } else { MOST_DOUBLINGS.min(failures + 1) };
@@ -96,7 +97,7 @@ impl FeedServer {
     pub(super) async fn inventory(&self) -> Result<Inventory, Refusal> {
         Ok(Inventory {
             deltas: self.0.shelf.archive.stretches().await,
-            cosignatures: self.0.board.group_sums().await.map_err(unreadable)?,
+            cosignatures: self.0.cosignature_store.group_sums().await.map_err(unreadable)?,
             evidence: self.0.desk.evidence_names().await?,
             retention_ms: self.0.shelf.archive.known_time_ms().await,
             keep_ms: self.0.shelf.archive.settings().keep_ms,

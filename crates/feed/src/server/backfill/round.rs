@@ -1,4 +1,5 @@
-//! One round of the backfill: ask every other hub what it holds, and copy what is missing here.
+//! One round of the backfill: ask every other feed server what it holds, and copy what is missing
+//! here.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,9 +16,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::deltas;
 use super::inventory::{Gap, Inventory, gaps};
-use crate::board::GROUP_BATCHES;
+use crate::cosignature_store::GROUP_BATCHES;
+use crate::feed_server::Backfilled;
 use crate::frames::malformed;
-use crate::hub::Backfilled;
 use crate::server::desk::EVIDENCE_BYTES;
 use crate::server::{FeedServer, Shared};
 use crate::{Archive, Batch, ClientSettings, FeedClient, LiveTrust, Sources};
@@ -28,19 +29,19 @@ const MAX_GROUP_BYTES: usize = 512 << 20;
 /// For a group of cosignatures, or a piece of evidence.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Why a hub is not yet a full copy, in words that follow its name.
+/// Why a feed server is not yet a full copy, in words that follow its name.
 type Lack = String;
 
 /// A group of cosignatures with some sum, and the part of it that the archive covered.
 type Merged = (u64, u64, u64);
 
 pub(super) struct Copier<'a> {
-    hub: &'a Shared,
+    feed_server: &'a Shared,
     archive: &'a Archive,
     workers: &'a Arc<dyn Workers>,
     transport: &'a Transport,
     /// Apart from the node's own, so that old headers teach it nothing.
-    hubs: FeedClient,
+    feed_servers: FeedClient,
     settings: ClientSettings,
     has_sampled_headers: bool,
     /// A group may differ for good, as when a peer has those of an auditor whom we do not know. So
@@ -64,14 +65,14 @@ impl<'a> Copier<'a> {
     ) -> Self {
         let sources = Sources::RelaysThenLedgers;
         Self {
-            hub: &server.0,
+            feed_server: &server.0,
             archive: &server.0.shelf.archive,
             workers: &host.workers,
             transport,
-            hubs: FeedClient::new(host, transport.clone(), trust, sources, settings),
+            feed_servers: FeedClient::new(host, transport.clone(), trust, sources, settings),
             settings,
             has_sampled_headers: false,
-            merged: (server.0.board.trust(), BTreeSet::new()),
+            merged: (server.0.cosignature_store.trust(), BTreeSet::new()),
         }
     }
 
@@ -88,8 +89,8 @@ impl<'a> Copier<'a> {
         let evidence = self.copy_evidence(&others).await;
         let headers = self.copy_headers().await;
         let deltas = self.copy_deltas(&others, &unheard).await;
-        *self.hub.rounds.copying.lock() = None;
-        // A hub keeps the cosignatures only of batches that it has, so these come last.
+        *self.feed_server.rounds.copying.lock() = None;
+        // A feed server keeps the cosignatures only of batches that it has, so these come last.
         let flushed = self.archive.flush().await.map_err(|error| format!("has stopped: {error}"));
         let cosignatures = self.copy_cosignatures(&others).await;
         let lack = headers.and(deltas).and(flushed).and(cosignatures).and(evidence).err();
@@ -117,7 +118,7 @@ impl<'a> Copier<'a> {
         if !std::mem::replace(&mut self.has_sampled_headers, true) {
             self.archive.sample_headers().await;
         }
-        let repaired = self.archive.repair_absent_headers(&self.hubs).await;
+        let repaired = self.archive.repair_absent_headers(&self.feed_servers).await;
         repaired.map_err(|error| format!("lacks headers: {error}"))
     }
 
@@ -131,8 +132,8 @@ impl<'a> Copier<'a> {
         gaps(&self.archive.stretches().await, head, &Vec::from_iter(listed))
     }
 
-    /// Only settings count. Like hubs prune at different moments, so one of them always has a few
-    /// deltas that the others have dropped.
+    /// Only settings count. Like feed servers prune at different moments, so one of them always has
+    /// a few deltas that the others have dropped.
     async fn outlasted_by(&self, others: &[Other]) -> Vec<String> {
         let (gaps, own) = (self.gaps(others).await, self.archive.settings());
         let outlasts = |(place, other): &(usize, &Other)| {
@@ -194,7 +195,7 @@ impl<'a> Copier<'a> {
                 reached!("backfill: the archive has no room for older batches");
                 return Ok(false);
             }
-            *self.hub.rounds.copying.lock() = Some(batch.number());
+            *self.feed_server.rounds.copying.lock() = Some(batch.number());
             self.archive.fill(batch).await.map_err(|error| format!("has stopped: {error}"))?;
             reached!("backfill: copied a delta");
             due = Instant::now().max(due + Duration::from_secs_f64(bytes as f64 / rate));
@@ -226,17 +227,19 @@ impl<'a> Copier<'a> {
     }
 
     async fn copy_cosignatures(&mut self, others: &[Other]) -> Result<(), Lack> {
-        let (board, roster) = (&self.hub.board, self.transport.roster());
-        let is_called = roster.hubs().any(|hub| hub.name == self.transport.name());
-        self.hub.stopwatch.set_second_hand(!is_called);
-        let (trust, mut earlier) = (board.trust(), std::mem::take(&mut self.merged.1));
+        let (cosignature_store, roster) =
+            (&self.feed_server.cosignature_store, self.transport.roster());
+        let is_called =
+            roster.feed_servers().any(|feed_server| feed_server.name == self.transport.name());
+        self.feed_server.stopwatch.set_second_hand(!is_called);
+        let (trust, mut earlier) = (cosignature_store.trust(), std::mem::take(&mut self.merged.1));
         if !Arc::ptr_eq(&trust, &std::mem::replace(&mut self.merged.0, trust.clone())) {
             earlier.clear();
         }
         let (Some(oldest), Some(head)) = (self.archive.oldest(), self.archive.head()) else {
             return Ok(());
         };
-        let own = board.group_sums().await.map_err(unusable)?;
+        let own = cosignature_store.group_sums().await.map_err(unusable)?;
         let mut outcome = Ok(());
         for (peer, inventory) in listing(others) {
             // Newest first, so that each goes straight to its place in memory or on disk.
@@ -257,7 +260,7 @@ impl<'a> Copier<'a> {
                 self.merged.1.insert(merged);
             }
         }
-        outcome.and(board.stored().await.map_err(unusable))
+        outcome.and(cosignature_store.stored().await.map_err(unusable))
     }
 
     async fn copy_group(&self, peer: &Peer, first: u64, kept: Range<u64>) -> Result<(), Lack> {
@@ -265,13 +268,13 @@ impl<'a> Copier<'a> {
         let theirs = call.bytes(MAX_GROUP_BYTES).await;
         let theirs = theirs.and_then(|bytes| Cosignature::decode_joined(&bytes).map_err(malformed));
         let mut theirs = theirs.map_err(|error| uncopied("cosignatures", peer, error))?;
-        let own = self.hub.board.group(first).await.map_err(unusable)?;
+        let own = self.feed_server.cosignature_store.group(first).await.map_err(unusable)?;
         theirs.retain(|one| kept.contains(&one.batch) && !own.contains_key(&one.signature.0));
         if !theirs.is_empty() {
             reached!("backfill: copied cosignatures");
             theirs.sort_by_key(|one| std::cmp::Reverse(one.batch));
-            let _only_sound_ones_are_kept = self.hub.board.add(theirs).await;
-            self.hub.board.stored().await.map_err(unusable)?;
+            let _only_sound_ones_are_kept = self.feed_server.cosignature_store.add(theirs).await;
+            self.feed_server.cosignature_store.stored().await.map_err(unusable)?;
         }
         Ok(())
     }
@@ -279,7 +282,7 @@ impl<'a> Copier<'a> {
     /// Nothing shows that evidence came from the member whom it names, so a relay may not fill a
     /// ledger node's disk with it.
     async fn copy_evidence(&self, others: &[Other]) -> Result<(), Lack> {
-        let (desk, roster) = (&self.hub.desk, self.transport.roster());
+        let (desk, roster) = (&self.feed_server.desk, self.transport.roster());
         let is_relay = roster.named(self.transport.name()).is_some_and(|it| it.role == Role::Relay);
         let mut own = BTreeSet::from_iter(desk.evidence_names().await.map_err(unusable)?);
         let sources = others.iter().filter(|other| is_relay || other.role == Role::Ledger);
@@ -297,7 +300,7 @@ impl<'a> Copier<'a> {
                     Err(refusal) if refusal.status.is_server_error() => {
                         return Err(unusable(refusal));
                     }
-                    // Or else it is no evidence, or more than a hub keeps.
+                    // Or else it is no evidence, or more than a feed server keeps.
                     _ => reached!("backfill: copied evidence"),
                 }
                 own.insert(name.clone());

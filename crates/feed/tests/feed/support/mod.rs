@@ -1,4 +1,4 @@
-//! A cluster whose hubs can be made to misbehave.
+//! A cluster whose feed servers can be made to misbehave.
 
 mod chain;
 
@@ -131,19 +131,33 @@ impl Cluster {
         FeedClient::new(&host, self.transport(name), trust, sources, self.settings.client)
     }
 
-    pub async fn board(&self, disk: &MemoryDisk) -> Board {
+    pub async fn cosignature_store(&self, disk: &MemoryDisk) -> CosignatureStore {
         let host = Host::inline(disk.clone());
-        Board::open(&host, self.trust.subscribe(), self.settings.board).await.unwrap()
+        CosignatureStore::open(&host, self.trust.subscribe(), self.settings.cosignature_store)
+            .await
+            .unwrap()
     }
 
     /// A feed server that has some of a chain.
-    pub async fn hub(&self, name: &str, chain: &Chain, batches: RangeInclusive<u64>) -> Hub {
+    pub async fn feed_server(
+        &self,
+        name: &str,
+        chain: &Chain,
+        batches: RangeInclusive<u64>,
+    ) -> TestServer {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, self.settings.archive).await.unwrap();
         kept.add(chain, batches).await;
-        let (host, board) = (Host::inline(disk.clone()), self.board(&disk).await);
+        let (host, cosignature_store) =
+            (Host::inline(disk.clone()), self.cosignature_store(&disk).await);
         let (archive, pieces) = (kept.archive.clone(), Arc::new(NamedPieces(name.into())));
-        let server = FeedServer::new(&host, archive, board.clone(), pieces, self.settings.server);
+        let server = FeedServer::new(
+            &host,
+            archive,
+            cosignature_store.clone(),
+            pieces,
+            self.settings.server,
+        );
 
         let conduct = Arc::new(Mutex::new(Conduct::default()));
         let watched = conduct.clone();
@@ -158,7 +172,7 @@ impl Cluster {
         };
         let (port, stop) = (self.transport(name).listen().await.unwrap(), CancellationToken::new());
         tokio::spawn(port.serve(handler, stop.clone()));
-        Hub { kept, board, conduct, stop }
+        TestServer { kept, cosignature_store, conduct, stop }
     }
 
     /// A real relay.
@@ -179,14 +193,14 @@ pub struct Relay {
     pub stop: CancellationToken,
 }
 
-pub struct Hub {
+pub struct TestServer {
     pub kept: Kept,
-    pub board: Board,
+    pub cosignature_store: CosignatureStore,
     pub conduct: Arc<Mutex<Conduct>>,
     pub stop: CancellationToken,
 }
 
-impl Hub {
+impl TestServer {
     pub fn calls_to(&self, part: &str) -> usize {
         self.conduct.lock().calls.iter().filter(|(call, _)| call.contains(part)).count()
     }

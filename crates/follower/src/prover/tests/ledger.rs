@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_feed::{Archive, Batch, Board, Chunks, FeedServer, LiveTrust, Pieces};
+use rootbook_feed::{Archive, Batch, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream, Tcp};
 use rootbook_protocol::*;
 use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
@@ -83,7 +83,7 @@ pub struct Ledger {
     pub next_key: u8,
     signing_key: u8,
     archive: Archive,
-    board: Board,
+    cosignature_store: CosignatureStore,
     _stop: DropGuard,
 }
 
@@ -92,7 +92,7 @@ impl Ledger {
         Self::start_on(Arc::default()).await
     }
 
-    /// With an empty board, and the same batches for the same calls.
+    /// With an empty cosignature store, and the same batches for the same calls.
     pub async fn start_on(network: Arc<FreePorts>) -> Self {
         let auditor = Auditor {
             name: "auditor-1".into(),
@@ -106,11 +106,12 @@ impl Ledger {
         let genesis = batch(None, 0, 0);
         Archive::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
         let archive = Archive::open(&host, Default::default()).await.unwrap();
-        let board = Board::open(&host, trust.clone(), Default::default()).await.unwrap();
+        let cosignature_store =
+            CosignatureStore::open(&host, trust.clone(), Default::default()).await.unwrap();
         let feed = FeedServer::new(
             &host,
             archive.clone(),
-            board.clone(),
+            cosignature_store.clone(),
             Arc::new(Genesis),
             Default::default(),
         );
@@ -141,7 +142,7 @@ impl Ledger {
             next_key: 0,
             signing_key: 0,
             archive,
-            board,
+            cosignature_store,
             _stop,
         }
     }
@@ -168,7 +169,7 @@ impl Ledger {
     pub async fn cosign(&self, batch: usize) {
         let header = &self.headers[batch];
         let cosignature = Cosignature::new(header, Form::Open, header.slicing.all(), 0, &key(100));
-        self.board.add(vec![cosignature]).await.unwrap();
+        self.cosignature_store.add(vec![cosignature]).await.unwrap();
     }
 }
 
@@ -246,7 +247,7 @@ fn batch(before: Option<&Header>, signing_key: u8, next_key: u8) -> Batch {
         time_ms: number,
         previous: before.map_or(HeaderHash::ZERO, Header::hash),
         pre_root: before.map_or(Root::ZERO, |before| before.post_root),
-        post_root: Crown::new(slicing(), table.iter().map(|summary| summary.subtree)).root(),
+        post_root: TopTree::new(slicing(), table.iter().map(|summary| summary.subtree)).root(),
         slicing: slicing(),
         table: SliceSummary::table_digest(&table),
         asset_count: assets.count(),

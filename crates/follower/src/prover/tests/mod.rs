@@ -5,7 +5,7 @@ mod halting;
 mod ledger;
 mod overload;
 mod ranges;
-mod testimony;
+mod rollback_answer;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -277,7 +277,7 @@ async fn after_a_restart_the_first_answer_is_at_the_head() {
 }
 
 #[tokio::test]
-async fn cosignatures_are_waited_for_and_outlive_the_server_and_its_hub() {
+async fn cosignatures_are_waited_for_and_outlive_the_server_and_its_feed_server() {
     let (ledger, disk) = (Ledger::start().await, MemoryDisk::new());
     let first = Running::spawn(&ledger, disk.clone(), patient());
     eventually(async || first.server.ready().await.ok()).await;

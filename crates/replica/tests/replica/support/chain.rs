@@ -154,7 +154,7 @@ impl Chain {
 
     pub fn sign(&mut self, unsigned: Unsigned, alter: impl FnOnce(&mut Header)) {
         let Unsigned { mut header, table, assets, entries, open, blind } = unsigned;
-        header.post_root = Crown::new(self.slicing, table.iter().map(|one| one.subtree)).root();
+        header.post_root = TopTree::new(self.slicing, table.iter().map(|one| one.subtree)).root();
         header.table = SliceSummary::table_digest(&table);
         (header.asset_count, header.assets) = (assets.count(), assets.digest());
         alter(&mut header);

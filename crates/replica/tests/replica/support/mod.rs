@@ -1,8 +1,8 @@
-//! A made-up ledger behind mock hubs, on pipes in memory and a paused clock.
+//! A made-up ledger behind mock feed servers, on pipes in memory and a paused clock.
 #![allow(dead_code, reason = "three crates' tests each use a part")]
 
 mod chain;
-mod hub;
+mod feed_server;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,17 +19,17 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 #[allow(unused_imports)]
 pub use chain::{Chain, Draft, LEDGER, SECRET, Unsigned, commitment, ledger_key};
 #[allow(unused_imports)]
-pub use hub::{Hub, HubState};
+pub use feed_server::{FeedServerState, TestServer};
 
 pub struct World {
-    pub hubs: Vec<Hub>,
+    pub feed_servers: Vec<TestServer>,
     network: Arc<dyn Network>,
     roster: Roster,
     _serving: DropGuard,
 }
 
 impl World {
-    pub async fn new(chain: Chain, hubs: u8) -> Self {
+    pub async fn new(chain: Chain, feed_servers: u8) -> Self {
         let member = |name: String, role, key, address| Member {
             name,
             role,
@@ -40,27 +40,28 @@ impl World {
         };
         let relay = |n| member(format!("relay-{n}"), Role::Relay, n, Some(format!("relay-{n}:1")));
         let follower = member("follower".into(), Role::OpenAuditor, 0, None);
-        let roster = Roster::new((1..=hubs).map(relay).chain([follower]).collect()).unwrap();
+        let roster =
+            Roster::new((1..=feed_servers).map(relay).chain([follower]).collect()).unwrap();
         let network: Arc<dyn Network> = Arc::new(Pipes::default());
-        let (shutdown, mut hubs) = (CancellationToken::new(), Vec::new());
-        for relay in roster.hubs() {
+        let (shutdown, mut feed_servers) = (CancellationToken::new(), Vec::new());
+        for relay in roster.feed_servers() {
             let transport = Transport::plain(network.clone(), &relay.name, roster.clone());
-            hubs.push(Hub::start(transport, chain.clone(), shutdown.clone()).await);
+            feed_servers.push(TestServer::start(transport, chain.clone(), shutdown.clone()).await);
         }
-        Self { hubs, network, roster, _serving: shutdown.drop_guard() }
+        Self { feed_servers, network, roster, _serving: shutdown.drop_guard() }
     }
 
-    /// The first hub, which a follower prefers.
-    pub fn hub(&self) -> parking_lot::MutexGuard<'_, HubState> {
-        self.hubs[0].lock()
+    /// The first feed server, which a follower prefers.
+    pub fn feed_server(&self) -> parking_lot::MutexGuard<'_, FeedServerState> {
+        self.feed_servers[0].lock()
     }
 
     pub fn chain(&self) -> Chain {
-        self.hub().chain.clone()
+        self.feed_server().chain.clone()
     }
 
     pub fn serve(&self, chain: &Chain) {
-        self.hubs.iter().for_each(|hub| hub.lock().chain = chain.clone());
+        self.feed_servers.iter().for_each(|feed_server| feed_server.lock().chain = chain.clone());
     }
 
     /// Adds honest batches, and gives the new head.
@@ -76,7 +77,7 @@ impl World {
     }
 
     pub fn feed(&self, host: &Host) -> FeedClient {
-        FeedClient::new(host, self.transport(), trust(), Sources::Hubs, Default::default())
+        FeedClient::new(host, self.transport(), trust(), Sources::FeedServers, Default::default())
     }
 }
 

@@ -43,7 +43,7 @@ impl Rebuild {
                 out.finish()?;
             }
         }
-        let entries = rebuild.published().crown().entries();
+        let entries = rebuild.published().top_tree().entries();
         let text = format!(
             "Rebuilt {}, which give the root that the ledger signed.\n{}",
             counted(entries, "entry", "entries"),

@@ -55,7 +55,8 @@ impl Totals {
         };
 
         let out = OutFile::start(path)?;
-        // First, since hubs keep a batch's cosignatures for less time than a large rebuild takes.
+        // First, since feed servers keep a batch's cosignatures for less time than a large rebuild
+        // takes.
         let (links, attested) = asker.past.vouched(header.batch).await?;
         let tallies = tally(&rebuild).await?;
         let mut statement = TotalsStatement::new(sum(&tallies, rebuild.assets()), links, attested);

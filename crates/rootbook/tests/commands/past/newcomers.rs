@@ -81,7 +81,9 @@ fn the_only_relay_that_is_set_to_keep_old_batches_is_no_spare() {
     configure(&shell, "relay-2", "settings.archive = { keep_ms = 1, cache_bytes = 0 }");
     let [_ledger, _first, second] =
         ["ledger-1", "relay-1", "relay-2"].map(|node| start(&shell, node));
-    let has_it = |hub| shell.path(&format!("c/{hub}/data/archive/000000000001.batch")).exists();
+    let has_it = |feed_server| {
+        shell.path(&format!("c/{feed_server}/data/archive/000000000001.batch")).exists()
+    };
     let mut id = 0;
     eventually("only relay-1 has batch 1", || {
         id += 1;

@@ -1,14 +1,14 @@
-//! Keeping each hub told: cosignatures, reports and evidence.
+//! Keeping each feed server told: cosignatures, reports and evidence.
 //!
-//! Nothing is queued. Each hub's courier sends whatever its hub lacks of the present state, so a
-//! dead or slow hub costs no memory and delays no other.
+//! Nothing is queued. Each feed server's uploader sends whatever its feed server lacks of the
+//! present state, so a dead or slow feed server costs no memory and delays no other.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
 use rootbook_feed::FeedClient;
-use rootbook_feed::hub::{Report, post_cosignatures, post_evidence, post_report};
+use rootbook_feed::feed_server::{Report, post_cosignatures, post_evidence, post_report};
 use rootbook_io::Host;
 use rootbook_protocol::{Cosignature, PROVABLE_ROOTS, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
@@ -22,11 +22,12 @@ use crate::auditor::backlog::Failure;
 
 /// An auditor that has seen a header further ahead than this calls itself stale.
 const FRESH_WITHIN_BATCHES: u64 = 2;
-/// A backlog of small batches can be replayed at thousands a second, while a distant hub answers
-/// one post. A hub of release 0.3.0 cannot say later what it lacks, so it must get them all now.
+/// A backlog of small batches can be replayed at thousands a second, while a distant feed server
+/// answers one post. A feed server of release 0.3.0 cannot say later what it lacks, so it must get
+/// them all now.
 pub const MOST_UNSENT: usize = 8192;
 
-/// All that the hubs should know.
+/// All that the feed servers should know.
 #[derive(Clone)]
 pub struct Outbox {
     pub host: Host,
@@ -34,24 +35,27 @@ pub struct Outbox {
     pub feed: FeedClient,
     pub key: SigningKey,
     pub progress: watch::Receiver<Progress>,
-    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a hub lacks them.
+    /// The last [`MOST_UNSENT`], oldest first. Older ones are made again when a feed server lacks
+    /// them.
     pub recent: watch::Receiver<VecDeque<(Accepted, Cosignature)>>,
     pub settings: Settings,
 }
 
 impl Outbox {
-    /// Runs a courier for each hub, as the roster changes.
-    pub async fn serve_hubs(self) -> Infallible {
-        let mut couriers = BTreeMap::new();
+    /// Runs a uploader for each feed server, as the roster changes.
+    pub async fn serve_feed_servers(self) -> Infallible {
+        let mut uploaders = BTreeMap::new();
         loop {
             let roster = self.transport.roster();
-            couriers.retain(|name, _| roster.hubs().any(|hub| hub.name == *name));
-            for hub in roster.hubs() {
-                couriers.entry(hub.name.clone()).or_insert_with(|| {
-                    let hub = self.transport.peer(&hub.name);
+            uploaders.retain(|name, _| {
+                roster.feed_servers().any(|feed_server| feed_server.name == *name)
+            });
+            for feed_server in roster.feed_servers() {
+                uploaders.entry(feed_server.name.clone()).or_insert_with(|| {
+                    let feed_server = self.transport.peer(&feed_server.name);
                     let (is_back, has_gap) = Default::default();
-                    let courier = Courier { outbox: self.clone(), hub, is_back, has_gap };
-                    AbortOnDropHandle::new(tokio::spawn(courier.run()))
+                    let uploader = Uploader { outbox: self.clone(), feed_server, is_back, has_gap };
+                    AbortOnDropHandle::new(tokio::spawn(uploader.run()))
                 });
             }
             sleep(self.report_period()).await;
@@ -107,16 +111,16 @@ impl Outbox {
     }
 }
 
-struct Courier {
+struct Uploader {
     outbox: Outbox,
-    hub: Peer,
-    /// The hub answers again after a failure, and may have lost what it was sent.
+    feed_server: Peer,
+    /// The feed server answers again after a failure, and may have lost what it was sent.
     is_back: Notify,
-    /// The hub may lack cosignatures that are no longer among the recent ones.
+    /// The feed server may lack cosignatures that are no longer among the recent ones.
     has_gap: Notify,
 }
 
-impl Courier {
+impl Uploader {
     async fn run(self) {
         tokio::join!(
             self.send_cosignatures(),
@@ -130,11 +134,11 @@ impl Courier {
     async fn send_cosignatures(&self) -> Infallible {
         let mut recent = self.outbox.recent.clone();
         // A shared pool may have no connection idle, and a new one costs two round trips.
-        let hub = self.hub.dedicated();
+        let feed_server = self.feed_server.dedicated();
         let mut delivered = None;
         loop {
             let unsent = lacking(&recent.borrow_and_update(), delivered);
-            if is_worth_repeating(post_cosignatures(&hub, &unsent).await) {
+            if is_worth_repeating(post_cosignatures(&feed_server, &unsent).await) {
                 delivered = None;
                 sleep(self.outbox.retry_pause()).await;
                 continue;
@@ -146,7 +150,8 @@ impl Courier {
                 self.has_gap.notify_one();
             }
             delivered = unsent.last().map(|cosignature| cosignature.batch).or(delivered);
-            // The sender goes when the auditor halts, and the hubs still need what it signed.
+            // The sender goes when the auditor halts, and the feed servers still need what it
+            // signed.
             if recent.changed().await.is_err() {
                 return std::future::pending().await;
             }
@@ -159,7 +164,7 @@ impl Courier {
             let _or_it_is_time =
                 timeout(self.outbox.repost_period(), self.is_back.notified()).await;
             let provable = || lacking(&self.outbox.recent.borrow(), None);
-            while is_worth_repeating(post_cosignatures(&self.hub, &provable()).await) {
+            while is_worth_repeating(post_cosignatures(&self.feed_server, &provable()).await) {
                 sleep(self.outbox.retry_pause()).await;
             }
         }
@@ -170,13 +175,15 @@ impl Courier {
         loop {
             let _or_it_is_time =
                 timeout(self.outbox.repost_period(), self.has_gap.notified()).await;
-            match self.outbox.fill_gaps(&self.hub).await {
+            match self.outbox.fill_gaps(&self.feed_server).await {
                 Ok(()) => {}
-                // The reports log a lost hub, and one of release 0.3.0 cannot be asked.
+                // The reports log a lost feed server, and one of release 0.3.0 cannot be asked.
                 Err(Failure::Call(error)) => {
                     tracing::debug!(%error, "older cosignatures must wait")
                 }
-                Err(error) => tracing::warn!(hub = self.hub.name(), %error, "cannot cosign again"),
+                Err(error) => {
+                    tracing::warn!(feed_server = self.feed_server.name(), %error, "cannot cosign again")
+                }
             }
         }
     }
@@ -193,9 +200,11 @@ impl Courier {
         loop {
             let reported = position(&progress.borrow());
             let sent_at = Instant::now();
-            let posted = post_report(&self.hub, &self.outbox.report()).await;
+            let posted = post_report(&self.feed_server, &self.outbox.report()).await;
             match (&posted, was_failing) {
-                (Err(error), false) => tracing::info!(hub = self.hub.name(), %error, "lost a hub"),
+                (Err(error), false) => {
+                    tracing::info!(feed_server = self.feed_server.name(), %error, "lost a feed server")
+                }
                 (Ok(()), true) => self.is_back.notify_one(),
                 _ => {}
             }
@@ -205,7 +214,7 @@ impl Courier {
                 () = sleep(self.outbox.report_period()) => {}
                 true = async { progress.wait_for(|now| position(now) != reported).await.is_ok() } => {}
             }
-            // A backlog moves it many times a second, which the hub need not hear of.
+            // A backlog moves it many times a second, which the feed server need not hear of.
             sleep_until(sent_at + self.outbox.report_period() / 10).await;
         }
     }
@@ -216,27 +225,27 @@ impl Courier {
         let Some(evidence) = halted.ok().and_then(|progress| progress.evidence.clone()) else {
             return;
         };
-        while is_worth_repeating(post_evidence(&self.hub, &evidence).await) {
+        while is_worth_repeating(post_evidence(&self.feed_server, &evidence).await) {
             sleep(self.outbox.report_period()).await;
         }
     }
 }
 
-/// All after `delivered`. A hub that was out of touch gets only the provable roots', so that a long
-/// absence does not delay the newest.
+/// All after `delivered`. A feed server that was out of touch gets only the provable roots', so
+/// that a long absence does not delay the newest.
 fn lacking(recent: &VecDeque<(Accepted, Cosignature)>, delivered: Option<u64>) -> Vec<Cosignature> {
     let provable = recent.len().saturating_sub(PROVABLE_ROOTS as usize);
     let new = delivered.map_or(provable, |last| recent.partition_point(|(_, it)| it.batch <= last));
     recent.range(new..).map(|(_, one)| *one).collect()
 }
 
-/// A 403 is, since a hub may not have read the roster that admits this auditor yet.
+/// A 403 is, since a feed server may not have read the roster that admits this auditor yet.
 fn is_worth_repeating(posted: Result<(), CallError>) -> bool {
     let Err(error) = posted else { return false };
     let is_final =
         matches!(error.status(), Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE));
     if is_final {
-        tracing::warn!(%error, "a hub will not take what it was sent");
+        tracing::warn!(%error, "a feed server will not take what it was sent");
     }
     !is_final
 }

@@ -1,4 +1,5 @@
-//! The board: recent cosignatures, each checked, kept across restarts. A hub keeps older ones too.
+//! The cosignature store: recent cosignatures, each checked, kept across restarts. A feed server
+//! keeps older ones too.
 
 mod annals;
 mod coverage;
@@ -28,9 +29,9 @@ pub(crate) use groups::GROUP_BATCHES;
 use window::Window;
 use writer::Written;
 
+use crate::feed_server::MAX_COSIGNATURES;
 use crate::frames::{Frames, malformed};
-use crate::hub::MAX_COSIGNATURES;
-use crate::{Archive, BoardSettings, ClientSettings, LiveTrust};
+use crate::{Archive, ClientSettings, CosignatureStoreSettings, LiveTrust};
 
 /// Jobs that check signatures, so that however many are posted, a root waits behind this many.
 const CHECKS_AT_ONCE: usize = 2;
@@ -46,17 +47,17 @@ pub enum Unaccepted {
 
 /// Cheap to clone. Nothing reaches the disk unless [`Self::run`] is running.
 #[derive(Clone)]
-pub struct Board(Arc<Shared>);
+pub struct CosignatureStore(Arc<Shared>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     checks: Turns,
-    /// On a hub, whose annals go as far back as this does.
+    /// On a feed server, whose annals go as far back as this does.
     archive: Option<Archive>,
     look_ups: Turns,
     trust: LiveTrust,
-    settings: BoardSettings,
+    settings: CosignatureStoreSettings,
     window: Mutex<Window>,
     sums: Arc<tokio::sync::Mutex<groups::Sums>>,
     /// The window's end.
@@ -64,17 +65,22 @@ struct Shared {
     written: watch::Sender<Written>,
 }
 
-impl Board {
-    pub async fn open(host: &Host, trust: LiveTrust, settings: BoardSettings) -> io::Result<Self> {
+impl CosignatureStore {
+    pub async fn open(
+        host: &Host,
+        trust: LiveTrust,
+        settings: CosignatureStoreSettings,
+    ) -> io::Result<Self> {
         Self::start(host, trust, settings, None).await
     }
 
-    /// A hub's board, which keeps every batch's cosignatures for as long as `archive` has its delta.
+    /// A feed server's cosignature store, which keeps every batch's cosignatures for as long as
+    /// `archive` has its delta.
     pub async fn open_beside(
         archive: &Archive,
         host: &Host,
         trust: LiveTrust,
-        settings: BoardSettings,
+        settings: CosignatureStoreSettings,
     ) -> io::Result<Self> {
         Self::start(host, trust, settings, Some(archive.clone())).await
     }
@@ -82,7 +88,7 @@ impl Board {
     async fn start(
         host: &Host,
         trust: LiveTrust,
-        settings: BoardSettings,
+        settings: CosignatureStoreSettings,
         archive: Option<Archive>,
     ) -> io::Result<Self> {
         let data = host.disk.clone();
@@ -114,8 +120,8 @@ impl Board {
         })))
     }
 
-    /// Keeps those that an enrolled auditor signed. One that is here already costs no check. A hub
-    /// keeps them for any batch that it has, and [`Self::stored`] waits for its disk.
+    /// Keeps those that an enrolled auditor signed. One that is here already costs no check. A feed
+    /// server keeps them for any batch that it has, and [`Self::stored`] waits for its disk.
     pub async fn add(&self, mut cosignatures: Vec<Cosignature>) -> Result<(), Unaccepted> {
         let trust = self.0.trust.borrow().clone();
         let offered = cosignatures.len();
@@ -170,7 +176,8 @@ impl Board {
         Ok(found)
     }
 
-    /// Those of `batches` that this hub keeps, and knows that it lacks `cosigner`'s word on.
+    /// Those of `batches` that this feed server keeps, and knows that it lacks `cosigner`'s word
+    /// on.
     pub(crate) fn uncosigned(
         &self,
         cosigner: Cosigner,
@@ -225,9 +232,9 @@ impl Board {
         }
     }
 
-    /// Copies from every hub in the roster, those that join later too. `from` gives the oldest
-    /// batch of interest, which may move. Drop the future to stop it.
-    pub async fn follow_hubs(
+    /// Copies from every feed server in the roster, those that join later too. `from` gives the
+    /// oldest batch of interest, which may move. Drop the future to stop it.
+    pub async fn follow_feed_servers(
         &self,
         transport: &Transport,
         settings: ClientSettings,
@@ -237,21 +244,29 @@ impl Board {
         let mut tasks = BTreeMap::new();
         loop {
             let now = roster.borrow_and_update().clone();
-            let hubs = now.hubs().filter(|hub| hub.name != transport.name());
+            let feed_servers =
+                now.feed_servers().filter(|feed_server| feed_server.name != transport.name());
             let follow = |name: &String| {
-                let (board, hub, from) = (self.clone(), transport.peer(name), from.clone());
-                let task = async move { board.follow(&hub, settings, &*from).await };
+                let (cosignature_store, feed_server, from) =
+                    (self.clone(), transport.peer(name), from.clone());
+                let task =
+                    async move { cosignature_store.follow(&feed_server, settings, &*from).await };
                 AbortOnDropHandle::new(tokio::spawn(task))
             };
-            tasks = hubs
-                .map(|hub| tasks.remove_entry(&hub.name).ok_or(&hub.name))
+            tasks = feed_servers
+                .map(|feed_server| tasks.remove_entry(&feed_server.name).ok_or(&feed_server.name))
                 .map(|kept| kept.unwrap_or_else(|name| (name.clone(), follow(name))))
                 .collect();
             roster.changed().await.expect("the transport outlives this call");
         }
     }
 
-    async fn follow(&self, hub: &Peer, settings: ClientSettings, from: impl Fn() -> u64 + Sync) {
+    async fn follow(
+        &self,
+        feed_server: &Peer,
+        settings: ClientSettings,
+        from: impl Fn() -> u64 + Sync,
+    ) {
         let stall = Duration::from_millis(settings.stall_ms);
         loop {
             let mut trust = self.0.trust.clone();
@@ -260,8 +275,8 @@ impl Board {
                 biased;
                 // Start over, for those of a new auditor that were turned away until now.
                 Ok(()) = trust.changed() => {}
-                Err(error) = self.copy(hub, stall, &from) => {
-                    tracing::debug!(hub = hub.name(), %error, "lost a stream of cosignatures");
+                Err(error) = self.copy(feed_server, stall, &from) => {
+                    tracing::debug!(feed_server = feed_server.name(), %error, "lost a stream of cosignatures");
                     sleep(Duration::from_millis(settings.retry_ms)).await;
                 }
             }
@@ -270,11 +285,11 @@ impl Board {
 
     async fn copy(
         &self,
-        hub: &Peer,
+        feed_server: &Peer,
         stall: Duration,
         from: &(impl Fn() -> u64 + Sync),
     ) -> Result<Infallible, CallError> {
-        let call = hub.get(&format!("/v1/cosignatures?from={}", from())).timeout(stall);
+        let call = feed_server.get(&format!("/v1/cosignatures?from={}", from())).timeout(stall);
         let mut frames = Frames::new(call.send().await?, stall);
         loop {
             if let (FrameKind::Cosignatures, payload) = frames.next().await? {
@@ -283,14 +298,17 @@ impl Board {
                 let added =
                     self.add(Cosignature::decode_joined(&payload).map_err(malformed)?).await;
                 if added == Err(Unaccepted::Forged) {
-                    tracing::warn!(hub = hub.name(), "a hub passed on a forged cosignature");
+                    tracing::warn!(
+                        feed_server = feed_server.name(),
+                        "a feed server passed on a forged cosignature"
+                    );
                 }
             }
         }
     }
 }
 
-/// A hub's auditors may be behind it or ahead of it.
-fn oldest_wanted(archive: &Archive, settings: &BoardSettings) -> u64 {
+/// A feed server's auditors may be behind it or ahead of it.
+fn oldest_wanted(archive: &Archive, settings: &CosignatureStoreSettings) -> u64 {
     archive.head().map_or(0, |head| head.batch().saturating_sub(settings.keep_batches as u64 / 2))
 }

@@ -1,5 +1,5 @@
-//! A hub's cosignatures that have left the window, kept for as long as their batches' deltas. So a
-//! batch that can still be rebuilt and pinned can also still have a receipt.
+//! A feed server's cosignatures that have left the window, kept for as long as their batches'
+//! deltas. So a batch that can still be rebuilt and pinned can also still have a receipt.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,6 +1,6 @@
 //! Which batches the annals hold each auditor's cosignature of, as runs of batches in a row.
 //!
-//! Only those of the hub's own headers count.
+//! Only those of the feed server's own headers count.
 //! It may leave out what is there, which only costs a second post, and never lists what is not.
 
 use std::collections::BTreeMap;

@@ -1,7 +1,8 @@
-//! The one task that changes the board's files.
+//! The one task that changes the cosignature store's files.
 //!
 //! The window's file is a write-ahead log of all that is in memory. What has left the window stays
-//! in both until the annals have it, so a cosignature that was once on disk is there after any crash.
+//! in both until the annals have it, so a cosignature that was once on disk is there after any
+//! crash.
 
 use std::io;
 use std::time::Duration;
@@ -11,16 +12,17 @@ use rootbook_protocol::Cosignature;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Board, GROUP_BATCHES, annals, file};
+use super::{CosignatureStore, GROUP_BATCHES, annals, file};
 use crate::Archive;
 
-/// A hub's auditors wait for its syncs. This lets one batch's cosignatures share a few.
-const HUB_PAUSE: Duration = Duration::from_millis(25);
+/// A feed server's auditors wait for its syncs. This lets one batch's cosignatures share a few.
+const FEED_SERVER_PAUSE: Duration = Duration::from_millis(25);
 /// Past this, those that have left are filed at once, and adding waits for that.
 const FILED_AT_ONCE: usize = 4096;
-/// 10 MB. Past it, while the disk fails, a hub forgets them, and their auditors send them again.
+/// 10 MB. Past it, while the disk fails, a feed server forgets them, and their auditors send them
+/// again.
 const MOST_UNFILED: usize = 1 << 16;
-/// An auditor can sign any batch number, but a hub can also be hours behind its auditors.
+/// An auditor can sign any batch number, but a feed server can also be hours behind its auditors.
 const MOST_BATCHES_AHEAD: u64 = 1 << 16;
 /// Between two files, as the annals are read after a start.
 const SURVEY_PAUSE: Duration = Duration::from_millis(5);
@@ -35,8 +37,8 @@ pub(super) struct Written {
     failure: Option<String>,
 }
 
-impl Board {
-    /// On a hub, waits until all that was added before this call would outlast a power cut.
+impl CosignatureStore {
+    /// On a feed server, waits until all that was added before this call would outlast a power cut.
     pub async fn stored(&self) -> io::Result<()> {
         if self.0.archive.is_none() {
             return Ok(());
@@ -62,8 +64,8 @@ impl Board {
         }
     }
 
-    /// Writes until `shutdown`. Cosignatures can be had again from their auditors, so a failing disk
-    /// is logged and tried again, and does not stop the node.
+    /// Writes until `shutdown`. Cosignatures can be had again from their auditors, so a failing
+    /// disk is logged and tried again, and does not stop the node.
     pub async fn run(&self, shutdown: CancellationToken) {
         tokio::join!(biased; self.write_until(&shutdown), shutdown.run_until_cancelled(self.survey()));
     }
@@ -94,7 +96,7 @@ impl Board {
             }
             let is_awaited = self.0.archive.is_some() && written.failure.is_none();
             let pause = async {
-                sleep(if is_awaited { HUB_PAUSE.min(period) } else { period }).await;
+                sleep(if is_awaited { FEED_SERVER_PAUSE.min(period) } else { period }).await;
                 if written.failure.is_none() && self.0.window.lock().unfiled().len() == 0 {
                     self.grown_past(written.cursor).await;
                 }

@@ -1,4 +1,4 @@
-//! A hub that serves whatever chain it is given, and keeps whatever it is told.
+//! A feed server that serves whatever chain it is given, and keeps whatever it is told.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_feed::hub::Report;
+use rootbook_feed::feed_server::Report;
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
@@ -20,12 +20,12 @@ use super::Chain;
 pub type Tamper = Box<dyn FnMut(&str, &mut Vec<u8>) + Send>;
 
 #[derive(Clone)]
-pub struct Hub(Arc<Mutex<HubState>>);
+pub struct TestServer(Arc<Mutex<FeedServerState>>);
 
-pub struct HubState {
+pub struct FeedServerState {
     pub chain: Chain,
     pub is_down: bool,
-    /// Whether it sends short slices when asked, which a hub of release 0.3.0 does not.
+    /// Whether it sends short slices when asked, which a feed server of release 0.3.0 does not.
     pub shortens: bool,
     /// Calls whose path starts thus get this status, and are counted.
     pub refusal: Option<(&'static str, StatusCode)>,
@@ -46,9 +46,9 @@ pub struct HubState {
     pub evidence: Option<Evidence>,
 }
 
-impl Hub {
+impl TestServer {
     pub async fn start(transport: Transport, chain: Chain, shutdown: CancellationToken) -> Self {
-        let hub = Self(Arc::new(Mutex::new(HubState {
+        let feed_server = Self(Arc::new(Mutex::new(FeedServerState {
             pieces: vec![0; chain.slicing.count()],
             chain,
             is_down: false,
@@ -64,12 +64,12 @@ impl Hub {
             reports: Vec::new(),
             evidence: None,
         })));
-        let (server, serving) = (transport.listen().await.unwrap(), hub.clone());
+        let (server, serving) = (transport.listen().await.unwrap(), feed_server.clone());
         tokio::spawn(server.serve(move |_, request| serving.clone().handle(request), shutdown));
-        hub
+        feed_server
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, HubState> {
+    pub fn lock(&self) -> MutexGuard<'_, FeedServerState> {
         self.0.lock()
     }
 
@@ -97,12 +97,12 @@ impl Hub {
             ["uncosigned", form, _key] => {
                 let (form, slices) = (form.parse().unwrap(), query(&uri, "slices")?.unwrap());
                 let (from, to) = (query(&uri, "from")?.unwrap(), query(&uri, "to")?.unwrap());
-                let hub = self.lock();
+                let feed_server = self.lock();
                 let is_lacking = |batch: &u64| {
-                    let held = hub.cosignatures.get(batch);
+                    let held = feed_server.cosignatures.get(batch);
                     held.is_none_or(|one| (one.form, one.slices) != (form, slices))
                 };
-                let lacking = (hub.kept_from.max(from)..=to).filter(is_lacking);
+                let lacking = (feed_server.kept_from.max(from)..=to).filter(is_lacking);
                 let newest = Vec::from_iter(lacking.rev().take(1024));
                 let ends = newest
                     .into_iter()
@@ -138,9 +138,9 @@ impl Hub {
     }
 
     fn stream(self, form: Form, from: u64, range: SliceRange, is_short: bool) -> Response {
-        reply::stream(stream::unfold((self, from), move |(hub, next)| async move {
+        reply::stream(stream::unfold((self, from), move |(feed_server, next)| async move {
             sleep(Duration::from_millis(20)).await;
-            let mut state = hub.lock();
+            let mut state = feed_server.lock();
             let (head, mut frames) = (state.chain.head(), Vec::new());
             if state.is_down || next < state.kept_from {
                 return None;
@@ -171,12 +171,12 @@ impl Hub {
                 }
             }
             drop(state);
-            Some((Ok(Bytes::from(frames)), (hub, next + u64::from(next <= head))))
+            Some((Ok(Bytes::from(frames)), (feed_server, next + u64::from(next <= head))))
         }))
     }
 }
 
-impl HubState {
+impl FeedServerState {
     fn get(&mut self, path: &[&str]) -> Result<Vec<u8>, Refusal> {
         match *path {
             ["head"] => self.published(self.chain.head()),

@@ -1,4 +1,5 @@
-//! What an auditor tells a hub, and what a hub bears witness to. Each call may safely be repeated.
+//! What an auditor tells a feed server, and what a feed server bears witness to. Each call may
+//! safely be repeated.
 
 use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, State, StatusCode};
@@ -6,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-pub use crate::board::Cosigner;
+pub use crate::cosignature_store::Cosigner;
 use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
@@ -21,7 +22,8 @@ const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a hub waits for a round of its backfill, before it answers that it is still copying.
+/// How long a feed server waits for a round of its backfill, before it answers that it is still
+/// copying.
 pub(crate) const BACKFILL_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Where an auditor stands. It listens on no port, so this is how an operator sees it.
@@ -44,69 +46,78 @@ pub struct Reported {
     pub report: Report,
 }
 
-/// The answer to `GET /v1/backfill`: how a hub compared with the others when it was asked.
+/// The answer to `GET /v1/backfill`: how a feed server compared with the others when it was asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backfilled {
     /// Why it may lack something that it would keep, in words that follow its name.
     pub lack: Option<String>,
-    /// The hubs that did not say what they hold.
+    /// The feed servers that did not say what they hold.
     pub unheard: Vec<String>,
-    /// The hubs that are set to keep more than it, and have a delta that no other hub has.
+    /// The feed servers that are set to keep more than it, and have a delta that no other feed
+    /// server has.
     #[serde(default)]
     pub outlasted_by: Vec<String>,
 }
 
-/// Has a hub copy what it lacks now. `None` from a hub of release 0.3.0, which copies nothing.
-pub async fn backfilled(hub: &Peer) -> Result<Option<Backfilled>, CallError> {
-    match hub.get("/v1/backfill").timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
+/// Has a feed server copy what it lacks now. `None` from a feed server of release 0.3.0, which
+/// copies nothing.
+pub async fn backfilled(feed_server: &Peer) -> Result<Option<Backfilled>, CallError> {
+    match feed_server.get("/v1/backfill").timeout(BACKFILL_PATIENCE + TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     }
 }
 
-/// The runs of batches whose deltas a hub has, oldest first. `None` from a hub of release 0.3.0.
-pub async fn deltas_of(hub: &Peer) -> Result<Option<Vec<Range<u64>>>, CallError> {
-    match hub.get("/v1/deltas").timeout(TIMEOUT).json().await {
+/// The runs of batches whose deltas a feed server has, oldest first. `None` from a feed server of
+/// release 0.3.0.
+pub async fn deltas_of(feed_server: &Peer) -> Result<Option<Vec<Range<u64>>>, CallError> {
+    match feed_server.get("/v1/deltas").timeout(TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     }
 }
 
-/// Once this returns, they are on the hub's disk.
-pub async fn post_cosignatures(hub: &Peer, cosignatures: &[Cosignature]) -> Result<(), CallError> {
+/// Once this returns, they are on the feed server's disk.
+pub async fn post_cosignatures(
+    feed_server: &Peer,
+    cosignatures: &[Cosignature],
+) -> Result<(), CallError> {
     for some in cosignatures.chunks(MAX_COSIGNATURES) {
-        deliver(hub.post("/v1/cosignatures", joined(some)), TIMEOUT).await?;
+        deliver(feed_server.post("/v1/cosignatures", joined(some)), TIMEOUT).await?;
     }
     Ok(())
 }
 
-/// What a hub keeps for a batch, however old. None of them is checked.
-pub async fn cosignatures_of(hub: &Peer, batch: u64) -> Result<Vec<Cosignature>, CallError> {
-    let call = hub.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
+/// What a feed server keeps for a batch, however old. None of them is checked.
+pub async fn cosignatures_of(
+    feed_server: &Peer,
+    batch: u64,
+) -> Result<Vec<Cosignature>, CallError> {
+    let call = feed_server.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
     Cosignature::decode_joined(&call.bytes(MAX_BATCH_COSIGNATURES_BYTES).await?).map_err(malformed)
 }
 
-/// Those of `batches` that a hub keeps without `cosigner`'s cosignature, oldest first. If there are
-/// many runs of them, it gives the newest.
+/// Those of `batches` that a feed server keeps without `cosigner`'s cosignature, oldest first. If
+/// there are many runs of them, it gives the newest.
 pub async fn uncosigned(
-    hub: &Peer,
+    feed_server: &Peer,
     Cosigner { auditor, form, slices }: Cosigner,
     batches: RangeInclusive<u64>,
 ) -> Result<Vec<RangeInclusive<u64>>, CallError> {
     let (from, to) = batches.into_inner();
     let path = format!("/v1/uncosigned/{form}/{auditor}?slices={slices}&from={from}&to={to}");
-    let bytes = hub.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
+    let bytes = feed_server.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;
     let numbers = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes));
     Ok(numbers.as_chunks().0.iter().map(|&[first, last]| first..=last).collect())
 }
 
-pub async fn post_report(hub: &Peer, report: &Report) -> Result<(), CallError> {
-    deliver(hub.post_json("/v1/reports", report), TIMEOUT).await
+pub async fn post_report(feed_server: &Peer, report: &Report) -> Result<(), CallError> {
+    deliver(feed_server.post_json("/v1/reports", report), TIMEOUT).await
 }
 
-/// Once this returns, the evidence is on the hub's disk.
-pub async fn post_evidence(hub: &Peer, evidence: &Evidence) -> Result<(), CallError> {
-    deliver(hub.post("/v1/evidence", evidence.encode()), EVIDENCE_TIMEOUT).await
+/// Once this returns, the evidence is on the feed server's disk.
+pub async fn post_evidence(feed_server: &Peer, evidence: &Evidence) -> Result<(), CallError> {
+    deliver(feed_server.post("/v1/evidence", evidence.encode()), EVIDENCE_TIMEOUT).await
 }
 
 /// The newest header that a relay or a proof server knows of, with or without its delta. It is not

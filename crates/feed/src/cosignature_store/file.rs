@@ -1,5 +1,5 @@
-//! The board on disk: files of records, each a cosignature (which starts with its own format
-//! version) and a CRC-32 of it. Records are appended, and now and then a file is replaced.
+//! The cosignature store on disk: files of records, each a cosignature (which starts with its own
+//! format version) and a CRC-32 of it. Records are appended, and now and then a file is replaced.
 
 use std::io;
 

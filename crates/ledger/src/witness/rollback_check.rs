@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::contradiction::{Finding, Signature, examine, signature};
 use super::hearings::hold_hearings;
 use super::memory::mark;
-use super::routes::{TESTIMONY_PATH, Testimony};
+use super::routes::{ROLLBACK_ANSWER_PATH, RollbackAnswer};
 use super::rule::{Answers, Awaited, Quorum, Reach, Rule, Why};
 use super::survey::Survey;
 use super::{patience, pause, take_down};
@@ -27,7 +27,7 @@ use crate::status::{STATUS_PATH, Status};
 const PEER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Hears witnesses for as long as the node takes part.
-pub async fn canvass(node: &Node) -> Infallible {
+pub async fn rollback_check(node: &Node) -> Infallible {
     tokio::select! {
         biased;
         never = hold_hearings(node) => never,
@@ -150,7 +150,8 @@ impl Hearing<'_> {
         let peers_reach = peers.reach;
         let answers = weigh(node, survey, peers).await?;
         let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
-        // At a first start, the node that goes on first is followed at once, and would hold up the rest.
+        // At a first start, the node that goes on first is followed at once, and would hold up the
+        // rest.
         let reach = if newest == 0 { own_reach } else { own_reach.max(peers_reach) };
         // Batches that were still on their way to this node's own archive at the stop may not have
         // reached anybody else either.
@@ -257,7 +258,7 @@ async fn ask_peers(node: &Node) -> Peers {
     let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
     for (peer, answer) in others.iter().zip(answers) {
         match answer {
-            Ok(Testimony { reach, shown, ever_shown }) => {
+            Ok(RollbackAnswer { reach, shown, ever_shown }) => {
                 peers.reach = peers.reach.max(reach);
                 peers.shown.extend(shown);
                 peers.ever_shown.extend(ever_shown);
@@ -268,9 +269,9 @@ async fn ask_peers(node: &Node) -> Peers {
     peers
 }
 
-async fn ask_peer(node: &Node, peer: &Peer) -> Result<Testimony, CallError> {
+async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError> {
     let (uptime, patience) = (node.witnesses.started.elapsed(), patience(node).max(PEER_PATIENCE));
-    match peer.post_json(TESTIMONY_PATH, &uptime).timeout(patience).json().await {
+    match peer.post_json(ROLLBACK_ANSWER_PATH, &uptime).timeout(patience).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
         answer => return answer,
     }
@@ -278,7 +279,7 @@ async fn ask_peer(node: &Node, peer: &Peer) -> Result<Testimony, CallError> {
     let call = peer.post_json("/v1/testimony", &Duration::MAX).timeout(patience);
     let headers: Vec<SignedHeader> = call.json().await?;
     let status: Status = peer.get(STATUS_PATH).timeout(patience).json().await?;
-    Ok(Testimony {
+    Ok(RollbackAnswer {
         reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
         shown: Vec::new(),
         ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),

@@ -1,4 +1,5 @@
-//! Honest ledgers behind hubs that fail, forget, prune and garble. None of it may cause a halt.
+//! Honest ledgers behind feed servers that fail, forget, prune and garble. None of it may cause a
+//! halt.
 
 use std::time::Duration;
 
@@ -9,25 +10,29 @@ use rootbook_rpc::{State, StatusCode};
 use crate::support::*;
 use crate::{FORMS, Rig};
 
-/// A hub of that release cannot say which cosignatures it lacks.
+/// A feed server of that release cannot say which cosignatures it lacks.
 const AS_IN_0_3_0: Option<(&str, StatusCode)> = Some(("/v1/uncosigned", StatusCode::NOT_FOUND));
 
 #[tokio::test(start_paused = true)]
-async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
+async fn every_feed_server_gets_every_cosignature_from_the_newest_piece_on() {
     for form in FORMS {
         let mut rig = Rig::new(form, 3).await;
         rig.settings.replica.slices = "1-3".parse().ok();
         rig.world.grow(9);
-        rig.world.hubs.iter().for_each(|hub| hub.lock().pieces = vec![9, 2, 6, 0]);
+        rig.world
+            .feed_servers
+            .iter()
+            .for_each(|feed_server| feed_server.lock().pieces = vec![9, 2, 6, 0]);
         rig.start();
         rig.cosigns(rig.world.grow(3)).await;
         settle().await;
-        for hub in &rig.world.hubs {
-            let hub = hub.lock();
-            assert!(hub.cosignatures.keys().copied().eq(6..=12));
-            assert!(hub.cosignatures.values().all(|one| one.since == 6));
-            assert!(hub.cosignatures.values().all(|one| one.slices.to_string() == "1-3"));
-            let (report, newest) = (hub.reports.last().unwrap(), hub.chain.signed(12));
+        for feed_server in &rig.world.feed_servers {
+            let feed_server = feed_server.lock();
+            assert!(feed_server.cosignatures.keys().copied().eq(6..=12));
+            assert!(feed_server.cosignatures.values().all(|one| one.since == 6));
+            assert!(feed_server.cosignatures.values().all(|one| one.slices.to_string() == "1-3"));
+            let (report, newest) =
+                (feed_server.reports.last().unwrap(), feed_server.chain.signed(12));
             assert_eq!((report.state, report.header), (State::Ready, Some(newest)));
             assert_eq!((report.batch, report.root), (Some(12), Some(newest.header.post_root)));
         }
@@ -38,25 +43,29 @@ async fn every_hub_gets_every_cosignature_from_the_newest_piece_on() {
 async fn the_last_hundred_are_posted_again_after_either_side_restarts() {
     let mut rig = Rig::new(Form::Blind, 2).await;
     rig.settings.repost_ms = 3_600_000;
-    rig.world.hubs.iter().for_each(|hub| hub.lock().refusal = AS_IN_0_3_0);
+    rig.world.feed_servers.iter().for_each(|feed_server| feed_server.lock().refusal = AS_IN_0_3_0);
     rig.start();
-    rig.world.hubs[1].lock().is_down = true;
+    rig.world.feed_servers[1].lock().is_down = true;
     rig.cosigns(rig.world.grow(140)).await;
-    let first = rig.world.hub().cosignatures.split_off(&41);
+    let first = rig.world.feed_server().cosignatures.split_off(&41);
 
-    rig.world.hubs[1].lock().is_down = false;
-    until("a late hub has them", || rig.world.hubs[1].lock().cosignatures == first).await;
+    rig.world.feed_servers[1].lock().is_down = false;
+    until("a late feed server has them", || rig.world.feed_servers[1].lock().cosignatures == first)
+        .await;
 
-    rig.world.hub().is_down = true;
-    rig.world.hub().cosignatures.clear();
+    rig.world.feed_server().is_down = true;
+    rig.world.feed_server().cosignatures.clear();
     settle().await;
-    rig.world.hub().is_down = false;
-    until("a hub that lost them has them", || rig.world.hub().cosignatures == first).await;
+    rig.world.feed_server().is_down = false;
+    until("a feed server that lost them has them", || {
+        rig.world.feed_server().cosignatures == first
+    })
+    .await;
 
     rig.cut_power(1).await;
-    rig.world.hub().cosignatures.clear();
+    rig.world.feed_server().cosignatures.clear();
     rig.start();
-    until("they outlast the auditor", || rig.world.hub().cosignatures == first).await;
+    until("they outlast the auditor", || rig.world.feed_server().cosignatures == first).await;
 }
 
 /// A report with no batch would count as a witness who holds no header.
@@ -67,31 +76,31 @@ async fn an_auditor_reports_nothing_until_it_has_read_its_headers() {
     // Both copies of the newest.
     rig.disk.set_unreadable(ACCEPTED_FILE, Some(3 * 512));
     rig.disk.flip_bit(ACCEPTED_FILE, 8 * (128 + 3) * 512);
-    rig.world.hub().reports.clear();
+    rig.world.feed_server().reports.clear();
     rig.start();
     settle().await;
-    assert!(rig.world.hub().reports.is_empty());
+    assert!(rig.world.feed_server().reports.is_empty());
 
     rig.disk.set_unreadable(ACCEPTED_FILE, None);
-    until("it reports", || !rig.world.hub().reports.is_empty()).await;
-    assert_eq!(rig.world.hub().reports[0].batch, Some(3));
+    until("it reports", || !rig.world.feed_server().reports.is_empty()).await;
+    assert_eq!(rig.world.feed_server().reports[0].batch, Some(3));
 }
 
-/// Only the newest hundred were once kept, so an auditor that caught up faster than a distant hub
-/// answered left batches uncosigned for good, and a pin of one had no receipts.
+/// Only the newest hundred were once kept, so an auditor that caught up faster than a distant feed
+/// server answered left batches uncosigned for good, and a pin of one had no receipts.
 #[tokio::test(start_paused = true)]
 async fn a_backlog_that_is_replayed_during_one_slow_post_loses_no_cosignature() {
     let rig = Rig::following(Form::Blind, 1).await;
-    rig.world.hub().refusal = AS_IN_0_3_0;
-    rig.world.hub().posting_time = Duration::from_millis(2900);
+    rig.world.feed_server().refusal = AS_IN_0_3_0;
+    rig.world.feed_server().posting_time = Duration::from_millis(2900);
     rig.cosigns(rig.world.grow(300)).await;
     assert_eq!(rig.cosigned(), Vec::from_iter(0..=301));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_hub_that_forgets_unnoticed_is_reminded() {
+async fn a_feed_server_that_forgets_unnoticed_is_reminded() {
     let rig = Rig::following(Form::Blind, 3).await;
-    rig.world.hub().cosignatures.clear();
+    rig.world.feed_server().cosignatures.clear();
     until("it was reminded", || rig.cosigned() == [0, 1, 2, 3]).await;
 }
 
@@ -113,7 +122,7 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
             let mut rig = Rig::new(form, 1).await;
             rig.world.grow(3);
             let target = part.clone();
-            rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+            rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
                 if name == target {
                     garble(bytes);
                 }
@@ -122,7 +131,7 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let expected: &[u64] = if part.starts_with("piece") { &[] } else { &[0, 1] };
             assert_eq!(rig.cosigned(), expected, "{form} {part}");
-            rig.world.hub().tamper = None;
+            rig.world.feed_server().tamper = None;
             rig.cosigns(3).await;
         }
     }
@@ -137,7 +146,7 @@ async fn a_batch_that_is_cut_off_halfway_is_cosigned_only_whole_even_after_a_rep
         rig.settings.replica.scrub_records_per_s = 1000;
         rig.start();
         rig.cosigns(rig.world.grow(3)).await;
-        rig.world.hub().tamper = Some(Box::new(|name, bytes| {
+        rig.world.feed_server().tamper = Some(Box::new(|name, bytes| {
             if name == "slice 4 2" {
                 bytes.pop();
             }
@@ -149,20 +158,22 @@ async fn a_batch_that_is_cut_off_halfway_is_cosigned_only_whole_even_after_a_rep
             rig.flip_bit(&last, 1, 0);
             settle().await;
             let is_repair = |detail: &String| detail.contains("own damage");
-            assert!(rig.world.hub().reports.iter().any(|it| it.detail.iter().any(is_repair)));
+            assert!(
+                rig.world.feed_server().reports.iter().any(|it| it.detail.iter().any(is_repair))
+            );
         }
         assert_eq!(rig.cosigned(), [0, 1, 2, 3]);
 
-        rig.world.hub().tamper = None;
+        rig.world.feed_server().tamper = None;
         rig.cosigns(5).await;
-        assert_eq!(rig.world.hub().cosignatures[&5].since, 0);
+        assert_eq!(rig.world.feed_server().cosignatures[&5].since, 0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_hub_that_always_garbles_does_not_stop_a_join() {
+async fn one_feed_server_that_always_garbles_does_not_stop_a_join() {
     let mut rig = Rig::new(Form::Open, 2).await;
-    rig.world.hub().tamper = Some(Box::new(|name, bytes| {
+    rig.world.feed_server().tamper = Some(Box::new(|name, bytes| {
         if name.starts_with("piece") || name.starts_with("slice") {
             *bytes.last_mut().unwrap() ^= 1;
         }
@@ -177,7 +188,7 @@ async fn a_header_under_another_key_or_ledger_is_refused() {
     let stranger = SigningKey::from_seed([3; 32]);
     for (key, ledger) in [(stranger, LEDGER), (ledger_key(), LedgerId([4; 32]))] {
         let rig = Rig::following(Form::Blind, 2).await;
-        rig.world.hub().tamper = Some(Box::new(move |name, bytes| {
+        rig.world.feed_server().tamper = Some(Box::new(move |name, bytes| {
             if name == "published 3" {
                 let mut published = Published::decode(bytes).unwrap();
                 let mut header = published.signed.header;
@@ -189,7 +200,7 @@ async fn a_header_under_another_key_or_ledger_is_refused() {
         rig.world.grow(2);
         settle().await;
         assert_eq!(rig.cosigned(), [0, 1, 2]);
-        rig.world.hub().tamper = None;
+        rig.world.feed_server().tamper = None;
         rig.cosigns(4).await;
     }
 }
@@ -198,19 +209,19 @@ async fn a_header_under_another_key_or_ledger_is_refused() {
 async fn batches_that_nobody_keeps_show_as_a_new_start() {
     for restarts in [false, true] {
         let mut rig = Rig::following(Form::Open, 3).await;
-        rig.world.hub().is_down = true;
+        rig.world.feed_server().is_down = true;
         settle().await;
         if restarts {
             rig.cut_power(1).await;
             rig.start();
         }
         rig.world.grow(17);
-        rig.world.hub().kept_from = 12;
-        rig.world.hub().pieces = vec![14, 12, 16, 13];
-        rig.world.hub().is_down = false;
+        rig.world.feed_server().kept_from = 12;
+        rig.world.feed_server().pieces = vec![14, 12, 16, 13];
+        rig.world.feed_server().is_down = false;
         rig.cosigns(20).await;
         assert_eq!(rig.cosigned(), [0, 1, 2, 3, 16, 17, 18, 19, 20]);
-        assert_eq!(rig.world.hub().cosignatures[&20].since, 16);
+        assert_eq!(rig.world.feed_server().cosignatures[&20].since, 16);
     }
 }
 
@@ -222,10 +233,10 @@ async fn a_wider_range_is_not_claimed_for_earlier_batches() {
     rig.cosigns(rig.world.grow(4)).await;
     rig.cut_power(1).await;
     rig.settings.replica.slices = None;
-    rig.world.hub().pieces = vec![3; 4];
+    rig.world.feed_server().pieces = vec![3; 4];
     rig.start();
     rig.cosigns(rig.world.grow(1)).await;
-    let cosignature = rig.world.hub().cosignatures[&5];
+    let cosignature = rig.world.feed_server().cosignatures[&5];
     assert_eq!((cosignature.slices.to_string(), cosignature.since), ("0-3".into(), 4));
 }
 
@@ -234,31 +245,31 @@ async fn cosignatures_are_posted_again_after_any_refusal_but_400_and_413() {
     for (status, is_final) in [(400, true), (413, true), (403, false), (404, false), (503, false)] {
         let mut rig = Rig::new(Form::Blind, 1).await;
         rig.settings.repost_ms = 3_600_000;
-        rig.world.hub().refusal = Some(("/v1/cosignatures", status.try_into().unwrap()));
+        rig.world.feed_server().refusal = Some(("/v1/cosignatures", status.try_into().unwrap()));
         rig.start();
         settle().await;
-        assert_eq!(rig.world.hub().refused == 1, is_final, "{status}");
-        rig.world.hub().refusal = None;
+        assert_eq!(rig.world.feed_server().refused == 1, is_final, "{status}");
+        rig.world.feed_server().refusal = None;
         rig.cosigns(rig.world.grow(1)).await;
         assert_eq!(rig.cosigned().contains(&0), !is_final, "{status}");
     }
 }
 
-/// Found by the simulator: each restore asked the same hub first, got a piece that was too old, and
-/// landed where it had been.
+/// Found by the simulator: each restore asked the same feed server first, got a piece that was too
+/// old, and landed where it had been.
 #[tokio::test(start_paused = true)]
-async fn a_hub_whose_pieces_are_before_a_lost_batch_is_passed_over() {
+async fn a_feed_server_whose_pieces_are_before_a_lost_batch_is_passed_over() {
     for behind in 0..2 {
         let mut rig = Rig::new(Form::Open, 2).await;
         rig.start();
         rig.cosigns(rig.world.grow(3)).await;
-        rig.world.hubs.iter().for_each(|hub| hub.lock().is_down = true);
+        rig.world.feed_servers.iter().for_each(|feed_server| feed_server.lock().is_down = true);
         settle().await;
         rig.world.grow(17);
-        for (number, hub) in rig.world.hubs.iter().enumerate() {
-            let mut hub = hub.lock();
-            hub.pieces = vec![if number == behind { 2 } else { 16 }; 4];
-            (hub.kept_from, hub.is_down) = (12, false);
+        for (number, feed_server) in rig.world.feed_servers.iter().enumerate() {
+            let mut feed_server = feed_server.lock();
+            feed_server.pieces = vec![if number == behind { 2 } else { 16 }; 4];
+            (feed_server.kept_from, feed_server.is_down) = (12, false);
         }
         rig.cosigns(20).await;
     }

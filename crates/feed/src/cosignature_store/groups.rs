@@ -1,4 +1,5 @@
-//! Cosignatures as hubs compare and exchange them: in the groups that the annals' files hold.
+//! Cosignatures as feed servers compare and exchange them: in the groups that the annals' files
+//! hold.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +8,7 @@ use rootbook_io::{Disk, Lane, reached};
 use rootbook_protocol::Cosignature;
 
 use super::annals::BATCHES_PER_FILE;
-use super::{Board, annals, file};
+use super::{CosignatureStore, annals, file};
 
 pub(crate) const GROUP_BATCHES: u64 = BATCHES_PER_FILE;
 
@@ -25,18 +26,19 @@ pub(super) struct Sums {
     scrub_from: u64,
 }
 
-impl Board {
+impl CosignatureStore {
     /// All that it has for the group of batches that starts at `first`.
     pub(crate) async fn group(&self, first: u64) -> io::Result<Group> {
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory().remove(&first));
         self.0.look_ups.run(move || with_filed(&*disk, first, in_memory.unwrap_or_default())).await
     }
 
-    /// By each group's first batch, a number that is the same on two hubs if their groups are.
+    /// By each group's first batch, a number that is the same on two feed servers if their groups
+    /// are.
     pub(crate) async fn group_sums(&self) -> io::Result<BTreeMap<u64, u64>> {
         let mut known = self.0.sums.clone().lock_owned().await;
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory());
-        let board = self.clone();
+        let cosignature_store = self.clone();
         let add_up = move || {
             let (mut sums, mut filed) = (BTreeMap::new(), BTreeMap::new());
             let in_turn =
@@ -57,11 +59,12 @@ impl Board {
                 filed.insert(first, (size, file_sum));
                 sums.insert(first, file_sum);
             }
-            // A sound file only grows. Whatever the others have lost must be taken again when it comes.
+            // A sound file only grows. Whatever the others have lost must be taken again when it
+            // comes.
             for (first, before) in &known.files {
                 if filed.get(first).is_none_or(|now| now.0 <= before.0 && now != before) {
                     reached!("board: a file of old cosignatures has lost some");
-                    board.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
+                    cosignature_store.0.window.lock().filed.forget(*first..first + GROUP_BATCHES);
                 }
             }
             *known = Sums { files: filed, scrub_from: scrubbed.last().map_or(0, |last| last + 1) };

@@ -1,10 +1,10 @@
-//! The board of cosignatures.
+//! The cosignature store of cosignatures.
 
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rootbook_feed::hub::{cosignatures_of, post_cosignatures};
+use rootbook_feed::feed_server::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
 use rootbook_protocol::{Cosignature, Form, Header, PublicKey};
@@ -20,33 +20,38 @@ fn cosign(header: &Header, auditor: u8) -> Cosignature {
 #[tokio::test(start_paused = true)]
 async fn only_an_enrolled_auditors_word_on_this_very_header_counts() {
     let (cluster, chain) = (Cluster::new(1, 0), Chain::new(1));
-    let (board, header) = (cluster.board(&MemoryDisk::new()).await, chain.signed(1).header);
+    let (cosignature_store, header) =
+        (cluster.cosignature_store(&MemoryDisk::new()).await, chain.signed(1).header);
     let forged = Cosignature { auditor: auditor_key(2).public(), ..cosign(&header, 1) };
     let elsewhere = cosign(&Header { id: 99, ..header }, 3);
     let good = cosign(&header, 4);
 
-    assert_eq!(board.add(vec![forged, good, elsewhere]).await, Err(Unaccepted::Forged));
-    assert_eq!(board.add(vec![cosign(&header, 77), good]).await, Err(Unaccepted::Stranger));
-    assert_eq!(board.cosignatures(&header), [good]);
+    assert_eq!(cosignature_store.add(vec![forged, good, elsewhere]).await, Err(Unaccepted::Forged));
+    assert_eq!(
+        cosignature_store.add(vec![cosign(&header, 77), good]).await,
+        Err(Unaccepted::Stranger)
+    );
+    assert_eq!(cosignature_store.cosignatures(&header), [good]);
 
     cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors[3].last_batch = Some(0));
-    assert_eq!(board.cosignatures(&header), []);
+    assert_eq!(cosignature_store.cosignatures(&header), []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_from_one_auditor_is_bounded_and_pushes_out_no_other() {
     let (mut cluster, disk) = (Cluster::new(1, 0), MemoryDisk::new());
-    cluster.settings.board.keep_batches = 4;
-    let (board, header) = (cluster.board(&disk).await, Chain::new(1).signed(1).header);
-    let writing = board.clone();
+    cluster.settings.cosignature_store.keep_batches = 4;
+    let (cosignature_store, header) =
+        (cluster.cosignature_store(&disk).await, Chain::new(1).signed(1).header);
+    let writing = cosignature_store.clone();
     tokio::spawn(async move { writing.run(CancellationToken::new()).await });
-    board.add(vec![cosign(&header, 1)]).await.unwrap();
+    cosignature_store.add(vec![cosign(&header, 1)]).await.unwrap();
     for number in 0..1000 {
         let flood = Header { batch: 5 + number.min(800), id: number, ..header };
-        board.add(vec![cosign(&flood, 2)]).await.unwrap();
+        cosignature_store.add(vec![cosign(&flood, 2)]).await.unwrap();
         pass_seconds(1).await;
     }
-    assert_eq!(board.cosignatures(&header), [cosign(&header, 1)]);
+    assert_eq!(cosignature_store.cosignatures(&header), [cosign(&header, 1)]);
     assert!(disk.used_bytes() < 100 * 155);
 }
 
@@ -56,12 +61,12 @@ async fn cosignatures_survive_a_failure_at_every_call_and_then_a_power_cut() {
     for call in 0..12 {
         for aftermath in [Aftermath::Lost, Aftermath::Landed, Aftermath::Short] {
             let disk = MemoryDisk::new();
-            let board = cluster.board(&disk).await;
-            let writing = board.clone();
+            let cosignature_store = cluster.cosignature_store(&disk).await;
+            let writing = cosignature_store.clone();
             let writer = tokio::spawn(async move { writing.run(CancellationToken::new()).await });
             disk.fail_after(call, DiskFault::Error(ErrorKind::Other, aftermath));
             for batch in &chain.batches {
-                board
+                cosignature_store
                     .add(vec![cosign(batch.header(), 1), cosign(batch.header(), 2)])
                     .await
                     .unwrap();
@@ -73,42 +78,48 @@ async fn cosignatures_survive_a_failure_at_every_call_and_then_a_power_cut() {
             assert_eq!(check(&disk).unwrap(), []);
             disk.flip_bit("board/cosignatures", 900);
             assert_eq!(check(&disk).unwrap()[0].file, "board/cosignatures");
-            let board = cluster.board(&disk).await;
-            let counts = chain.batches.iter().map(|batch| board.cosignatures(batch.header()).len());
+            let cosignature_store = cluster.cosignature_store(&disk).await;
+            let counts = chain
+                .batches
+                .iter()
+                .map(|batch| cosignature_store.cosignatures(batch.header()).len());
             assert_eq!(Vec::from_iter(counts), [1, 2, 2, 2, 2], "call {call}, {aftermath:?}");
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_proof_server_gathers_from_every_hub_and_waits_for_enough() {
+async fn a_proof_server_gathers_from_every_feed_server_and_waits_for_enough() {
     let (cluster, chain) = (Cluster::new(1, 2), Chain::new(2));
     let [old, new] = [1, 2].map(|batch| chain.signed(batch).header);
-    let first = cluster.hub("relay-1", &chain, 0..=2).await;
-    first.board.add(vec![cosign(&old, 1), cosign(&new, 1)]).await.unwrap();
+    let first = cluster.feed_server("relay-1", &chain, 0..=2).await;
+    first.cosignature_store.add(vec![cosign(&old, 1), cosign(&new, 1)]).await.unwrap();
 
-    let board = cluster.board(&MemoryDisk::new()).await;
-    let (following, transport) = (board.clone(), cluster.transport("prover-1"));
-    tokio::spawn(async move { following.follow_hubs(&transport, Default::default(), || 2).await });
+    let cosignature_store = cluster.cosignature_store(&MemoryDisk::new()).await;
+    let (following, transport) = (cosignature_store.clone(), cluster.transport("prover-1"));
+    tokio::spawn(async move {
+        following.follow_feed_servers(&transport, Default::default(), || 2).await
+    });
     let post = async {
         pass_seconds(10).await;
-        let second = cluster.hub("relay-2", &chain, 0..=2).await;
-        for (auditor, hub) in [(2, "relay-1"), (2, "relay-2"), (3, "relay-2")] {
-            let hub = cluster.peer(&format!("auditor-{auditor}"), hub);
-            post_cosignatures(&hub, &[cosign(&new, auditor)]).await.unwrap();
+        let second = cluster.feed_server("relay-2", &chain, 0..=2).await;
+        for (auditor, feed_server) in [(2, "relay-1"), (2, "relay-2"), (3, "relay-2")] {
+            let feed_server = cluster.peer(&format!("auditor-{auditor}"), feed_server);
+            post_cosignatures(&feed_server, &[cosign(&new, auditor)]).await.unwrap();
         }
         second
     };
-    let (enough, _second) = tokio::join!(soon(board.wait_for(&new, |all| all.len() >= 3)), post);
-    assert_eq!((enough.len(), board.cosignatures(&old).len()), (3, 0));
+    let (enough, _second) =
+        tokio::join!(soon(cosignature_store.wait_for(&new, |all| all.len() >= 3)), post);
+    assert_eq!((enough.len(), cosignature_store.cosignatures(&old).len()), (3, 0));
     assert_eq!(first.calls_to("prover-1"), 1, "heartbeats keep an idle stream open");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_deltas() {
     let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
-    cluster.settings.board.keep_batches = 4;
-    let ledger = cluster.hub("ledger-1", &chain, 0..=0).await;
+    cluster.settings.cosignature_store.keep_batches = 4;
+    let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
     let post = async |cluster: &Cluster, batches: RangeInclusive<u64>| {
         pass_seconds(3).await;
         ledger.kept.add(&chain, batches.clone()).await;
@@ -146,15 +157,15 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
     assert_eq!(files(), ["000000000192.cosignatures", "cosignatures"]);
 }
 
-/// A hub that had taken up the new roster before the new trust file answered 400, so the auditor
-/// gave those cosignatures up.
+/// A feed server that had taken up the new roster before the new trust file answered 400, so the
+/// auditor gave those cosignatures up.
 #[tokio::test(start_paused = true)]
 async fn an_auditor_that_only_the_roster_lists_is_told_to_try_again() {
     let (cluster, chain) = (Cluster::new(0, 1), Chain::new(1));
     cluster.trust.send_modify(|trust| Arc::make_mut(trust).auditors.clear());
-    let _hub = cluster.hub("relay-1", &chain, 0..=1).await;
-    let hub = cluster.peer("auditor-1", "relay-1");
-    let refusal = async |one| post_cosignatures(&hub, &[one]).await.unwrap_err().status();
+    let _feed_server = cluster.feed_server("relay-1", &chain, 0..=1).await;
+    let feed_server = cluster.peer("auditor-1", "relay-1");
+    let refusal = async |one| post_cosignatures(&feed_server, &[one]).await.unwrap_err().status();
 
     let strangers = cosign(&chain.signed(1).header, 77);
     let auditor = PublicKey(cluster.transport("relay-1").roster().named("auditor-1").unwrap().key);
