@@ -1,6 +1,6 @@
 # Engine performance
 
-The [engine](engine.md) alone, with no network, on 8 cores. [performance.md](performance.md) has the whole cluster.
+The [engine](../../docs/engine.md) alone, with no network, on 8 cores. [performance.md](cluster.md) has the whole cluster.
 Times are in milliseconds, and a list gives every run.
 
 ## Targets
@@ -45,7 +45,7 @@ The second command runs 0.3.0 and today's engine in turn. `bench/engine/results.
 
 From unsorted, unhashed keys to the root, with 100 roots provable. The engines took turns and gave the same roots. A synced log is written meanwhile.
 
-![Time to root, against 0.3.0 and the floor](images/engine.svg)
+![Time to root, against 0.3.0 and the floor](../../docs/images/engine.svg)
 
 | Memory, machine | p50 | p99 | Floor | 0.3.0, p50 | p99 |
 |---|---|---|---|---|---|
@@ -57,7 +57,7 @@ From unsorted, unhashed keys to the root, with 100 roots provable. The engines t
 
 The engine takes three times its floor with 64 GiB, and four to six times with 32. Rehashing buckets raises the blocks of a change from 32 to 39 with
 64 GiB, and to 61 with 32. A change also reaches six pages that miss the TLB, and about half of a step goes to decoding, copying and checking.
-[The journal](../journal/in-place-engine.md#the-roofline) sets each stage beside its floor, and gives each change's gain.
+[The journal](../in-place-engine.md#the-roofline) sets each stage beside its floor, and gives each change's gain.
 
 ## A ledger node
 
@@ -118,7 +118,7 @@ Back to back at 30 million entries, once each, on Zen 5 A. Both engines gave the
 | Inserts, from empty | 12.7 / 33.9 | 205 | 5.7 | 17.8 / 29.0 | 146 | 4.8 |
 | Deletes, down to 500,000 entries | 14.1 / 36.8 | 307 | 4.2 | 16.6 / 26.1 | 146 | 4.8 |
 
-Growing and shrinking cost more CPU than in 0.3.0, since each doubling or halving [rebuilds the tree](engine.md#resizing). The worst batch then took 79 ms.
+Growing and shrinking cost more CPU than in 0.3.0, since each doubling or halving [rebuilds the tree](../../docs/engine.md#resizing). The worst batch then took 79 ms.
 After the deletes, the segments shrank from 1,500 MB to 25 within 750 batches.
 
 At 300 million entries, a batch of 500,000 changes took 160 to 168 ms on Zen 5 B, with a tree one level deeper than 32 GiB now gives.
