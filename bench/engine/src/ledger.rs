@@ -11,7 +11,7 @@ use rootbook_client::submit::{Kind, Malformed, RowsChunk};
 use rootbook_feed::{Archive, ArchiveSettings, FeedClient, Sources};
 use rootbook_io::{Host, Lane, Pipes, Threads, Workers};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET};
-use rootbook_protocol::{Header, SignedHeader, SigningKey};
+use rootbook_protocol::{BatchNumber, Header, SignedHeader, SigningKey};
 use rootbook_replica::{Reader, Replica, SEGMENTS_FOLDER, Settings, Staged, Tagger};
 use rootbook_rpc::{Member, Role, Roster, Transport};
 use tokio::runtime::Runtime;
@@ -203,7 +203,7 @@ impl Node {
         host: &Host,
         settings: &Settings,
         archive: &Archive,
-        batch: u64,
+        batch: BatchNumber,
     ) -> Result<(Self, SignedHeader)> {
         let workers: Arc<dyn Workers> = Arc::new(Threads::new(host.workers.compute_threads())?);
         let own_host = Host { workers: workers.clone(), ..host.clone() };

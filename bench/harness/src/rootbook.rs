@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::{Disk, File, Lane, OsDisk, Threads, Workers};
-use rootbook_protocol::{Amount, AssetList, BlindRecord, OpenRecord, Path, PathProof, TopTree};
+use rootbook_protocol::{
+    Amount, AssetList, BatchNumber, BlindRecord, OpenRecord, Path, PathProof, TopTree,
+};
 use rootbook_protocol::{Slicing, Tag, ValueHash};
 use rootbook_store::{Folder, Reader, Scrubber, Settings, Slice, Store};
 
@@ -176,7 +178,7 @@ impl<R: FromUpdate> Rootbook<R> {
         let assets = self.assets.clone();
         self.step = Some(self.spawn(Lane::Background, move || {
             let (folder, scrubber) = &mut *upkeep.lock().unwrap();
-            folder.step(&readers, u64::MAX).map_err(|(_, error)| error)?;
+            folder.step(&readers, BatchNumber::MAX).map_err(|(_, error)| error)?;
             Ok(scrubber.step(&readers, &assets, SCRUBBED_A_BATCH).map_err(|(_, error)| error)?)
         }));
         Ok(())

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{preamble, require, write_sized};
+use crate::numbers::BatchNumber;
 use crate::{
     Amount, Asset, DecodeError, Encoded, Hash, Proof, ProofError, Reader, Root, Tag, value_hash,
 };
@@ -15,7 +16,7 @@ const ANSWER_KIND: u8 = b'R';
 pub struct ProofRequest {
     /// `None` asks for the newest.
     #[serde(default)]
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     pub tags: Vec<Tag>,
 }
 
@@ -49,7 +50,7 @@ impl Encoded for ProofRequest {
 /// A server's claims. Only [`Self::verify`] turns them into facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProofAnswer {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     /// The server could not tell that it was within 2 batches of the ledger.
     pub stale: bool,

@@ -1,6 +1,7 @@
 //! An auditor's word that it reproduced a batch.
 
 use crate::codec::{preamble, require, text_as_hex};
+use crate::numbers::BatchNumber;
 use crate::{DecodeError, Encoded, Form, Header, HeaderHash, PublicKey, Reader, Signature};
 use crate::{SigningKey, SliceRange};
 
@@ -8,12 +9,12 @@ const KIND: u8 = b'C';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cosignature {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub header: HeaderHash,
     pub form: Form,
     pub slices: SliceRange,
     /// Where replay began: the auditor held these slices at that batch, and replayed each since.
-    pub since: u64,
+    pub since: BatchNumber,
     pub auditor: PublicKey,
     pub signature: Signature,
 }
@@ -25,7 +26,7 @@ impl Cosignature {
         header: &Header,
         form: Form,
         slices: SliceRange,
-        since: u64,
+        since: BatchNumber,
         key: &SigningKey,
     ) -> Self {
         assert!(since <= header.batch, "an auditor cosigns only what it has replayed");

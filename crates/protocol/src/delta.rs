@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{bytes_type, preamble, require};
+use crate::numbers::BatchNumber;
 use crate::{Amount, AssetIndex, AssetList, DecodeError, Encoded, Leaf, Path, Reader};
 use crate::{Tag, ValueHash, value_hash};
 
@@ -155,7 +156,7 @@ impl Record for BlindRecord {
 /// What comes before the records of a slice or a piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceHead {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub slice: usize,
     pub count: u64,
     /// Present in the open form alone.
@@ -191,7 +192,7 @@ impl Encoded for SliceHead {
 
 /// Encodes records that are in strictly rising path order. The blind form leaves `blinder` out.
 pub fn encode_slice<R: Record>(
-    batch: u64,
+    batch: BatchNumber,
     slice: usize,
     blinder: Blinder,
     records: impl ExactSizeIterator<Item = R>,

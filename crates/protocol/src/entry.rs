@@ -15,6 +15,7 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
 use crate::codec::{bytes_type, serde_as_text, sha256};
+use crate::numbers::{BatchId, BatchNumber};
 use crate::{Amount, Blinder, Digest, LedgerId, Path, ValueHash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -160,12 +161,12 @@ impl Secret {
     }
 
     /// Hides a slice's totals at one batch. UTF-8 never holds 0xFF, so this is nobody's proof key.
-    pub fn blinder(&self, ledger: &LedgerId, batch: u64, slice: usize) -> Blinder {
+    pub fn blinder(&self, ledger: &LedgerId, batch: BatchNumber, slice: usize) -> Blinder {
         Blinder(self.hmac(&[&[0xFF, 0x01], &ledger.0, &batch.to_be_bytes(), &[slice as u8]]))
     }
 
     /// Lets the ledger know a batch's rows again, and nobody else guess at them.
-    pub fn rows_mark(&self, ledger: &LedgerId, id: u64, rows: &Digest) -> Digest {
+    pub fn rows_mark(&self, ledger: &LedgerId, id: BatchId, rows: &Digest) -> Digest {
         Digest(self.hmac(&[&[0xFF, 0x02], &ledger.0, &id.to_be_bytes(), &rows.0]))
     }
 

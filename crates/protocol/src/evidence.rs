@@ -1,6 +1,7 @@
 //! Proof that the ledger broke its own rules, which anybody with its public key can run again.
 
 use crate::codec::{preamble, write_sized};
+use crate::numbers::BatchNumber;
 use crate::{AssetList, Certificate, DecodeError, Digest, Encoded, Keyring, LinkError, Published};
 use crate::{Reader, SignedHeader, SliceDispute, SliceFault, TrustError};
 
@@ -28,7 +29,7 @@ pub enum Evidence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Finding {
     /// `None` only for [`Fault::TwoKeys`].
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     pub fault: Fault,
 }
 

@@ -1,6 +1,7 @@
 //! The signed chain of headers.
 
 use crate::codec::{bytes_type, preamble, sha256, text_as_hex};
+use crate::numbers::{BatchId, BatchNumber};
 use crate::{DecodeError, Digest, Encoded, KeyId, PublicKey, Reader, Root, Signature};
 use crate::{SigningKey, Slicing};
 
@@ -19,9 +20,9 @@ bytes_type!(
 pub struct Header {
     pub ledger: LedgerId,
     /// Counts up from 0 at genesis, with no gaps.
-    pub batch: u64,
+    pub batch: BatchNumber,
     /// The exchange's own id for the batch. It rises, and may skip.
-    pub id: u64,
+    pub id: BatchId,
     pub time_ms: u64,
     pub previous: HeaderHash,
     pub pre_root: Root,

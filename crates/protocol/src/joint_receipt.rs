@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::answer::verify_balances;
+use crate::numbers::BatchNumber;
 use crate::{Account, Amount, Asset, Attested, Certificate, Cosignature, Credential, Nonce, Proof};
 use crate::{Hash, Keyring, Statement, Tag, Trust};
 use crate::{ProofAnswer, ProofError, ProofKey, Receipt, ReceiptError, Root, SignedHeader};
@@ -14,7 +15,7 @@ pub struct JointReceipt {
     pub version: u32,
     pub account: Account,
     pub entries: Vec<Claim>,
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     /// The proof server's word when it answered. Nothing signs this.
     pub stale: bool,

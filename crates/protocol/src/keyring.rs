@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::numbers::BatchNumber;
 use crate::{Header, KeyId, LedgerId, PublicKey, SignedHeader, TrustError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,7 +11,7 @@ pub struct LedgerKey {
     pub key: PublicKey,
     /// Set once the key is retired. With 0 it never signed a header, and only certifies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_batch: Option<u64>,
+    pub last_batch: Option<BatchNumber>,
     /// False once a retired key is known to be stolen. Nothing dates a certificate, so the thief's
     /// cannot be told from the true ones, and all of them go.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{preamble, sha256, text_as_hex};
+use crate::numbers::BatchNumber;
 use crate::{Asset, AssetList, Attested, Blinder, Cosignature, DecodeError, Digest, Encoded, Form};
 use crate::{Header, HeaderHash, PublicKey, Published, Reader, Requirement, Root, Signature};
 use crate::{SignedHeader, SigningKey, Total, Totals, Trust, TrustError};
@@ -24,7 +25,7 @@ text_as_hex!(Totals);
 #[serde(deny_unknown_fields)]
 pub struct TotalsStatement {
     pub version: u32,
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     pub totals: Vec<Owed>,
     #[serde(deserialize_with = "Option::deserialize")]
@@ -139,7 +140,7 @@ impl Trust {
     /// one. The cosignatures are already checked.
     pub fn count_vouchers(
         &self,
-        batch: u64,
+        batch: BatchNumber,
         header: &Header,
         cosignatures: &[Cosignature],
     ) -> Result<usize, TrustError> {

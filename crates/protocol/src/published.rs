@@ -1,6 +1,7 @@
 //! The slice table, which a header binds, and the top of the tree that it makes.
 
 use crate::codec::{preamble, require};
+use crate::numbers::BatchNumber;
 use crate::{DecodeError, Digest, Encoded, Form, Hash, Header, Path, PathProof, Reader, Root};
 use crate::{SignedHeader, Slicing, Subtree};
 
@@ -59,7 +60,7 @@ impl Published {
         &self.signed.header
     }
 
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.header().batch
     }
 

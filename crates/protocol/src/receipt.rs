@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::numbers::BatchNumber;
 use crate::{Account, Amount, AnswerError, Asset, Attested, Certificate, Cosignature, Credential};
 use crate::{Header, Holding, Nonce, Proof, ProofAnswer, ProofKey, Root, SignedHeader};
 use crate::{JointReceipt, Trust, TrustError};
@@ -15,7 +16,7 @@ pub struct Receipt {
     pub asset: Asset,
     #[serde(deserialize_with = "Option::deserialize")]
     pub balance: Option<Amount>,
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     /// The proof server's word when it answered. Nothing signs this.
     pub stale: bool,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::preamble;
+use crate::numbers::BatchNumber;
 use crate::{Cosignature, DecodeError, Encoded, Form, Header, Keyring, LedgerId, LedgerKey};
 use crate::{PublicKey, Reader, SignedHeader};
 
@@ -33,7 +34,7 @@ pub struct Auditor {
     pub groups: Vec<String>,
     /// Set once the key is retired, so that older receipts still hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_batch: Option<u64>,
+    pub last_batch: Option<BatchNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +62,9 @@ pub enum TrustError {
     #[error("the header belongs to another ledger than the trust file")]
     OtherLedger,
     #[error("the header of batch {batch} is not signed by a trusted ledger key")]
-    Unsigned { batch: u64 },
+    Unsigned { batch: BatchNumber },
     #[error("the header of batch {batch} is given as a change of key, and is not the next one")]
-    BadHandover { batch: u64 },
+    BadHandover { batch: BatchNumber },
     #[error("a cosignature is forged, or is for another header")]
     BadCosignature,
     /// More may still arrive.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_feed::{FeedClient, FeedError};
-use rootbook_protocol::{Evidence, Form, Keyring, SignedHeader, TrustError};
+use rootbook_protocol::{BatchNumber, Evidence, Form, Keyring, SignedHeader, TrustError};
 
 use crate::edition::require_same;
 use crate::follower::read_logbook;
@@ -13,7 +13,7 @@ use crate::restore::History;
 /// it runs.
 pub struct Held {
     recent: Vec<SignedHeader>,
-    by_batch: BTreeMap<u64, SignedHeader>,
+    by_batch: BTreeMap<BatchNumber, SignedHeader>,
 }
 
 #[derive(Debug, PartialEq)]

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_protocol::{AssetList, Evidence, Header, Published, SignedHeader, TopTree};
+use rootbook_protocol::{
+    AssetList, BatchNumber, Evidence, Header, Published, SignedHeader, TopTree,
+};
 
 /// A published batch whose slice table makes its root.
 pub struct Edition {
@@ -23,7 +25,7 @@ impl Edition {
         Ok(Arc::new(Self { top_tree: published.top_tree(), published, assets }))
     }
 
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.published.batch()
     }
 

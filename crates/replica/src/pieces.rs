@@ -9,7 +9,9 @@ use futures::{FutureExt, StreamExt, stream};
 use rootbook_feed::Chunks;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, Lane, Workers};
-use rootbook_protocol::{AssetList, BlindRecord, Encoded, Form, OpenRecord, Record, Secret};
+use rootbook_protocol::{
+    AssetList, BatchNumber, BlindRecord, Encoded, Form, OpenRecord, Record, Secret,
+};
 use rootbook_protocol::{Blinder, LedgerId, SliceHead};
 use rootbook_rpc::Refusal;
 use rootbook_store::{Error, Piece};
@@ -24,7 +26,7 @@ pub trait Blinders: Send + Sync {
     fn of(
         &self,
         ledger: LedgerId,
-        batch: u64,
+        batch: BatchNumber,
         slice: usize,
     ) -> BoxFuture<'_, Result<Blinder, Refusal>>;
 }
@@ -33,7 +35,7 @@ impl Blinders for Secret {
     fn of(
         &self,
         ledger: LedgerId,
-        batch: u64,
+        batch: BatchNumber,
         slice: usize,
     ) -> BoxFuture<'_, Result<Blinder, Refusal>> {
         ready(Ok(self.blinder(&ledger, batch, slice))).boxed()

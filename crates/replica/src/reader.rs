@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use rootbook_io::{Counter, Metrics};
-use rootbook_protocol::{AssetList, OpenRecord, Path, PathProof, Published};
+use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, PathProof, Published};
 use rootbook_store::Error;
 use tokio::sync::watch;
 
@@ -22,7 +22,7 @@ pub(crate) struct View<R> {
 }
 
 impl<R: Kept> View<R> {
-    fn window(&self) -> RangeInclusive<u64> {
+    fn window(&self) -> RangeInclusive<BatchNumber> {
         self.editions[0].batch()..=self.editions[self.editions.len() - 1].batch()
     }
 
@@ -34,7 +34,7 @@ impl<R: Kept> View<R> {
 struct Shared<R> {
     view: ArcSwapOption<View<R>>,
     retained_versions: usize,
-    newest: watch::Sender<Option<u64>>,
+    newest: watch::Sender<Option<BatchNumber>>,
     damaged: watch::Sender<BTreeSet<usize>>,
     damaged_count: Counter,
     repaired_count: Counter,
@@ -49,9 +49,9 @@ pub enum PinError {
     #[error("no batch is held yet")]
     Empty,
     #[error("the oldest batch held is {oldest}")]
-    TooOld { oldest: u64 },
+    TooOld { oldest: BatchNumber },
     #[error("the newest batch held is {newest}")]
-    NotYet { newest: u64 },
+    NotYet { newest: BatchNumber },
 }
 
 impl<R: Kept> Reader<R> {
@@ -72,7 +72,7 @@ impl<R: Kept> Reader<R> {
         Some(Pinned { reader: self.clone(), place: view.editions.len() - 1, view })
     }
 
-    pub fn pin(&self, batch: u64) -> Result<Pinned<R>, PinError> {
+    pub fn pin(&self, batch: BatchNumber) -> Result<Pinned<R>, PinError> {
         let view = self.0.view.load_full().ok_or(PinError::Empty)?;
         let (oldest, newest) = view.window().into_inner();
         let place = batch.checked_sub(oldest).ok_or(PinError::TooOld { oldest })?;
@@ -82,7 +82,7 @@ impl<R: Kept> Reader<R> {
         Ok(Pinned { reader: self.clone(), view, place: place as usize })
     }
 
-    pub fn window(&self) -> Option<RangeInclusive<u64>> {
+    pub fn window(&self) -> Option<RangeInclusive<BatchNumber>> {
         self.0.view.load().as_ref().map(|view| view.window())
     }
 
@@ -94,12 +94,12 @@ impl<R: Kept> Reader<R> {
     }
 
     /// The newest published batch.
-    pub fn subscribe(&self) -> watch::Receiver<Option<u64>> {
+    pub fn subscribe(&self) -> watch::Receiver<Option<BatchNumber>> {
         self.0.newest.subscribe()
     }
 
     /// The batch of the oldest segment: a restart replays the deltas after it.
-    pub fn oldest_segment(&self) -> Option<u64> {
+    pub fn oldest_segment(&self) -> Option<BatchNumber> {
         self.0.view.load().as_ref()?.slices.iter().map(|slice| slice.segment_batch()).min()
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rootbook_io::Host;
 use rootbook_protocol::{
-    AssetList, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
+    AssetList, BatchNumber, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
 };
 use rootbook_store::Store;
 use tokio::sync::watch;
@@ -30,7 +30,7 @@ pub struct Replica<R = OpenRecord> {
     /// During a restore some are missing, and the rest are at different batches.
     pub(crate) slices: BTreeMap<usize, Slice<R>>,
     /// The newest published batches, as many as are retained.
-    editions: BTreeMap<u64, Arc<Edition>>,
+    editions: BTreeMap<BatchNumber, Arc<Edition>>,
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
     /// The batch that is taking rows, on top of those.
@@ -48,7 +48,7 @@ pub(crate) struct Layout {
 }
 
 pub(crate) struct Unpublished {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub table: Vec<SliceSummary>,
     pub assets: Arc<AssetList>,
 }
@@ -93,14 +93,14 @@ impl<R: Kept> Replica<R> {
     /// batch, nor past `fold_limit`.
     pub fn upkeep(
         &self,
-        fold_limit: Option<watch::Receiver<u64>>,
+        fold_limit: Option<watch::Receiver<BatchNumber>>,
         shutdown: CancellationToken,
     ) -> impl Future<Output = ()> + Send + 'static + use<R> {
         self.upkeep.clone().run(fold_limit, shutdown)
     }
 
     /// Drops the staged batches after `batch`, and the open one.
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         self.open = None;
         self.slices.values_mut().for_each(|slice| slice.discard_after(batch));
         self.unpublished.retain(|unpublished| unpublished.batch <= batch);

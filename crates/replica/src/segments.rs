@@ -3,7 +3,7 @@
 use std::io;
 
 use rootbook_io::Disk;
-use rootbook_protocol::{OpenRecord, SliceRange, Slicing};
+use rootbook_protocol::{BatchNumber, OpenRecord, SliceRange, Slicing};
 use rootbook_store::{Error, Piece, Store};
 
 use crate::SEGMENTS_FOLDER;
@@ -15,10 +15,11 @@ pub fn segment_name(slice: usize) -> String {
 
 /// The batch of a ledger node's oldest segment, from which a restore replays. Fails unless every
 /// slice has a segment that can be read. Blocks.
-pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<u64, Error> {
+pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<BatchNumber, Error> {
     let store = store(data, slicing)?;
-    let older = |oldest: u64, slice| Ok(oldest.min(store.piece::<OpenRecord>(slice)?.batch()));
-    slicing.all().slices().try_fold(u64::MAX, older)
+    let older =
+        |oldest: BatchNumber, slice| Ok(oldest.min(store.piece::<OpenRecord>(slice)?.batch()));
+    slicing.all().slices().try_fold(BatchNumber::MAX, older)
 }
 
 /// Keeps the segments that are still at batch 0 on disk, through folding and restarts, until

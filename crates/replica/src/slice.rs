@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use rootbook_protocol::encode_slice;
 use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, Totals};
+use rootbook_protocol::{BatchNumber, encode_slice};
 use rootbook_store::{ApplyError, Change, Error};
 
 use crate::books::{Books, Kept, count_changes};
@@ -35,12 +35,12 @@ impl<R: Kept> Slice<R> {
     }
 
     /// The newest published batch.
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.edition.batch()
     }
 
     /// The newest batch, staged or published.
-    pub fn staged_batch(&self) -> u64 {
+    pub fn staged_batch(&self) -> BatchNumber {
         self.tree.batch()
     }
 
@@ -111,7 +111,7 @@ impl<R: Kept> Slice<R> {
     /// Stages a later `batch` from the records of every delta up to it, oldest first.
     pub fn leap(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         blinder: Option<Blinder>,
         records: &[R],
@@ -144,7 +144,7 @@ impl<R: Kept> Slice<R> {
         encode_slice(self.tree.batch(), self.number, Blinder::ZERO, changes.iter().map(leaf))
     }
 
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         self.tree.discard_after(batch);
         self.books.truncate(batch.saturating_sub(self.batch()).saturating_add(1) as usize);
     }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rootbook_protocol::BatchNumber;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Load the slice from a snapshot piece.
@@ -15,10 +17,10 @@ pub enum Error {
     Io(#[from] io::Error),
     /// Ask for a batch in the window.
     #[error("batch {batch} is outside the retained batches, {oldest} to {newest}")]
-    NotRetained { batch: u64, oldest: u64, newest: u64 },
+    NotRetained { batch: BatchNumber, oldest: BatchNumber, newest: BatchNumber },
     /// Apply or publish the missing batch first.
     #[error("batch {received} is out of turn: the next is {expected}")]
-    OutOfTurn { expected: u64, received: u64 },
+    OutOfTurn { expected: BatchNumber, received: BatchNumber },
     /// The input is malformed. Refuse it.
     #[error("record {index} {flaw}")]
     BadRecord { index: u64, flaw: Flaw },

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rootbook_hash::Hashable;
 use rootbook_io::{Workers, reached};
+use rootbook_protocol::BatchNumber;
 
 use crate::budget::waiting;
 use crate::merge::Fold;
@@ -50,7 +51,7 @@ struct Retired<R> {
 /// Folds the slices of one store. There is one for each store, on a background thread.
 pub struct Folder<R> {
     /// The newest batch and the changes published, at the last step.
-    seen: Option<(u64, u64)>,
+    seen: Option<(BatchNumber, u64)>,
     /// How many slices' worth of rewriting is due.
     due: f64,
     under_way: Option<Fold<R>>,
@@ -80,7 +81,11 @@ impl<R: Hashable> Folder<R> {
     ///
     /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
     /// names its slice. After one the fold under way is dropped, and a later call starts it again.
-    pub fn step(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+    pub fn step(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: BatchNumber,
+    ) -> Result<Folded, (usize, Error)> {
         self.accrue(slices);
         let folded = self.work(slices, limit, Pace::Even);
         self.end_step(slices, folded)
@@ -88,7 +93,7 @@ impl<R: Hashable> Folder<R> {
 
     /// Whether a quarter more changes are ready to be folded than an even pace would leave. That
     /// happens when batches take every core, or come faster than one thread can fold.
-    pub fn is_behind(slices: &[Reader<R>], limit: u64) -> bool {
+    pub fn is_behind(slices: &[Reader<R>], limit: BatchNumber) -> bool {
         let Some(first) = slices.first() else { return false };
         let (mut entries, mut ready, count) = (0, 0, slices.len() as u64);
         for state in slices.iter().map(|slice| slice.shared.state()) {
@@ -105,7 +110,7 @@ impl<R: Hashable> Folder<R> {
     pub fn catch_up(
         &mut self,
         slices: &[Reader<R>],
-        limit: u64,
+        limit: BatchNumber,
         workers: &(dyn Workers + 'static),
     ) -> Result<Folded, (usize, Error)> {
         reached!("store: folding catches up");
@@ -127,7 +132,11 @@ impl<R: Hashable> Folder<R> {
     }
 
     /// Folds every slice as far as it may go, at full speed, and keeps no spare file.
-    pub fn fold_all(&mut self, slices: &[Reader<R>], limit: u64) -> Result<Folded, (usize, Error)> {
+    pub fn fold_all(
+        &mut self,
+        slices: &[Reader<R>],
+        limit: BatchNumber,
+    ) -> Result<Folded, (usize, Error)> {
         (self.under_way, self.due) = (None, slices.len() as f64);
         let folded = self.work(slices, limit, Pace::Full)?;
         self.keep_spares(0).map(|()| folded)
@@ -156,7 +165,7 @@ impl<R: Hashable> Folder<R> {
     fn work(
         &mut self,
         slices: &[Reader<R>],
-        limit: u64,
+        limit: BatchNumber,
         pace: Pace,
     ) -> Result<Folded, (usize, Error)> {
         self.let_go(slices);
@@ -188,7 +197,7 @@ impl<R: Hashable> Folder<R> {
     fn work_together(
         &mut self,
         slices: &[Reader<R>],
-        limit: u64,
+        limit: BatchNumber,
         workers: &(dyn Workers + 'static),
         count: usize,
     ) -> Result<Folded, (usize, Error)> {
@@ -259,7 +268,7 @@ impl<R: Hashable> Folder<R> {
     fn next_fold(
         &mut self,
         slices: &[Reader<R>],
-        limit: u64,
+        limit: BatchNumber,
     ) -> Result<Option<Fold<R>>, (usize, Error)> {
         if self.under_way.is_some() {
             return Ok(self.under_way.take());
@@ -298,7 +307,7 @@ impl<R: Hashable> Folder<R> {
 }
 
 /// The slices whose segments can move forward.
-fn oldest_first<R: Hashable>(slices: &[Reader<R>], limit: u64) -> Vec<Arc<Shared<R>>> {
+fn oldest_first<R: Hashable>(slices: &[Reader<R>], limit: BatchNumber) -> Vec<Arc<Shared<R>>> {
     let movable = slices.iter().filter(|slice| slice.shared.state().foldable(limit).is_some());
     let mut movable = Vec::from_iter(movable.map(|slice| slice.shared.clone()));
     movable.sort_by_cached_key(|shared| shared.state().segment.piece.batch());

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rootbook_hash::{Hashable, Lanes};
-use rootbook_protocol::Path;
+use rootbook_protocol::{BatchNumber, Path};
 
 use crate::fetch::Entries;
 use crate::prefix::{Prefix, compare, leading_word};
@@ -38,7 +38,11 @@ pub struct Fold<R> {
 
 impl<R: Hashable> Fold<R> {
     /// Folds up to `limit` or the start of the window. Some version must lie that early.
-    pub fn start(shared: &Arc<Shared<R>>, limit: u64, spare: Option<Spare>) -> Result<Self, Error> {
+    pub fn start(
+        shared: &Arc<Shared<R>>,
+        limit: BatchNumber,
+        spare: Option<Spare>,
+    ) -> Result<Self, Error> {
         let (store, state) = (&shared.store, State::clone(&shared.state()));
         let target = state.foldable(limit).expect("only the folder takes versions off the list");
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::{AssetList, Path, PathProof, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Path, PathProof, Subtree};
 
 use crate::ahead::Ahead;
 use crate::state::{Shared, State, Version};
@@ -23,11 +23,11 @@ impl<R: Hashable> Reader<R> {
     }
 
     /// The batches that can be pinned now.
-    pub fn retained(&self) -> RangeInclusive<u64> {
+    pub fn retained(&self) -> RangeInclusive<BatchNumber> {
         self.shared.state().retained()
     }
 
-    pub fn pin(&self, batch: u64) -> Result<Pinned<R>, Error> {
+    pub fn pin(&self, batch: BatchNumber) -> Result<Pinned<R>, Error> {
         let state = self.shared.state();
         Ok(self.pinned(&state, state.find(batch)?.1.version))
     }
@@ -42,7 +42,7 @@ impl<R: Hashable> Reader<R> {
     }
 
     /// The batch of the slice's durable segment. A restart needs only the deltas after it.
-    pub fn segment_batch(&self) -> u64 {
+    pub fn segment_batch(&self) -> BatchNumber {
         self.shared.state().segment.piece.batch()
     }
 
@@ -72,13 +72,13 @@ impl<R: Hashable> Reader<R> {
 #[derive(Clone)]
 pub struct Pinned<R> {
     shared: Arc<Shared<R>>,
-    batch: u64,
+    batch: BatchNumber,
     subtree: Subtree,
     is_slow: bool,
 }
 
 impl<R: Hashable> Pinned<R> {
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.batch
     }
 

@@ -5,7 +5,7 @@
 //! batches and takes the result for its own. Where it is little work, the writer does it all.
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::AssetList;
+use rootbook_protocol::{AssetList, BatchNumber};
 
 use crate::budget::Budget;
 use crate::fetch::Entries;
@@ -89,7 +89,7 @@ impl<R: Hashable> Slice<R> {
     fn repeat(
         &mut self,
         other: &State<R>,
-        after: u64,
+        after: BatchNumber,
         version: Version,
         assets: &AssetList,
     ) -> Result<(), Error> {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use rootbook_hash::Hashable;
-use rootbook_protocol::{AssetList, Path, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Path, Subtree};
 
 use crate::budget::{Budget, SLOW_ENTRIES};
 use crate::fetch::Entries;
@@ -78,7 +78,7 @@ impl<R: Hashable> Slice<R> {
     }
 
     /// The newest batch, staged or published.
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.tip().version.batch
     }
 
@@ -87,7 +87,7 @@ impl<R: Hashable> Slice<R> {
         self.tip().version.subtree
     }
 
-    pub fn published_batch(&self) -> u64 {
+    pub fn published_batch(&self) -> BatchNumber {
         self.published.version.batch
     }
 
@@ -101,7 +101,7 @@ impl<R: Hashable> Slice<R> {
     /// and gives the new record, which must have that path. `None` or a delete removes the entry.
     pub fn apply<E>(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         paths: &[Path],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
@@ -113,7 +113,7 @@ impl<R: Hashable> Slice<R> {
     /// means the entry that begins so. If none is found, or several begin so, `resolver` may get none.
     pub fn apply_abridged<E>(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         paths: &[Path],
         abridged: &[bool],
@@ -148,7 +148,7 @@ impl<R: Hashable> Slice<R> {
     /// Stages a batch of new values, in path order. Those that change nothing are dropped.
     pub fn apply_records(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         records: &[R],
     ) -> Result<Applied<R>, Error> {
@@ -163,7 +163,7 @@ impl<R: Hashable> Slice<R> {
     /// `inspect` sees what changes, a part at a time. After an error none of it is staged.
     pub fn leap(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         records: &[R],
         mut inspect: impl FnMut(&[Change<R>]),
@@ -193,7 +193,7 @@ impl<R: Hashable> Slice<R> {
 
     pub(crate) fn stage_records(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         paths: &[Path],
         records: &[R],
@@ -204,7 +204,7 @@ impl<R: Hashable> Slice<R> {
 
     fn stage<E>(
         &mut self,
-        batch: u64,
+        batch: BatchNumber,
         assets: &AssetList,
         updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
@@ -232,7 +232,7 @@ impl<R: Hashable> Slice<R> {
     }
 
     /// Undoes every staged version after `batch`. Published ones stay.
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         let (state, mut is_changed) = (self.shared.state(), false);
         while let Some(staged) = self.staged.pop_back_if(|it| it.retained.version.batch > batch) {
             staged.steps.iter().rev().for_each(|step| step.restore(&state.tree));
@@ -250,7 +250,7 @@ impl<R: Hashable> Slice<R> {
 
     /// Shows readers every staged version up to `batch`, and lets the oldest leave the window.
     /// It touches no node, so it takes microseconds.
-    pub fn publish(&mut self, batch: u64) -> Result<(), Error> {
+    pub fn publish(&mut self, batch: BatchNumber) -> Result<(), Error> {
         if batch > self.batch() {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch });
         }

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
 use rootbook_hash::Hashable;
-use rootbook_protocol::{Path, Subtree};
+use rootbook_protocol::{BatchNumber, Path, Subtree};
 
 use crate::ahead::Ahead;
 use crate::crowd::Crowds;
@@ -34,7 +34,7 @@ use crate::{Damage, Error, Flaw, Store};
 
 #[derive(Clone, Copy)]
 pub struct Version {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub subtree: Subtree,
     /// The number of its last change in the overlay.
     pub changes: u64,
@@ -64,7 +64,7 @@ pub struct State<R> {
     /// What the steps of the staged versions replaced, oldest first, at every level.
     pub staged: Shelf<Arc<Undo>>,
     /// Versions before this batch have so few of their hashes that a proof takes long.
-    pub slow_before: u64,
+    pub slow_before: BatchNumber,
 }
 
 impl<R: Hashable> State<R> {
@@ -72,13 +72,13 @@ impl<R: Hashable> State<R> {
         self.window.get(self.window.len() - 1).expect("the window is never empty")
     }
 
-    pub fn retained(&self) -> RangeInclusive<u64> {
+    pub fn retained(&self) -> RangeInclusive<BatchNumber> {
         let newest = self.newest().version.batch;
         newest - (self.window.len() as u64 - 1)..=newest
     }
 
     /// A version, and its place in the window.
-    pub fn find(&self, batch: u64) -> Result<(usize, &Retained<R>), Error> {
+    pub fn find(&self, batch: BatchNumber) -> Result<(usize, &Retained<R>), Error> {
         let (oldest, newest) = self.retained().into_inner();
         let place = batch.wrapping_sub(oldest) as usize;
         Ok((place, self.window.get(place).ok_or(Error::NotRetained { batch, oldest, newest })?))
@@ -86,7 +86,7 @@ impl<R: Hashable> State<R> {
 
     /// The newest version up to batch `limit` that a new segment could hold. A batch that was leapt
     /// over has no version.
-    pub fn foldable(&self, limit: u64) -> Option<Version> {
+    pub fn foldable(&self, limit: BatchNumber) -> Option<Version> {
         let latest = limit.min(*self.retained().start());
         self.unfolded.iter_from(0).rfind(|version| version.batch <= latest).copied()
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, SliceRange, Slicing};
+use rootbook_protocol::{AssetList, BatchNumber, SliceRange, Slicing};
 
 use crate::budget::{Budget, Load};
 use crate::overlay::Overlay;
@@ -109,7 +109,7 @@ impl Store {
     }
 
     /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
-    pub fn load<R: Hashable>(&self, slice: usize, batch: u64) -> Result<Loader<R>, Error> {
+    pub fn load<R: Hashable>(&self, slice: usize, batch: BatchNumber) -> Result<Loader<R>, Error> {
         let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
         Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, Purpose::Loading)?))
     }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use rootbook_hash::{Digest, Hashable, Lanes};
-use rootbook_protocol::{Hash, Path, Subtree};
+use rootbook_protocol::{BatchNumber, Hash, Path, Subtree};
 
 use crate::Error;
 use crate::ahead::Ahead;
@@ -22,7 +22,7 @@ const STRETCH: u64 = 2048;
 
 pub struct View<'a, R> {
     shared: &'a Shared<R>,
-    batch: u64,
+    batch: BatchNumber,
     /// The state as the read began.
     start: &'a State<R>,
     pub grid: Grid,
@@ -38,7 +38,7 @@ impl<R: Hashable> View<'_, R> {
     /// moment is thrown away, errors included.
     pub fn read<T>(
         shared: &Shared<R>,
-        batch: u64,
+        batch: BatchNumber,
         read: impl Fn(&View<R>) -> Result<T, Error>,
     ) -> Result<T, Error> {
         loop {

@@ -1,5 +1,6 @@
 //! Statements of totals: honest ones, each way to forge one, and the vectors made from them.
 
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use serde_json::{Value, json};
 
@@ -8,7 +9,7 @@ use crate::ledger::{ID, Ledger, asset, key};
 const VECTORS: &str = "../../conformance/v1/optional/totals.jsonl";
 
 /// Auditor 1 is open, and any two cosigners are enough.
-fn attested(ledger: &Ledger, since: u64) -> Attested {
+fn attested(ledger: &Ledger, since: BatchNumber) -> Attested {
     let header = ledger.head.header();
     let cosign =
         |number, form| Cosignature::new(header, form, header.slicing.all(), since, &key(number));

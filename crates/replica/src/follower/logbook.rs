@@ -20,7 +20,9 @@ use std::sync::Arc;
 
 use rootbook_feed::Damage;
 use rootbook_io::{Disk, File, reached};
-use rootbook_protocol::{DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256};
+use rootbook_protocol::{
+    BatchNumber, DecodeError, Encoded, Form, Reader, SignedHeader, SliceRange, sha256,
+};
 
 use super::salvage::{Salvaged, salvage};
 
@@ -48,15 +50,15 @@ pub struct Accepted {
     pub form: Form,
     pub slices: SliceRange,
     /// Where replay began.
-    pub since: u64,
+    pub since: BatchNumber,
 }
 
 impl Accepted {
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.signed.header.batch
     }
 
-    fn stretch(&self) -> (Form, SliceRange, u64) {
+    fn stretch(&self) -> (Form, SliceRange, BatchNumber) {
         (self.form, self.slices, self.since)
     }
 

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
-use rootbook_protocol::{Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError};
+use rootbook_protocol::{
+    BatchNumber, Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError,
+};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -285,7 +287,7 @@ impl<R: Kept> Follower<R> {
         let batch = before.map_or(0, |before| before.batch());
         let goal = Goal {
             batch,
-            last_leap: if self.is_auditing { batch } else { u64::MAX },
+            last_leap: if self.is_auditing { batch } else { BatchNumber::MAX },
             is_exact: records.is_next_unjudged(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),

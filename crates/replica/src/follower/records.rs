@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane};
-use rootbook_protocol::{Encoded, Evidence};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ const UNJUDGED_FILE: &str = "unjudged";
 pub struct Records {
     disk: Patient,
     logbook: Arc<Mutex<Logbook>>,
-    unjudged: Option<u64>,
+    unjudged: Option<BatchNumber>,
 }
 
 #[derive(Clone)]
@@ -109,7 +109,7 @@ impl Records {
     }
 
     /// The mark lapses by itself once the batch is accepted.
-    pub async fn mark_unjudged(&mut self, batch: u64) {
+    pub async fn mark_unjudged(&mut self, batch: BatchNumber) {
         if self.unjudged.replace(batch) != Some(batch) {
             self.disk.insist(move |disk| disk.replace(UNJUDGED_FILE, &batch.to_be_bytes())).await;
         }

@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_feed::{Batch, FeedError};
 use rootbook_io::reached;
-use rootbook_protocol::{SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, SignedHeader, SliceRange};
 
 use super::Follower;
 use crate::books::Kept;
@@ -19,7 +19,7 @@ const SLICES_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub struct ShortSlices {
     are_wanted: bool,
-    failed_at: Option<u64>,
+    failed_at: Option<BatchNumber>,
 }
 
 impl ShortSlices {
@@ -31,7 +31,7 @@ impl ShortSlices {
         self.are_wanted
     }
 
-    fn note_failure(&mut self, batch: u64) {
+    fn note_failure(&mut self, batch: BatchNumber) {
         let earlier = self.failed_at.replace(batch);
         if earlier.is_some_and(|earlier| batch < earlier + BATCHES_BETWEEN_FAILURES) {
             tracing::warn!(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rootbook_feed::FeedError;
 use rootbook_io::{Lane, Workers};
-use rootbook_protocol::Totals;
+use rootbook_protocol::{BatchNumber, Totals};
 use rootbook_store::{Error, Store};
 
 use super::leap::Leap;
@@ -23,7 +23,7 @@ pub struct Bases<'a> {
 
 impl Bases<'_> {
     /// The batches of those of `slices` that have a segment whose framing is sound.
-    pub async fn segment_batches<R: Kept>(&self, slices: &[usize]) -> BTreeMap<usize, u64> {
+    pub async fn segment_batches<R: Kept>(&self, slices: &[usize]) -> BTreeMap<usize, BatchNumber> {
         let (store, slices) = (self.store.clone(), slices.to_vec());
         let batch = move |slice| Some((slice, store.piece::<R>(slice).ok()?.batch()));
         self.workers.run(Lane::Disk, move || slices.into_iter().filter_map(batch).collect()).await
@@ -85,7 +85,7 @@ impl Bases<'_> {
     pub async fn fetch<R: Kept>(
         &self,
         slice: usize,
-        earliest: u64,
+        earliest: BatchNumber,
         attempt: usize,
     ) -> Result<Slice<R>, Setback> {
         let mut piece = PieceReader::start(self.history.feed, R::FORM, slice, attempt).await?;

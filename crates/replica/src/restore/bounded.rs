@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient};
+use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep};
 
 use super::{Goal, History, Restore, RestoreError, Setback};
@@ -32,7 +33,7 @@ impl Replica {
         &mut self,
         feed: &FeedClient,
         archive: &Archive,
-        at_least: u64,
+        at_least: BatchNumber,
         patience: Duration,
     ) -> Result<Pinned, Stuck> {
         let goal = Goal { last_leap: 0, ..Goal::at_least(at_least) };

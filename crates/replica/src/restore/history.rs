@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
-use rootbook_protocol::{AssetList, Evidence, Form, Header, Published, SignedHeader, SliceRange};
+use rootbook_protocol::{
+    AssetList, BatchNumber, Evidence, Form, Header, Published, SignedHeader, SliceRange,
+};
 use tokio::time::timeout;
 
 use crate::edition::{Edition, require_link, require_same};
@@ -42,7 +44,7 @@ impl<'a> History<'a> {
         }
     }
 
-    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, FeedError> {
+    pub async fn published(&self, batch: BatchNumber) -> Result<Arc<Published>, FeedError> {
         if let Some(archive) = self.archive
             && let Ok(published) = archive.published(batch).await
         {
@@ -51,7 +53,7 @@ impl<'a> History<'a> {
         self.feed.published(batch).await
     }
 
-    pub async fn edition(&self, batch: u64) -> Result<Arc<Edition>, FeedError> {
+    pub async fn edition(&self, batch: BatchNumber) -> Result<Arc<Edition>, FeedError> {
         let published = self.published(batch).await?;
         let assets = match self.form {
             Form::Open => self.assets(published.header()).await?,
@@ -94,7 +96,7 @@ impl<'a> History<'a> {
     }
 
     /// Makes sure that the archive, if there is one, has `batch`.
-    pub async fn archive(&self, batch: u64) -> Result<(), FeedError> {
+    pub async fn archive(&self, batch: BatchNumber) -> Result<(), FeedError> {
         match self.archive {
             Some(archive) if archive.published(batch).await.is_err() => {
                 self.keep(&self.feed.batch(batch, Form::Open, None).await?).await

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use rootbook_feed::Batch;
-use rootbook_protocol::{SignedHeader, decode_slice};
+use rootbook_protocol::{BatchNumber, SignedHeader, decode_slice};
 
 use crate::books::Kept;
 use crate::edition::{Edition, require_link};
@@ -48,7 +48,7 @@ impl Stride {
         &mut self,
         batch: &Batch,
         edition: &Arc<Edition>,
-        slices: impl Iterator<Item = (usize, u64)>,
+        slices: impl Iterator<Item = (usize, BatchNumber)>,
     ) {
         for (slice, _) in slices.filter(|&(_, at)| at < batch.number()) {
             let bytes = batch.slice(slice).expect("every slice that is due was fetched");

@@ -23,7 +23,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, FeedClient, FeedError};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use rootbook_store::Store;
 use tokio::time::sleep;
 
@@ -51,7 +51,7 @@ pub enum RestoreError {
 
 /// Where a restore should end.
 pub struct Goal {
-    pub batch: u64,
+    pub batch: BatchNumber,
     /// Whether to wait for ever rather than land on a later batch.
     pub is_exact: bool,
     /// That batch's header, if the node has accepted it. The result must descend from it.
@@ -59,12 +59,18 @@ pub struct Goal {
     /// Whether the batch after it is known to be gone, so that landing there would be no use.
     pub is_outdated: bool,
     /// Every batch after this one is replayed by itself, and so judged by every rule.
-    pub last_leap: u64,
+    pub last_leap: BatchNumber,
 }
 
 impl Goal {
-    fn at_least(batch: u64) -> Self {
-        Self { batch, is_exact: false, anchor: None, is_outdated: false, last_leap: u64::MAX }
+    fn at_least(batch: BatchNumber) -> Self {
+        Self {
+            batch,
+            is_exact: false,
+            anchor: None,
+            is_outdated: false,
+            last_leap: BatchNumber::MAX,
+        }
     }
 }
 
@@ -113,7 +119,7 @@ struct Restore<'a, R> {
     without_segment: BTreeSet<usize>,
     is_outdated: bool,
     /// A leap to this batch went wrong. Only a single batch can be judged, so it is taken in steps.
-    failed_leap: u64,
+    failed_leap: BatchNumber,
 }
 
 impl<R: Kept> Replica<R> {
@@ -127,7 +133,7 @@ impl<R: Kept> Replica<R> {
         &mut self,
         feed: &FeedClient,
         archive: Option<&Archive>,
-        at_least: u64,
+        at_least: BatchNumber,
     ) -> Result<Pinned<R>, RestoreError> {
         let goal = Goal::at_least(at_least);
         let repaired = self.reach(&History::new(feed, archive, R::FORM), &goal, &drop).await?;
@@ -239,7 +245,7 @@ impl<R: Kept> Restore<'_, R> {
     /// The slices that replay cannot move on, each with the batch that it lacks.
     ///
     /// They stay until a later piece is in hand, since the sources may yet think better of it.
-    async fn outdated_slices(&mut self) -> BTreeMap<usize, u64> {
+    async fn outdated_slices(&mut self) -> BTreeMap<usize, BatchNumber> {
         let mut outdated = BTreeMap::new();
         if !std::mem::take(&mut self.is_outdated) {
             return outdated;
@@ -256,7 +262,7 @@ impl<R: Kept> Restore<'_, R> {
     }
 
     /// Hands the slices to the upkeep, but for those whose segments are about to be replaced.
-    async fn tend(&mut self, except: &BTreeMap<usize, u64>) {
+    async fn tend(&mut self, except: &BTreeMap<usize, BatchNumber>) {
         let slices = self.replica.slices.values();
         let tended: Vec<_> = slices.filter(|slice| !except.contains_key(&slice.number())).collect();
         tended.iter().for_each(|slice| self.replica.upkeep.learn_assets(&slice.edition().assets));
@@ -326,7 +332,7 @@ impl<R: Kept> Restore<'_, R> {
         &mut self,
         bases: &Bases<'_>,
         range: SliceRange,
-        mut wanted: BTreeMap<usize, u64>,
+        mut wanted: BTreeMap<usize, BatchNumber>,
     ) -> Result<(), Setback> {
         wanted.extend(self.missing(range).into_iter().map(|slice| (slice, 0)));
         let (attempt, at_once) =
@@ -357,7 +363,7 @@ impl<R: Kept> Restore<'_, R> {
         oldest.expect("a range has at least one slice").edition().clone()
     }
 
-    fn target(&self) -> u64 {
+    fn target(&self) -> BatchNumber {
         self.replica.slices.values().map(Slice::batch).fold(self.goal.batch, u64::max)
     }
 
@@ -402,7 +408,7 @@ impl<R: Kept> Restore<'_, R> {
     }
 
     /// Where leaping ends: at the first batch up to `target` that anyone may yet ask for, or sooner.
-    fn last_leap(&self, target: u64) -> u64 {
+    fn last_leap(&self, target: BatchNumber) -> BatchNumber {
         let seen = self.history.feed.newest_seen().map_or(0, |signed| signed.header.batch);
         let older = self.replica.settings.retained_versions() as u64 - 1;
         target.max(seen).saturating_sub(older).min(target).min(self.goal.last_leap)

@@ -5,7 +5,9 @@
 //! and the amount without its leading zeros. An entry's last write counts.
 
 use bytes::Bytes;
-use rootbook_protocol::{Amount, AssetIndex, Blinder, DecodeError, Digest, OpenRecord, Path};
+use rootbook_protocol::{
+    Amount, AssetIndex, BatchNumber, Blinder, DecodeError, Digest, OpenRecord, Path,
+};
 use rootbook_protocol::{Reader, SliceSummary, Tag, encode_slice};
 
 use super::Dealt;
@@ -52,7 +54,7 @@ impl RowKeys {
     /// From all of one slice's writes in order, the open delta that `summary` names, or an error.
     pub fn delta<'a>(
         &self,
-        (batch, slice, blinder): (u64, usize, Blinder),
+        (batch, slice, blinder): (BatchNumber, usize, Blinder),
         writes: impl Iterator<Item = &'a [u8]>,
         summary: &SliceSummary,
     ) -> Result<Bytes, DecodeError> {

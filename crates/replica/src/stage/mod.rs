@@ -24,7 +24,7 @@ use bytes::Bytes;
 use rootbook_client::submit::{Kind, Malformed, Reason};
 use rootbook_feed::Inserts;
 use rootbook_protocol::{
-    AssetList, Blinder, DecodeError, Digest, Header, OpenRecord, Root, TopTree,
+    AssetList, BatchNumber, Blinder, DecodeError, Digest, Header, OpenRecord, Root, TopTree,
 };
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
 
@@ -41,7 +41,7 @@ use crate::replica::Unpublished;
 
 /// A batch that is closed, and not yet published.
 pub struct Staged {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     pub table: Vec<SliceSummary>,
     pub table_digest: Digest,
@@ -68,7 +68,7 @@ pub struct Part {
 impl Staged {
     /// From the parts of every slice, in order.
     pub fn join(
-        (batch, slicing): (u64, Slicing),
+        (batch, slicing): (BatchNumber, Slicing),
         kind: Kind,
         assets: Arc<AssetList>,
         parts: impl IntoIterator<Item = Part>,
@@ -281,7 +281,7 @@ impl Replica<OpenRecord> {
     }
 
     /// The newest batch that is closed, published or not.
-    fn newest_staged(&self) -> u64 {
+    fn newest_staged(&self) -> BatchNumber {
         self.edition().batch() + self.unpublished.len() as u64
     }
 

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
+use rootbook_protocol::BatchNumber;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub struct Lulls {
     period: Duration,
-    published: watch::Receiver<Option<u64>>,
+    published: watch::Receiver<Option<BatchNumber>>,
     last: Instant,
     /// The last step that followed a batch. Only those hold off the next, since a step that found
     /// no batch had no folding to do.
@@ -19,7 +20,7 @@ pub struct Lulls {
 }
 
 impl Lulls {
-    pub fn new(period: Duration, published: watch::Receiver<Option<u64>>) -> Self {
+    pub fn new(period: Duration, published: watch::Receiver<Option<BatchNumber>>) -> Self {
         let now = Instant::now();
         Self { period, published, last: now, last_after_batch: now }
     }

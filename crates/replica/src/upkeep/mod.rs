@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Host, Lane, Workers};
-use rootbook_protocol::AssetList;
+use rootbook_protocol::{AssetList, BatchNumber};
 use rootbook_store::{Error, Folder, Scrubber};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -78,7 +78,11 @@ impl<R: Kept> Upkeep<R> {
         }
     }
 
-    pub async fn run(self, fold_limit: Option<watch::Receiver<u64>>, shutdown: CancellationToken) {
+    pub async fn run(
+        self,
+        fold_limit: Option<watch::Receiver<BatchNumber>>,
+        shutdown: CancellationToken,
+    ) {
         let forever = async {
             let mut lulls = Lulls::new(self.0.pause, self.0.reader.subscribe());
             let mut is_catching_up = false;
@@ -86,7 +90,7 @@ impl<R: Kept> Upkeep<R> {
                 if !is_catching_up {
                     lulls.next().await;
                 }
-                let limit = fold_limit.as_ref().map_or(u64::MAX, |limit| *limit.borrow());
+                let limit = fold_limit.as_ref().map_or(BatchNumber::MAX, |limit| *limit.borrow());
                 let (shared, mut crew) = (self.0.clone(), self.0.crew.clone().lock_owned().await);
                 // At low priority, folding gets next to nothing of cores that batches keep busy.
                 let is_behind = Folder::is_behind(&shared.sound_slices(), limit);
@@ -109,7 +113,7 @@ impl<R: Kept> Shared<R> {
     }
 
     /// Returns whether it finished a segment.
-    fn step(&self, crew: &mut Crew<R>, fold_limit: u64, is_behind: bool) -> bool {
+    fn step(&self, crew: &mut Crew<R>, fold_limit: BatchNumber, is_behind: bool) -> bool {
         let slices = self.sound_slices();
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
             && !std::mem::replace(&mut crew.has_asked_for_memory, true)

@@ -1,7 +1,7 @@
 //! Following with a window, as a proof server does.
 
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{Amount, OpenRecord, Path, Tag};
+use rootbook_protocol::{Amount, BatchNumber, OpenRecord, Path, Tag};
 use rootbook_replica::{Follower, Phase, Progress, ProveError, Reader, Settings};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -24,7 +24,7 @@ fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
 }
 
 impl Running {
-    async fn reaches(&self, batch: u64) {
+    async fn reaches(&self, batch: BatchNumber) {
         let newest = || self.reader.window().map(|window| *window.end());
         until("the follower caught up", || newest() == Some(batch)).await;
     }

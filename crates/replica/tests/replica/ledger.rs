@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use rootbook_client::submit::{Kind, Reason, Row, Sign};
 use rootbook_feed::{Archive, Batch, Pieces as _, shorten};
 use rootbook_io::{Host, Job, Lane, MemoryDisk, Threads, Workers};
-use rootbook_protocol::{Form, OpenRecord, decode_slice};
+use rootbook_protocol::{BatchNumber, Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -21,7 +21,7 @@ pub struct Node {
     host: Host,
     pub replica: Replica,
     archive: Archive,
-    fold_limit: watch::Sender<u64>,
+    fold_limit: watch::Sender<BatchNumber>,
     _running: DropGuard,
 }
 
@@ -58,7 +58,7 @@ pub fn found(chain: &Chain) -> MemoryDisk {
 }
 
 impl Node {
-    pub async fn start(world: &World, disk: &MemoryDisk, at_least: u64) -> Self {
+    pub async fn start(world: &World, disk: &MemoryDisk, at_least: BatchNumber) -> Self {
         let workers = Arc::new(ThreadedLoops(Threads::new(3).unwrap()));
         let (host, shutdown) = (Host { workers, ..host(disk) }, CancellationToken::new());
         let archive = Archive::open(&host, Default::default()).await.unwrap();
@@ -76,7 +76,12 @@ impl Node {
     }
 
     /// Stages the chain's batch from its new balances, with the first `repeated` rows given twice.
-    fn stage(&mut self, chain: &Chain, batch: u64, repeated: usize) -> Result<Staged, StageError> {
+    fn stage(
+        &mut self,
+        chain: &Chain,
+        batch: BatchNumber,
+        repeated: usize,
+    ) -> Result<Staged, StageError> {
         let made = chain.at(batch);
         let of_slice = |slice: usize| {
             let mut records = Vec::from_iter(decode_slice(&made.open[slice]).unwrap().1);
@@ -99,7 +104,7 @@ impl Node {
         self.replica.close()
     }
 
-    async fn commit(&mut self, chain: &Chain, batch: u64) {
+    async fn commit(&mut self, chain: &Chain, batch: BatchNumber) {
         let staged = self.stage(chain, batch, 0).unwrap();
         for (slice, (open, inserts)) in staged.open.iter().zip(&staged.inserts).enumerate() {
             assert_eq!(shorten::<OpenRecord>(open, inserts), chain.short(batch, Form::Open, slice));

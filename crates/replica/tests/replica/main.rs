@@ -5,13 +5,13 @@ mod follow;
 mod ledger;
 mod support;
 
-use rootbook_protocol::{Path, Proof, ValueHash};
+use rootbook_protocol::{BatchNumber, Path, Proof, ValueHash};
 use rootbook_replica::Reader;
 
 use support::Chain;
 
 /// Proves every entry of a batch, some absences, and every entry that the chain ends with.
-fn prove_everything(reader: &Reader, chain: &Chain, batch: u64) {
+fn prove_everything(reader: &Reader, chain: &Chain, batch: BatchNumber) {
     let (pinned, made) = (reader.pin(batch).unwrap(), chain.at(batch));
     assert_eq!(**pinned.published(), made.published);
     let others = (0..=255).step_by(17).map(|byte| Path([byte; 32]));

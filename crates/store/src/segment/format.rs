@@ -4,7 +4,7 @@
 //! head ‖ records ‖ a CRC-32 for each block of records ‖ count ‖ CRC-32 of all but the records
 //! ```
 
-use rootbook_protocol::{Form, Slicing};
+use rootbook_protocol::{BatchNumber, Form, Slicing};
 
 const MAGIC: &[u8; 4] = b"RBSG";
 const VERSION: u8 = 1;
@@ -27,7 +27,7 @@ pub struct Label {
     pub form: Form,
     pub slicing: Slicing,
     pub slice: usize,
-    pub batch: u64,
+    pub batch: BatchNumber,
 }
 
 impl Label {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_io::{Disk, File};
-use rootbook_protocol::{Record, Slicing};
+use rootbook_protocol::{BatchNumber, Record, Slicing};
 
 use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};
 use crate::{Damage, Error};
@@ -41,7 +41,7 @@ impl<R: Record> Piece<R> {
         self.layout.label.slice
     }
 
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.layout.label.batch
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rootbook_io::{Disk, MemoryDisk, Threads};
-use rootbook_protocol::{BlindRecord, OpenRecord, Record};
+use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Record};
 use rootbook_store::Folder;
 
 use crate::rig::*;
@@ -22,7 +22,7 @@ fn an_idle_ledger_is_rewritten_evenly_once_a_cycle() {
             slice.apply_records(batch, &ASSETS, &[]).unwrap();
             slice.publish(batch).unwrap();
         }
-        let folded = rig.folder.step(&rig.readers(), u64::MAX).unwrap();
+        let folded = rig.folder.step(&rig.readers(), BatchNumber::MAX).unwrap();
         assert!(folded.bytes_written <= 64 * (40_000 / 20 + 2 * 1024), "{folded:?}");
         let oldest = rig.readers().iter().map(|reader| reader.segment_batch()).min().unwrap();
         assert!(batch - oldest <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
@@ -79,7 +79,7 @@ fn a_replay_of_a_whole_cycle_does_not_end_in_a_burst() {
     let mut rig = Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(5), 100), 1));
     rig.fold_step();
     (0..200).for_each(|_| rig.commit([]));
-    assert_eq!(rig.folder.step(&rig.readers(), u64::MAX).unwrap().segments, 1);
+    assert_eq!(rig.folder.step(&rig.readers(), BatchNumber::MAX).unwrap().segments, 1);
 }
 
 /// Rounds on several threads take turns with lone steps, which leave folds under way and spare files.
@@ -94,18 +94,18 @@ fn a_folder_that_is_behind_catches_up_on_several_threads() {
     for value in 2..40 {
         rig.commit(filled(&keys[..2000], value));
         rig.fold_step();
-        assert!(!is_behind(&rig, u64::MAX), "an even pace is not behind");
+        assert!(!is_behind(&rig, BatchNumber::MAX), "an even pace is not behind");
     }
     for rounds in 2..5 {
         let before = rig.batch();
         (0..4).for_each(|value| rig.commit(filled(&keys, 100 + value)));
-        assert!(is_behind(&rig, u64::MAX) && !is_behind(&rig, before));
+        assert!(is_behind(&rig, BatchNumber::MAX) && !is_behind(&rig, before));
         for _ in 0..rounds {
-            let folded = rig.folder.catch_up(&rig.readers(), u64::MAX, &workers).unwrap();
+            let folded = rig.folder.catch_up(&rig.readers(), BatchNumber::MAX, &workers).unwrap();
             assert_eq!(folded.segments, 3);
             rig.commit(updates(rng, &keys, 50, 0.3));
         }
-        assert!(!is_behind(&rig, u64::MAX));
+        assert!(!is_behind(&rig, BatchNumber::MAX));
         rig.fold_step();
         assert!(disk.list().unwrap().len() <= 4 + 1, "{:?}", disk.list());
         rig.assert_readable(rig.batch(), &keys[..20]);

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::BlindRecord;
+use rootbook_protocol::{BatchNumber, BlindRecord};
 use rootbook_store::{Error, check};
 
 use crate::rig::*;
@@ -30,7 +30,7 @@ impl Trial {
         let (batch, rig) = (self.rig.batch(), &mut self.rig);
         let deletes = if batch % 4 < 2 { 0.7 } else { 0.1 };
         rig.commit(updates(&mut rng(batch), &self.keys, 60, deletes));
-        rig.folder.step(&rig.readers(), u64::MAX).map(drop).map_err(|(_, error)| error)
+        rig.folder.step(&rig.readers(), BatchNumber::MAX).map(drop).map_err(|(_, error)| error)
     }
 
     fn fold(&mut self, segments: usize) -> Result<(), Error> {

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rootbook_hash::Lanes;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{
-    Amount, AssetList, BlindRecord, Leaf, OpenRecord, Path, PathProof, TopTree,
+    Amount, AssetList, BatchNumber, BlindRecord, Leaf, OpenRecord, Path, PathProof, TopTree,
 };
 use rootbook_protocol::{Root, Slicing, Subtree, Tag, ValueHash};
 use rootbook_store::{Applied, Folder, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store};
@@ -147,7 +147,7 @@ impl<R: Sample> Rig<R> {
         rig
     }
 
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         self.models.len() as u64 - 1
     }
 
@@ -182,7 +182,7 @@ impl<R: Sample> Rig<R> {
     fn step(
         &mut self,
         updates: impl IntoIterator<Item = R>,
-        apply: impl Fn(&mut Slice<R>, u64, &[R]) -> Applied<R>,
+        apply: impl Fn(&mut Slice<R>, BatchNumber, &[R]) -> Applied<R>,
     ) {
         let (updates, batch) = (by_path(updates), self.batch());
         let model = self.models.last_mut().unwrap();
@@ -204,7 +204,7 @@ impl<R: Sample> Rig<R> {
         self.assert_subtrees();
     }
 
-    pub fn publish(&mut self, batch: u64) {
+    pub fn publish(&mut self, batch: BatchNumber) {
         self.slices.iter_mut().for_each(|slice| slice.publish(batch).unwrap());
     }
 
@@ -213,18 +213,18 @@ impl<R: Sample> Rig<R> {
         self.publish(self.batch());
     }
 
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         self.slices.iter_mut().for_each(|slice| slice.discard_after(batch));
         self.models.truncate(batch as usize + 1);
         self.assert_subtrees();
     }
 
     pub fn fold_step(&mut self) {
-        self.folder.step(&self.readers(), u64::MAX).unwrap();
+        self.folder.step(&self.readers(), BatchNumber::MAX).unwrap();
     }
 
     pub fn fold_all(&mut self) {
-        self.folder.fold_all(&self.readers(), u64::MAX).unwrap();
+        self.folder.fold_all(&self.readers(), BatchNumber::MAX).unwrap();
     }
 
     /// As after a restart: opens each segment, and replays every later batch.
@@ -257,7 +257,7 @@ impl<R: Sample> Rig<R> {
     }
 
     /// Checks a published version's records, and its proofs for `keys`, present or not.
-    pub fn assert_readable(&self, batch: u64, keys: &[[u8; 32]]) {
+    pub fn assert_readable(&self, batch: BatchNumber, keys: &[[u8; 32]]) {
         for (index, reader) in self.readers().iter().enumerate() {
             self.assert_pinned(index, &reader.pin(batch).unwrap(), keys);
         }

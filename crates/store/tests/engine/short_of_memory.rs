@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{BlindRecord, OpenRecord};
+use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord};
 use rootbook_store::Error;
 
 use crate::rig::*;
@@ -88,7 +88,7 @@ fn no_failed_call_to_the_disk_costs_a_version() {
         rig.commit(updates(rng, &keys, 4000, 0.3));
         let aftermath = [Aftermath::Lost, Aftermath::Landed, Aftermath::Short][batch as usize % 3];
         disk.fail_after(batch % 23, DiskFault::Error(ErrorKind::StorageFull, aftermath));
-        failures += usize::from(rig.folder.step(&rig.readers(), u64::MAX).is_err());
+        failures += usize::from(rig.folder.step(&rig.readers(), BatchNumber::MAX).is_err());
         disk.fail_after(u64::MAX / 2, DiskFault::PowerOff);
         let oldest = assert_window(&rig);
         rig.assert_readable(oldest, &keys[..1]);

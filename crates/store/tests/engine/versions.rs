@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use rootbook_protocol::{BlindRecord, OpenRecord, Path};
+use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Path};
 use rootbook_store::{Error, Folder, Scrubber};
 
 use crate::rig::*;
@@ -110,7 +110,8 @@ fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
 fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
     let rng = &mut rng(7);
     let (drained, others) = ([0x77; 32], keys(rng, 400));
-    let expected = |batch: u64| Some(BlindRecord::new(drained, batch)).filter(|_| batch % 2 == 1);
+    let expected =
+        |batch: BatchNumber| Some(BlindRecord::new(drained, batch)).filter(|_| batch % 2 == 1);
     let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
     let (readers, is_done, proofs) = (rig.readers(), AtomicBool::new(false), AtomicU64::new(0));
     std::thread::scope(|scope| {
@@ -134,8 +135,8 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
         let tend = || {
             let (mut folder, mut scrubber) = (Folder::default(), Scrubber::default());
             while !is_done.load(SeqCst) {
-                folder.fold_all(&readers, u64::MAX).unwrap();
-                folder.step(&readers, u64::MAX).unwrap();
+                folder.fold_all(&readers, BatchNumber::MAX).unwrap();
+                folder.step(&readers, BatchNumber::MAX).unwrap();
                 scrubber.step(&readers, &ASSETS, 1).unwrap();
                 std::thread::yield_now();
             }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rootbook_protocol::{AssetList, Path, Slicing, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Path, Slicing, Subtree};
 use rootbook_store::{Error, Folder, Pinned, Reader, Scrubber};
 
 use crate::model::{Drawn, near};
@@ -23,7 +23,7 @@ pub struct Truth {
 }
 
 /// By batch, then by slice. A batch is entered before it is published.
-pub type History = RwLock<BTreeMap<u64, Vec<Truth>>>;
+pub type History = RwLock<BTreeMap<BatchNumber, Vec<Truth>>>;
 
 pub struct Onlookers<'a, R> {
     pub readers: Vec<Reader<R>>,
@@ -39,7 +39,7 @@ impl<R: Drawn> Onlookers<'_, R> {
         let (mut folder, mut scrubber, mut segments) = (Folder::default(), Scrubber::default(), 0);
         let name = |(slice, error): (usize, Error)| anyhow!("the upkeep of slice {slice}: {error}");
         while !self.is_done.load(Relaxed) {
-            segments += folder.step(&self.readers, u64::MAX).map_err(name)?.segments as u64;
+            segments += folder.step(&self.readers, BatchNumber::MAX).map_err(name)?.segments as u64;
             scrubber.step(&self.readers, self.assets, 2000).map_err(name)?;
             std::thread::sleep(Duration::from_millis(1));
         }
@@ -64,7 +64,12 @@ impl<R: Drawn> Onlookers<'_, R> {
         Ok(proofs)
     }
 
-    pub fn prove_one(&self, reader: &Reader<R>, batch: u64, random: &mut StdRng) -> Result<()> {
+    pub fn prove_one(
+        &self,
+        reader: &Reader<R>,
+        batch: BatchNumber,
+        random: &mut StdRng,
+    ) -> Result<()> {
         let (pinned, slice, depth) = (reader.pin(batch)?, reader.slice(), self.slicing.bits());
         let (subtree, touched) = {
             let history = self.history.read().unwrap();

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rootbook_hash::Lanes;
 use rootbook_io::{Disk, Workers};
-use rootbook_protocol::{AssetList, Path, Slicing};
+use rootbook_protocol::{AssetList, BatchNumber, Path, Slicing};
 use rootbook_store::{ApplyError, Settings, Slice, Store};
 
 use crate::model::{Drawn, Model, Undo, near};
@@ -96,7 +96,7 @@ struct Pair<R> {
     /// For each staged batch.
     staged: VecDeque<Staged<R>>,
     /// The published deltas since the slice's segment, by batch.
-    deltas: BTreeMap<u64, Vec<R>>,
+    deltas: BTreeMap<BatchNumber, Vec<R>>,
 }
 
 struct Staged<R> {
@@ -116,7 +116,7 @@ pub struct Trial<'a, R> {
     workers: Arc<dyn Workers>,
     random: StdRng,
     pairs: Vec<Pair<R>>,
-    published: u64,
+    published: BatchNumber,
     /// The size that the ledger is heading for.
     goal: usize,
     crowded: [Path; 3],
@@ -177,7 +177,7 @@ impl<R: Drawn> Trial<'_, R> {
     }
 
     /// Goes on to batch `until`, with the onlookers at work.
-    fn watched(&mut self, until: u64) -> Result<()> {
+    fn watched(&mut self, until: BatchNumber) -> Result<()> {
         let onlookers = &Onlookers {
             readers: self.pairs.iter().map(|pair| pair.slice.reader()).collect(),
             slicing: self.slicing,

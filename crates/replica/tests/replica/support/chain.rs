@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rootbook_feed::{Inserts, shorten};
 pub use rootbook_model::{LEDGER, SECRET};
 use rootbook_model::{LEDGER_SEEDS, Model, Stamp};
+use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 
 pub fn ledger_key() -> SigningKey {
@@ -60,15 +61,15 @@ impl Chain {
         chain
     }
 
-    pub fn head(&self) -> u64 {
+    pub fn head(&self) -> BatchNumber {
         self.batches.len() as u64 - 1
     }
 
-    pub fn at(&self, batch: u64) -> &Made {
+    pub fn at(&self, batch: BatchNumber) -> &Made {
         &self.batches[batch as usize]
     }
 
-    pub fn signed(&self, batch: u64) -> SignedHeader {
+    pub fn signed(&self, batch: BatchNumber) -> SignedHeader {
         self.at(batch).published.signed
     }
 
@@ -80,7 +81,7 @@ impl Chain {
     }
 
     /// The same chain up to `batch`, which then goes another way.
-    pub fn fork_after(&self, batch: u64) -> Self {
+    pub fn fork_after(&self, batch: BatchNumber) -> Self {
         let batches = self.batches[..=batch as usize].to_vec();
         let (slicing, accounts) = (self.slicing, self.accounts.clone());
         Self { slicing, batches, accounts, random: StdRng::seed_from_u64(1000 + batch) }
@@ -162,13 +163,13 @@ impl Chain {
         self.batches.push(Made { published, assets, entries, open, blind });
     }
 
-    pub fn entries(&self, batch: u64, slice: usize) -> Vec<OpenRecord> {
+    pub fn entries(&self, batch: BatchNumber, slice: usize) -> Vec<OpenRecord> {
         let all = self.at(batch).entries.iter();
         all.filter(|(path, _)| self.slicing.slice_of(path) == slice).map(|(_, one)| *one).collect()
     }
 
     /// `None` if the slice is malformed.
-    pub fn short(&self, batch: u64, form: Form, slice: usize) -> Option<Vec<u8>> {
+    pub fn short(&self, batch: BatchNumber, form: Form, slice: usize) -> Option<Vec<u8>> {
         let (made, before) = (self.at(batch), &self.at(batch - 1).entries);
         let records = decode_slice::<OpenRecord>(&made.open[slice]).ok()?.1;
         let inserts = Inserts::of(records.map(|record| !before.contains_key(&record.tag.path())));
@@ -178,7 +179,7 @@ impl Chain {
         }
     }
 
-    pub fn piece(&self, batch: u64, form: Form, slice: usize) -> Vec<u8> {
+    pub fn piece(&self, batch: BatchNumber, form: Form, slice: usize) -> Vec<u8> {
         let records = self.entries(batch, slice).into_iter();
         let blinder = SECRET.blinder(&LEDGER, batch, slice);
         let blind = |record: OpenRecord| record.blind(&self.at(batch).assets).unwrap();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_feed::feed_server::Report;
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::sleep;
@@ -31,17 +31,17 @@ pub struct FeedServerState {
     pub refusal: Option<(&'static str, StatusCode)>,
     pub refused: usize,
     /// Batches before this one are gone, but for their headers.
-    pub kept_from: u64,
+    pub kept_from: BatchNumber,
     /// The batch of each slice's piece.
-    pub pieces: Vec<u64>,
+    pub pieces: Vec<BatchNumber>,
     /// The batches of the next pieces to be asked for, of whichever slice, in place of those.
-    pub next_pieces: VecDeque<u64>,
+    pub next_pieces: VecDeque<BatchNumber>,
     pub tamper: Option<Tamper>,
     /// The slices whose pieces have been asked for.
     pub pieces_served: Vec<usize>,
     /// How long it takes to answer a post of cosignatures.
     pub posting_time: Duration,
-    pub cosignatures: BTreeMap<u64, Cosignature>,
+    pub cosignatures: BTreeMap<BatchNumber, Cosignature>,
     pub reports: Vec<Report>,
     pub evidence: Option<Evidence>,
 }
@@ -98,7 +98,7 @@ impl TestServer {
                 let (form, slices) = (form.parse().unwrap(), query(&uri, "slices")?.unwrap());
                 let (from, to) = (query(&uri, "from")?.unwrap(), query(&uri, "to")?.unwrap());
                 let feed_server = self.lock();
-                let is_lacking = |batch: &u64| {
+                let is_lacking = |batch: &BatchNumber| {
                     let held = feed_server.cosignatures.get(batch);
                     held.is_none_or(|one| (one.form, one.slices) != (form, slices))
                 };
@@ -137,7 +137,7 @@ impl TestServer {
         Ok(reply::empty())
     }
 
-    fn stream(self, form: Form, from: u64, range: SliceRange, is_short: bool) -> Response {
+    fn stream(self, form: Form, from: BatchNumber, range: SliceRange, is_short: bool) -> Response {
         reply::stream(stream::unfold((self, from), move |(feed_server, next)| async move {
             sleep(Duration::from_millis(20)).await;
             let mut state = feed_server.lock();
@@ -202,12 +202,12 @@ impl FeedServerState {
         }
     }
 
-    fn published(&mut self, batch: u64) -> Result<Vec<u8>, Refusal> {
+    fn published(&mut self, batch: BatchNumber) -> Result<Vec<u8>, Refusal> {
         let bytes = self.chain.at(self.kept(batch)?).published.encode();
         Ok(self.send(&format!("published {batch}"), bytes))
     }
 
-    fn headers(&mut self, from: u64, count: u64) -> Result<Vec<u8>, Refusal> {
+    fn headers(&mut self, from: BatchNumber, count: u64) -> Result<Vec<u8>, Refusal> {
         if from > self.chain.head() {
             return Err(Refusal::not_found("not yet"));
         }
@@ -217,7 +217,7 @@ impl FeedServerState {
         Ok(batches.flat_map(header).collect())
     }
 
-    fn kept(&self, batch: u64) -> Result<u64, Refusal> {
+    fn kept(&self, batch: BatchNumber) -> Result<BatchNumber, Refusal> {
         match batch {
             _ if batch > self.chain.head() => Err(Refusal::not_found("not yet")),
             _ if batch < self.kept_from => Err(Refusal::gone("pruned")),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rootbook_feed::{FeedClient, LiveTrust, Sources};
 use rootbook_io::{Host, MemoryDisk, Network, Pipes};
-use rootbook_protocol::{Keyring, Trust};
+use rootbook_protocol::{BatchNumber, Keyring, Trust};
 use rootbook_replica::Settings;
 use rootbook_rpc::{Member, Role, Roster, Transport};
 use tokio::sync::watch;
@@ -65,7 +65,7 @@ impl World {
     }
 
     /// Adds honest batches, and gives the new head.
-    pub fn grow(&self, batches: u64) -> u64 {
+    pub fn grow(&self, batches: u64) -> BatchNumber {
         let mut chain = self.chain();
         chain.grow(batches);
         self.serve(&chain);
