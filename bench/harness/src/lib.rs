@@ -3,4 +3,5 @@
 pub mod allocator;
 pub mod measure;
 pub mod rootbook;
-pub mod traffic;
+
+pub use rootbook_workload::keys as traffic;

@@ -15,13 +15,14 @@ use serde::Serialize;
 use tokio::task::block_in_place;
 
 use crate::bare::Bare;
-use crate::exchange::Exchange;
 use crate::floor::{Floor, FloorNode};
 use crate::local::{Interrupt, Local, Scratch, found, kept_summary};
+use crate::naming::OpeningDump;
 use crate::report::Report;
 use crate::run::{Load, Run};
 use crate::stages::{Sent, Stages, Survey};
 use crate::usage::{Meter, Usage};
+use rootbook_workload::Books;
 
 #[derive(clap::Subcommand, Debug)]
 pub enum Bench {
@@ -35,7 +36,7 @@ pub enum Bench {
         #[arg(long, value_name = "FILE", requires = "no_data")]
         summary: Option<PathBuf>,
         #[command(flatten)]
-        exchange: Exchange,
+        books: Books,
         #[command(flatten)]
         plan: Plan,
     },
@@ -47,7 +48,7 @@ pub enum Bench {
         #[arg(long, value_name = "N", default_value_t = Plan::default().slice_bits)]
         slice_bits: u8,
         #[command(flatten)]
-        exchange: Exchange,
+        books: Books,
     },
     /// Measure the least time from a close to a root that the ledger's links and disks allow
     Floor(Floor),
@@ -60,7 +61,7 @@ pub enum Bench {
 #[derive(clap::Args, Debug)]
 pub struct ClusterBench {
     /// Use this running cluster, made by `bench init`, instead of starting one
-    #[arg(short, long, value_name = "DIR", conflicts_with_all = ["Exchange", "Plan", "Scratch"])]
+    #[arg(short, long, value_name = "DIR", conflicts_with_all = ["Books", "Plan", "Scratch"])]
     cluster: Option<PathBuf>,
     /// Write a line of JSON for each second to this file
     #[arg(long, value_name = "FILE")]
@@ -68,7 +69,7 @@ pub struct ClusterBench {
     #[command(flatten)]
     scratch: Scratch,
     #[command(flatten, next_help_heading = "Books")]
-    exchange: Exchange,
+    books: Books,
     #[command(flatten, next_help_heading = "Load")]
     load: Load,
     #[command(flatten, next_help_heading = "Cluster")]
@@ -100,31 +101,31 @@ impl Bench {
             Self::Bare(bare) => {
                 return interrupt.ends(bare.serve()).await.map(|()| ExitCode::SUCCESS);
             }
-            Self::Init { folder, summary, exchange, mut plan } => {
+            Self::Init { folder, summary, books, mut plan } => {
                 if let Some(file) = summary {
                     let slicing = Slicing::new(plan.slice_bits)?;
-                    let kept = || kept_summary(&file, &exchange, slicing, interrupt.loading());
+                    let kept = || kept_summary(&file, &books, slicing, interrupt.loading());
                     plan.summary = Some(block_in_place(kept)?);
                 }
-                let made =
-                    block_in_place(|| found(&folder, &exchange, &plan, interrupt.loading()))?;
+                let made = block_in_place(|| found(&folder, &books, &plan, interrupt.loading()))?;
                 (made.root, made.entries)
             }
-            Self::Genesis { node, slice_bits, exchange } => {
-                exchange.validate()?;
-                let dump = Dump::Generated(&exchange);
+            Self::Genesis { node, slice_bits, books } => {
+                books.validate()?;
+                let dump = Dump::Generated(&OpeningDump(books));
                 if let Some(follower) = FollowerGenesis::of(&node)? {
-                    let (slicing, secret) = (Slicing::new(slice_bits)?, exchange.secret());
+                    let (slicing, secret) =
+                        (Slicing::new(slice_bits)?, rootbook_protocol::Secret(books.secret()));
                     let entries = block_in_place(|| {
                         follower.write(slicing, &secret, dump, interrupt.loading())
                     })?;
                     print_entries_held(entries, json)?;
                     return Ok(ExitCode::SUCCESS);
                 }
-                let secret = Some(exchange.secret());
+                let secret = Some(rootbook_protocol::Secret(books.secret()));
                 let made =
                     block_in_place(|| make_genesis(&node, secret, dump, interrupt.loading()))?;
-                if made.entries != exchange.entries {
+                if made.entries != books.entries {
                     print_entries_held(made.entries, json)?;
                     return Ok(ExitCode::SUCCESS);
                 }
@@ -200,7 +201,7 @@ impl ClusterBench {
         let max_rows = self.plan.max_rows.max(self.load.traffic.changes);
         let plan = Plan { max_rows, ..self.plan.clone() };
         let began = Instant::now();
-        let mut local = Local::start(&self.scratch, &self.exchange, &plan, interrupt)?;
+        let mut local = Local::start(&self.scratch, &self.books, &plan, interrupt)?;
         let cluster = local.cluster.clone();
         eprintln!("Made {} entries in {:.1?}", HumanCount(local.founded.entries), began.elapsed());
         if self.scratch.keep {

@@ -10,8 +10,9 @@ use rootbook_protocol::{Amount, Asset, Attested, Header, Holding, ProofAnswer, P
 use rootbook_protocol::{Cosignature, Root, Secret, SignedHeader, Tag, Trust, TrustError};
 use tokio::sync::OnceCell;
 
-use crate::exchange::Slot;
-use crate::model::Model;
+use rootbook_workload::{Model, Slot};
+
+use crate::naming::Entry;
 
 pub struct Judge {
     pub model: Model,
@@ -65,7 +66,7 @@ pub struct Checked {
 
 impl Judge {
     pub fn new(model: Model, trust: Trust) -> Self {
-        let (secret, batches) = (model.exchange().secret(), RwLock::default());
+        let (secret, batches) = (Secret(model.books().secret()), RwLock::default());
         Self { secret, model, trust, knows_every_batch: true, batches }
     }
 
@@ -87,7 +88,7 @@ impl Judge {
 
     pub fn ask<'a>(&self, batch: Option<u64>, slots: &'a [Slot]) -> Asked<'a> {
         let name = |&slot| {
-            let entry = self.model.exchange().entry(slot);
+            let entry = Entry::of(self.model.books(), slot);
             (entry.tag(&self.secret), entry.asset)
         };
         let entries: Vec<(Tag, Asset)> = slots.iter().map(name).collect();

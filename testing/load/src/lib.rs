@@ -1,18 +1,13 @@
 //! Seeded load against a cluster, with every answer checked.
 //!
-//! An [`Exchange`] is made up from a seed, and [`found`] makes a cluster folder of its books. A
+//! [`Books`] are made up from a seed, and [`found`] makes a cluster folder of them. A
 //! [`Run`] closes its batches and asks for proofs on a fixed schedule, and holds every answer
 //! against a model. [`Bench`] and [`Demo`] are the commands around that.
 
 // The made-up exchange, and what its balances should be.
-mod accounts;
-mod arrivals;
-mod exchange;
-mod model;
-mod random;
+mod naming;
 mod recipe;
 mod recompute;
-mod traffic;
 
 // Putting a cluster under load.
 mod judge;
@@ -32,12 +27,11 @@ mod usage;
 #[cfg(test)]
 mod tests;
 
-pub use accounts::Accounts;
 pub use bench::Bench;
 pub use demo::Demo;
-pub use exchange::Exchange;
 pub use local::found;
+pub use naming::OpeningDump;
 pub use report::{Backlog, Latency, Percentiles, Report, Second};
+pub use rootbook_workload::{Accounts, Books, Books as Exchange, Spread, Traffic};
 pub use run::{Form, Load, Run};
 pub use tally::Counts;
-pub use traffic::{Spread, Traffic};

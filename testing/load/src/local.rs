@@ -11,49 +11,55 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_admin::{Cluster, Founded, Plan, Supervisor, init_with, stop_signal};
 use rootbook_books::{Dump, Loading, Summary, summarize};
 use rootbook_client::status::status;
-use rootbook_protocol::Slicing;
+use rootbook_protocol::{Secret, Slicing};
 use rootbook_rpc::{Role, State};
 use tempfile::TempDir;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::exchange::Exchange;
+use crate::naming::OpeningDump;
 use crate::recipe::Recipe;
+use rootbook_workload::Books;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// Every follower copies the books, and all of them share one disk.
 const ENTRIES_A_SECOND_OF_PATIENCE: u64 = 50_000;
 
 /// Makes a cluster folder of the exchange's books, which load can be run against. It blocks.
-pub fn found(folder: &Path, exchange: &Exchange, plan: &Plan, loading: Loading) -> Result<Founded> {
-    exchange.validate()?;
-    let plan = Plan { secret: Some(exchange.secret()), ..plan.clone() };
-    let founded = init_with(folder, &plan, Dump::Generated(exchange), loading)?;
-    Recipe::new(*exchange).write(folder)?;
+pub fn found(folder: &Path, books: &Books, plan: &Plan, loading: Loading) -> Result<Founded> {
+    books.validate()?;
+    let plan = Plan { secret: Some(Secret(books.secret())), ..plan.clone() };
+    let founded = init_with(folder, &plan, Dump::Generated(&OpeningDump(*books)), loading)?;
+    Recipe::new(*books).write(folder)?;
     Ok(founded)
 }
 
 /// Of the exchange's books: read from `file`, or else worked out and kept there. It blocks.
 pub fn kept_summary(
     file: &Path,
-    exchange: &Exchange,
+    books: &Books,
     slicing: Slicing,
     loading: Loading,
 ) -> Result<Summary> {
-    exchange.validate()?;
+    books.validate()?;
     let in_file = || format!("in {}", file.display());
     match fs::read(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         text => {
-            let (of, summary): (Exchange, _) =
+            let (of, summary): (Books, _) =
                 serde_json::from_slice(&text.with_context(in_file)?).with_context(in_file)?;
-            ensure!(of == *exchange, "{} is the summary of other books", file.display());
+            ensure!(of == *books, "{} is the summary of other books", file.display());
             return Ok(summary);
         }
     }
     let loading = Loading { scratch: file.with_file_name("."), ..loading };
-    let summary = summarize(Dump::Generated(exchange), &exchange.secret(), slicing, &loading)?;
-    fs::write(file, serde_json::to_vec(&(exchange, &summary))?).with_context(in_file)?;
+    let summary = summarize(
+        Dump::Generated(&OpeningDump(*books)),
+        &Secret(books.secret()),
+        slicing,
+        &loading,
+    )?;
+    fs::write(file, serde_json::to_vec(&(books, &summary))?).with_context(in_file)?;
     Ok(summary)
 }
 
@@ -133,7 +139,7 @@ impl Local {
     /// Makes the cluster in a new folder, and starts its nodes.
     pub fn start(
         scratch: &Scratch,
-        exchange: &Exchange,
+        books: &Books,
         plan: &Plan,
         interrupt: &Interrupt,
     ) -> Result<Self> {
@@ -144,7 +150,7 @@ impl Local {
         let folder = scratch.new_folder(&scratch.scratch.clone().unwrap_or_else(env::temp_dir))?;
         let path = folder.path().join("cluster");
         let founded =
-            tokio::task::block_in_place(|| found(&path, exchange, plan, interrupt.loading()))?;
+            tokio::task::block_in_place(|| found(&path, books, plan, interrupt.loading()))?;
         let cluster = Cluster::open(&path)?;
         let mut folders = vec![folder];
         if let Some(parent) = &scratch.follower_scratch {

@@ -8,9 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rootbook_protocol::PROVABLE_ROOTS;
 use serde::{Deserialize, Serialize};
 
-use crate::exchange::Exchange;
-use crate::model::Model;
-use crate::traffic::Traffic;
+use rootbook_workload::{Books, Model, Traffic};
 
 const FILE: &str = "load.json";
 const VERSION: u32 = 1;
@@ -19,7 +17,8 @@ const VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct Recipe {
     version: u32,
-    pub exchange: Exchange,
+    #[serde(rename = "exchange")]
+    pub books: Books,
     /// Each holds from its first batch up to the next one's.
     phases: Vec<Phase>,
 }
@@ -32,8 +31,8 @@ struct Phase {
 }
 
 impl Recipe {
-    pub fn new(exchange: Exchange) -> Self {
-        Self { version: VERSION, exchange, phases: Vec::new() }
+    pub fn new(books: Books) -> Self {
+        Self { version: VERSION, books, phases: Vec::new() }
     }
 
     pub fn read(folder: &Path) -> Result<Self> {
@@ -46,7 +45,7 @@ impl Recipe {
         })?;
         let recipe: Self = serde_json::from_slice(&text).context(path.display().to_string())?;
         ensure!(recipe.version == VERSION, "{} is from another release", path.display());
-        recipe.exchange.validate().context(path.display().to_string())?;
+        recipe.books.validate().context(path.display().to_string())?;
         Ok(recipe)
     }
 
@@ -85,7 +84,7 @@ impl Recipe {
 
     /// The model of a ledger whose newest batch is `head`, and of `ahead` batches more.
     pub fn replay(&self, head: u64, ahead: u64) -> Result<Model> {
-        let model = Model::new(self.exchange);
+        let model = Model::new(self.books);
         for batch in 1..=head + ahead {
             self.extend(&model)?;
             model.forget_before(batch.min(head).saturating_sub(PROVABLE_ROOTS));

@@ -1,24 +1,25 @@
 //! The root of the model's books, by the definition. Nothing here is shared with the store.
 
 use rayon::prelude::*;
-use rootbook_protocol::{Amount, Leaf, Subtree, value_hash};
+use rootbook_protocol::{Amount, Leaf, Secret, Subtree, value_hash};
 
-use crate::exchange::Slot;
-use crate::model::View;
+use rootbook_workload::{Slot, View};
+
+use crate::naming::Entry;
 
 /// The leaves of 300 million entries take 19 GB, so this notes the first byte of each path and
 /// then builds the 256 subtrees apart. That hashes each name twice, and takes a byte an entry.
-pub fn recompute(books: &View) -> Subtree {
-    let exchange = books.exchange();
-    let secret = exchange.secret();
-    let first_bytes: Vec<u8> = (0..exchange.slots())
+pub fn recompute(view: &View) -> Subtree {
+    let books = view.books();
+    let secret = Secret(books.secret());
+    let first_bytes: Vec<u8> = (0..books.slots())
         .into_par_iter()
-        .map(|slot| exchange.entry(slot).tag(&secret).path().0[0])
+        .map(|slot| Entry::of(books, slot).tag(&secret).path().0[0])
         .collect();
 
     let leaf = |slot: Slot| {
-        let amount = Some(Amount(books.balance(slot))).filter(|amount| !amount.is_zero())?;
-        let entry = exchange.entry(slot);
+        let amount = Some(Amount(view.balance(slot))).filter(|amount| !amount.is_zero())?;
+        let entry = Entry::of(books, slot);
         let tag = entry.tag(&secret);
         Some(Leaf { path: tag.path(), value_hash: value_hash(&tag, amount, &entry.asset) })
     };

@@ -8,9 +8,9 @@ use rootbook_protocol::Root;
 use rootbook_rpc::NodeStatus;
 use serde::Serialize;
 
-use crate::accounts::Accounts;
 use crate::run::Form;
 use crate::tally::{Counts, Tally, Times};
+use rootbook_workload::Accounts;
 
 /// A backlog has grown if its mean rose by more than this, from the run's first quarter to its last.
 const BACKLOG_NOISE: f64 = 2.0;

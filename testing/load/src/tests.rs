@@ -5,36 +5,29 @@ use std::time::Duration;
 
 use rootbook_books::{Dump, Generator, Loading};
 use rootbook_client::submit::{Kind, Sign};
-use rootbook_protocol::{Amount, Asset, Leaf, Subtree, value_hash};
+use rootbook_protocol::{Amount, Asset, Leaf, Secret, Subtree, value_hash};
 
-use crate::accounts::Accounts;
-use crate::arrivals::{RUSH, before_close};
-use crate::exchange::{Entry, Exchange};
-use crate::model::Model;
-use crate::random::{Purpose, Random};
+use crate::naming::{Entry, NamedBatch, OpeningDump};
 use crate::recipe::Recipe;
 use crate::recompute::recompute;
 use crate::report::Backlog;
-use crate::run::Made;
-use crate::traffic::{Spread, Traffic};
+use rootbook_workload::arrivals::{RUSH, before_close};
+use rootbook_workload::{Accounts, Books, Model, Purpose, Random, Spread, Traffic};
 
-type Books = BTreeMap<(String, Asset), u128>;
+type Balances = BTreeMap<(String, Asset), u128>;
 
-fn genesis(exchange: &Exchange) -> Books {
-    let mut books = Books::new();
-    for part in 0..exchange.parts() {
-        exchange.rows(part, &mut |account, asset, amount| {
-            assert!(
-                books.insert((account.into(), asset), amount).is_none(),
-                "an entry is repeated"
-            );
+fn genesis(books: &Books) -> Balances {
+    let mut held = Balances::new();
+    for part in 0..OpeningDump(*books).parts() {
+        OpeningDump(*books).rows(part, &mut |account, asset, amount| {
+            assert!(held.insert((account.into(), asset), amount).is_none(), "an entry is repeated");
         });
     }
-    books
+    held
 }
 
 /// Applies rows as the ledger is documented to, and panics at whatever it would reject.
-fn apply(books: &mut Books, batch: &Made) {
+fn apply(held: &mut Balances, batch: &NamedBatch) {
     let mut nets = BTreeMap::<_, i128>::new();
     for row in &*batch.rows {
         let key = (row.account.to_string(), row.asset);
@@ -43,18 +36,18 @@ fn apply(books: &mut Books, batch: &Made) {
             row.amount.0 as i128 * if row.sign == Sign::Minus { -1 } else { 1 };
     }
     for (key, net) in nets {
-        let before = books.remove(&key).filter(|_| batch.kind == Kind::Changes).unwrap_or(0);
+        let before = held.remove(&key).filter(|_| batch.kind == Kind::Changes).unwrap_or(0);
         let after = before.checked_add_signed(net).expect("no overdraft");
-        books.extend((after > 0).then_some((key, after)));
+        held.extend((after > 0).then_some((key, after)));
     }
 }
 
-fn tree(exchange: &Exchange, books: &Books) -> Subtree {
+fn tree(books: &Books, held: &Balances) -> Subtree {
     let leaf = |((account, asset), &amount): (&(String, Asset), _)| {
-        let tag = exchange.secret().tag(&account.parse().unwrap(), asset);
+        let tag = Secret(books.secret()).tag(&account.parse().unwrap(), asset);
         Leaf { path: tag.path(), value_hash: value_hash(&tag, Amount(amount), asset) }
     };
-    let mut leaves: Vec<_> = books.iter().map(leaf).collect();
+    let mut leaves: Vec<_> = held.iter().map(leaf).collect();
     leaves.sort();
     Subtree::of(&leaves, 0)
 }
@@ -62,12 +55,12 @@ fn tree(exchange: &Exchange, books: &Books) -> Subtree {
 #[test]
 fn genesis_has_exactly_the_entries_asked_for_and_the_root_of_a_dump() {
     for entries in (0..35).chain([30_720, 40_001]) {
-        let exchange = Exchange::new(entries, entries);
-        assert_eq!(genesis(&exchange).len() as u64, entries);
-        let tree = recompute(&Model::new(exchange).at(0).unwrap());
+        let books = Books::new(entries, entries);
+        assert_eq!(genesis(&books).len() as u64, entries);
+        let tree = recompute(&Model::new(books).at(0).unwrap());
         let dump = rootbook_books::root(
-            Dump::Generated(&exchange),
-            &exchange.secret(),
+            Dump::Generated(&OpeningDump(books)),
+            &Secret(books.secret()),
             &Loading::default(),
         );
         assert_eq!((tree.root(), tree.count), dump.map(|dump| (dump.root, dump.entries)).unwrap());
@@ -81,36 +74,36 @@ fn the_model_knows_every_balance_at_every_batch() {
         .into_iter()
         .flat_map(|spread| mixes.map(|mix| (spread, mix)))
     {
-        let exchange = Exchange { room: 100, ..Exchange::new(500, 7) };
+        let books = Books { room: 100, ..Books::new(500, 7) };
         let traffic = Traffic { changes: 200, spread, inserts, deletes, balances: 30, hot };
-        let model = Model::new(exchange);
-        let mut history = vec![genesis(&exchange)];
+        let model = Model::new(books);
+        let mut history = vec![genesis(&books)];
         for _ in 0..20 {
-            let mut books = history.last().unwrap().clone();
-            apply(&mut books, &traffic.next_batch(&model).named(&exchange, 1));
-            history.push(books);
+            let mut held = history.last().unwrap().clone();
+            apply(&mut held, &NamedBatch::of(&books, &traffic.next_batch(&model), 1));
+            history.push(held);
         }
         model.forget_before(3);
         assert!(model.at(2).is_none() && model.at(21).is_none());
-        for (batch, books) in history.iter().enumerate().skip(3) {
+        for (batch, held) in history.iter().enumerate().skip(3) {
             let view = model.at(batch as u64).unwrap();
-            for slot in 0..exchange.slots() + 10 {
-                let Entry { account, asset } = exchange.entry(slot);
-                let expected = books.get(&(account.to_string(), asset)).copied().unwrap_or(0);
+            for slot in 0..books.slots() + 10 {
+                let Entry { account, asset } = Entry::of(&books, slot);
+                let expected = held.get(&(account.to_string(), asset)).copied().unwrap_or(0);
                 assert_eq!(view.balance(slot), expected, "{traffic:?}, batch {batch}, slot {slot}");
             }
-            assert_eq!(recompute(&view), tree(&exchange, books), "{traffic:?}, batch {batch}");
+            assert_eq!(recompute(&view), tree(&books, held), "{traffic:?}, batch {batch}");
         }
     }
 }
 
 #[test]
 fn batches_have_the_mix_asked_for() {
-    let exchange = Exchange::new(1_000_000, 3);
-    let model = Model::new(exchange);
+    let books = Books::new(1_000_000, 3);
+    let model = Model::new(books);
     let batch = Traffic { changes: 10_000, ..Traffic::KESTREL }.next_batch(&model);
     assert_eq!(batch.rows.len(), 10_000);
-    let was_held = |slot| exchange.is_in_genesis(slot);
+    let was_held = |slot| books.is_in_genesis(slot);
     let inserts = batch.rows.iter().filter(|&&(slot, _)| !was_held(slot)).count();
     let deletes = batch.rows.iter().filter(|&&(slot, _)| model.balance(slot) == 0).count();
     assert!((400..600).contains(&inserts) && (400..600).contains(&deletes), "{inserts}, {deletes}");
@@ -123,7 +116,7 @@ fn a_batch_of_balances_has_every_row_asked_for() {
     for spread in [Spread::Uniform, Spread::Skewed] {
         let traffic =
             Traffic { changes: 2000, spread, inserts: 50, deletes: 0, balances: 100, hot: 0 };
-        assert_eq!(traffic.next_batch(&Model::new(Exchange::new(20_000, 1))).rows.len(), 2000);
+        assert_eq!(traffic.next_batch(&Model::new(Books::new(20_000, 1))).rows.len(), 2000);
     }
 }
 
@@ -141,13 +134,13 @@ fn skewed_traffic_favours_a_few_entries_and_reaches_them_all() {
 
 #[test]
 fn a_recipe_makes_the_same_books_again_after_a_run_was_cut_short() {
-    let exchange = Exchange::new(1000, 5);
+    let books = Books::new(1000, 5);
     let [first, lost, second] = [50, 60, 70].map(|changes| Traffic { changes, ..Traffic::KESTREL });
-    let model = Model::new(exchange);
+    let model = Model::new(books);
     for traffic in [first, first, first, second, second] {
         traffic.next_batch(&model);
     }
-    let mut recipe = Recipe::new(exchange);
+    let mut recipe = Recipe::new(books);
     assert!(recipe.replay(1, 0).is_err());
     for (head, traffic) in [(0, first), (3, lost), (3, second)] {
         recipe.continue_with(head, traffic);
@@ -168,8 +161,8 @@ fn a_stall_that_passes_is_not_a_growing_backlog() {
 #[test]
 fn each_account_has_a_name_of_its_own_in_every_form() {
     for (accounts, bytes) in [(Accounts::Numeric, 8), (Accounts::Uuid, 36), (Accounts::Long, 64)] {
-        let books = genesis(&Exchange { accounts, ..Exchange::new(15_000, 1) });
-        let names: BTreeSet<_> = books.keys().map(|(account, _)| account).collect();
+        let held = genesis(&Books { accounts, ..Books::new(15_000, 1) });
+        let names: BTreeSet<_> = held.keys().map(|(account, _)| account).collect();
         assert_eq!(names.len(), 2000);
         assert!(names.iter().all(|name| name.len() == bytes));
     }
@@ -178,7 +171,7 @@ fn each_account_has_a_name_of_its_own_in_every_form() {
 #[test]
 fn hot_entries_are_in_every_part_of_a_batch() {
     let traffic = Traffic { changes: 10_000, balances: 0, hot: 10, ..Traffic::KESTREL };
-    let batch = traffic.next_batch(&Model::new(Exchange::new(1_000_000, 3)));
+    let batch = traffic.next_batch(&Model::new(Books::new(1_000_000, 3)));
     for part in batch.rows.chunks(500) {
         assert!((25..80).contains(&part.iter().filter(|&&(slot, _)| slot < 16).count()));
     }

@@ -14,7 +14,7 @@ use rootbook_books::Generator;
 use rootbook_checker::record::Recipe;
 use rootbook_checker::{Batch, Entry, Hash, Inputs};
 use rootbook_client::submit::{Kind, Malformed, Row, Rows, RowsBuilder, Sign};
-use rootbook_load::Exchange;
+use rootbook_load::{Exchange, OpeningDump};
 use rootbook_protocol::Asset;
 use serde::Deserialize;
 
@@ -44,9 +44,9 @@ impl Workload {
             serde_json::from_slice(&fs::read(&path).with_context(place)?).with_context(place)?;
         exchange.validate().with_context(place)?;
         ensure!(exchange.entries <= 1 << 31, "these books are too large for the checker");
-        let rows = (0..exchange.parts()).into_par_iter().flat_map_iter(|part| {
+        let rows = (0..OpeningDump(exchange).parts()).into_par_iter().flat_map_iter(|part| {
             let mut rows = Vec::new();
-            exchange.rows(part, &mut |account, asset, amount| {
+            OpeningDump(exchange).rows(part, &mut |account, asset, amount| {
                 rows.push(((account.parse::<u32>().expect("accounts are numbers"), asset), amount));
             });
             rows
@@ -54,7 +54,7 @@ impl Workload {
         let (names, balances) = rows.unzip();
         let new_assets = (0..NEW_ASSETS).map(|n| format!("NEW{n}").parse());
         let new_assets = new_assets.collect::<Result<_, _>>()?;
-        Ok(Self { secret: exchange.secret().0, names, balances, new_assets })
+        Ok(Self { secret: exchange.secret(), names, balances, new_assets })
     }
 
     fn asset_of(&self, entry: Entry) -> &Asset {

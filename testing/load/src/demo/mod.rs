@@ -13,10 +13,10 @@ use rootbook_protocol::{Amount, Receipt};
 use sysinfo::System;
 
 use self::view::View;
-use crate::exchange::{Entry, Exchange};
 use crate::local::{Interrupt, Local, Scratch};
+use crate::naming::Entry;
 use crate::run::{Load, Run, proof_servers};
-use crate::traffic::Traffic;
+use rootbook_workload::{Books, Traffic};
 
 const SEED: u64 = 1;
 const GIB: u64 = 1 << 30;
@@ -78,7 +78,7 @@ impl Demo {
     /// Needs tokio's multi-threaded runtime.
     pub async fn run(self) -> Result<ExitCode> {
         let Size { entries, relays, auditors, changes, proof_rate } = Size::for_this_machine();
-        let exchange = Exchange::new(entries, SEED);
+        let books = Books::new(entries, SEED);
         let plan = Plan { relays, auditors, ..Plan::default() };
         let traffic = Traffic { changes, ..Traffic::KESTREL };
         let load = Load { seconds: self.seconds, traffic, proof_rate, ..Load::KESTREL };
@@ -94,13 +94,13 @@ impl Demo {
             HumanCount(proof_rate.into()),
         ))?;
         let interrupt = Interrupt::listen()?;
-        let mut local = Local::start(&Scratch::default(), &exchange, &plan, &interrupt)?;
-        let passed = interrupt.ends(show(&mut local, &exchange, load, &out)).await?;
+        let mut local = Local::start(&Scratch::default(), &books, &plan, &interrupt)?;
+        let passed = interrupt.ends(show(&mut local, &books, load, &out)).await?;
         Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-async fn show(local: &mut Local, exchange: &Exchange, load: Load, out: &Term) -> Result<bool> {
+async fn show(local: &mut Local, books: &Books, load: Load, out: &Term) -> Result<bool> {
     local.ready().await?;
     let mut run = Run::start(&local.cluster, load.clone()).await?;
     let mut view = View::new(out, load.seconds);
@@ -111,14 +111,14 @@ async fn show(local: &mut Local, exchange: &Exchange, load: Load, out: &Term) ->
     view.clear()?;
     let report = run.finish().await;
     out.write_line(&format!("\n{report}"))?;
-    out.write_line(&check_receipt(local, exchange).await?)?;
+    out.write_line(&check_receipt(local, books).await?)?;
     Ok(report.passed())
 }
 
 /// A forged absence is refused for its form alone, which would show nothing of the proof.
-async fn receipt_of_a_balance(local: &Local, exchange: &Exchange) -> Result<(Entry, Receipt)> {
+async fn receipt_of_a_balance(local: &Local, books: &Books) -> Result<(Entry, Receipt)> {
     let client = ProofClient::new(proof_servers(&local.cluster)?, local.cluster.trust()?);
-    for entry in (0..100).map(|slot| exchange.entry(slot)) {
+    for entry in (0..100).map(|slot| Entry::of(books, slot)) {
         let credential = local.cluster.issue_key(entry.account.clone())?;
         let receipt = client.prove(&credential, entry.asset, None).await?.receipt;
         if receipt.balance.is_some() {
@@ -129,9 +129,9 @@ async fn receipt_of_a_balance(local: &Local, exchange: &Exchange) -> Result<(Ent
 }
 
 /// Does what a user would, and then what a cheat would.
-async fn check_receipt(local: &Local, exchange: &Exchange) -> Result<String> {
+async fn check_receipt(local: &Local, books: &Books) -> Result<String> {
     let trust = local.cluster.trust()?;
-    let (Entry { account, asset }, receipt) = receipt_of_a_balance(local, exchange).await?;
+    let (Entry { account, asset }, receipt) = receipt_of_a_balance(local, books).await?;
     let saved = serde_json::to_string(&receipt)?;
 
     let receipt: Receipt = serde_json::from_str(&saved)?;

@@ -11,10 +11,10 @@ use rootbook_protocol::Amount;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::handing::{Change, Entrance, Made, Submitted, Way, sleep_until};
+use super::handing::{Entrance, Submitted, Way, sleep_until};
 use super::{Form, Shared, cosigning};
-use crate::arrivals;
-use crate::random::{Purpose, Random};
+use crate::naming::{Entry, NamedBatch, NamedRow};
+use rootbook_workload::{Purpose, Random, arrivals};
 
 /// How many batches are made up before they are due.
 const PREPARED: usize = 2;
@@ -26,7 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 struct Turn {
     /// The batch that it should become, or that it stands before.
     number: u64,
-    batch: Made,
+    batch: NamedBatch,
     way: Way,
     close: Instant,
     /// The row for which the ledger must reject it.
@@ -67,14 +67,15 @@ fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<Turn> {
     let (sender, turns) = sync_channel(PREPARED + shared.load.backlog as usize);
     thread::spawn(move || {
         let Shared { load, schedule, judge, .. } = &*shared;
-        let exchange = judge.model.exchange();
+        let books = judge.model.books();
         for number in schedule.before + 1..=schedule.last {
-            let batch = load.traffic.next_batch(&judge.model).named(exchange, id_offset + number);
+            let batch =
+                NamedBatch::of(books, &load.traffic.next_batch(&judge.model), id_offset + number);
             judge
                 .model
                 .forget_before(shared.published().saturating_sub(shared.remembered_batches()));
             let (close, mut random) =
-                (schedule.close_of(number), Random::new(exchange.seed, Purpose::Arrivals, number));
+                (schedule.close_of(number), Random::new(books.seed, Purpose::Arrivals, number));
             let spoilt = load.is_after_rejected(number - schedule.before).then(|| {
                 let row = random.below(batch.rows.len() as u64) as u32;
                 (overdrawn(&shared, &batch, row), close - schedule.interval, Some(row))
@@ -102,7 +103,11 @@ fn prepare(shared: Arc<Shared>, id_offset: u64) -> Receiver<Turn> {
     turns
 }
 
-fn way(Shared { load, .. }: &Shared, batch: &Made, random: &mut Random) -> std::io::Result<Way> {
+fn way(
+    Shared { load, .. }: &Shared,
+    batch: &NamedBatch,
+    random: &mut Random,
+) -> std::io::Result<Way> {
     Ok(match load.form() {
         Form::Whole => Way::Whole,
         Form::Streamed => Way::Streamed(arrivals::before_close(
@@ -117,18 +122,18 @@ fn way(Shared { load, .. }: &Shared, batch: &Made, random: &mut Random) -> std::
 
 /// Credits to the entries of `batch`, but for one debit from an account that has nothing. If any
 /// were left behind, the batch after would give other balances than the model's.
-fn overdrawn(shared: &Shared, batch: &Made, row: u32) -> Made {
-    let exchange = shared.judge.model.exchange();
+fn overdrawn(shared: &Shared, batch: &NamedBatch, row: u32) -> NamedBatch {
+    let books = shared.judge.model.books();
     let mut rows = batch.rows.to_vec();
     rows.iter_mut().for_each(|row| row.sign = Sign::Plus);
-    let stranger = exchange.entry(exchange.slots());
-    rows[row as usize] = Change {
+    let stranger = Entry::of(books, books.slots());
+    rows[row as usize] = NamedRow {
         account: stranger.account,
         asset: stranger.asset,
         sign: Sign::Minus,
         amount: Amount(1),
     };
-    Made { id: batch.id, kind: Kind::Changes, rows: rows.into() }
+    NamedBatch { id: batch.id, kind: Kind::Changes, rows: rows.into() }
 }
 
 async fn expect_overdraft(shared: &Shared, number: u64, row: u32, close: Instant, sent: Submitted) {
@@ -159,7 +164,7 @@ async fn publish(
     shared: &Shared,
     entrance: &Entrance,
     number: u64,
-    batch: &Made,
+    batch: &NamedBatch,
     first_try: Submitted,
 ) {
     let mut outcome = first_try.await;

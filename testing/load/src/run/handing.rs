@@ -5,7 +5,6 @@
 
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,26 +13,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::{Kind, Sign};
 use rootbook_exchange::{Balances, Batch, Changes, Exchange, Outcome, Rows};
-use rootbook_protocol::{Account, Amount, Asset, Root};
+use rootbook_protocol::Root;
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::process::Command;
 
-/// A row, as an exchange holds it.
-#[derive(Clone)]
-pub struct Change {
-    pub account: Account,
-    pub asset: Asset,
-    pub sign: Sign,
-    pub amount: Amount,
-}
-
-#[derive(Clone)]
-pub struct Made {
-    pub id: u64,
-    pub kind: Kind,
-    pub rows: Arc<[Change]>,
-}
+use crate::naming::{NamedBatch, NamedRow};
 
 pub enum Way {
     Whole,
@@ -54,7 +39,7 @@ pub struct Entrance {
 
 impl Entrance {
     /// Blocks until the batch has closed, which is no sooner than `close`.
-    pub fn hand_over(&self, batch: &Made, way: Way, close: Instant) -> Submitted {
+    pub fn hand_over(&self, batch: &NamedBatch, way: Way, close: Instant) -> Submitted {
         match way {
             Way::Whole => {
                 sleep_until(close);
@@ -72,13 +57,13 @@ impl Entrance {
         }
     }
 
-    pub fn whole(&self, batch: &Made) -> Submitted {
-        let Made { id, .. } = *batch;
+    pub fn whole(&self, batch: &NamedBatch) -> Submitted {
+        let NamedBatch { id, .. } = *batch;
         self.exchange.submit(Batch { id, after: Some(id - 1), rows: batch.encode() }).boxed()
     }
 
-    fn streamed(&self, batch: &Made, before_close: &[Duration], close: Instant) -> Submitted {
-        let Made { id, .. } = *batch;
+    fn streamed(&self, batch: &NamedBatch, before_close: &[Duration], close: Instant) -> Submitted {
+        let NamedBatch { id, .. } = *batch;
         let mut open = self.exchange.open_batch(id, Some(id - 1), batch.kind);
         let mut now = Instant::now();
         for (change, &before) in batch.rows.iter().zip(before_close) {
@@ -86,7 +71,7 @@ impl Entrance {
                 sleep_until(close - before);
                 now = Instant::now();
             }
-            let Change { ref account, asset, sign, amount } = *change;
+            let NamedRow { ref account, asset, sign, amount } = *change;
             let row =
                 rootbook_exchange::Row { account: account.as_str(), asset, sign, amount: amount.0 };
             open.push(row).expect("made-up rows are well formed");
@@ -117,12 +102,12 @@ impl Entrance {
     }
 }
 
-impl Made {
+impl NamedBatch {
     pub fn encode(&self) -> Rows {
         match self.kind {
             Kind::Changes => {
                 let mut changes = Changes::new();
-                for Change { account, asset, sign, amount } in &*self.rows {
+                for NamedRow { account, asset, sign, amount } in &*self.rows {
                     match sign {
                         Sign::Plus => changes.credit(account, *asset, *amount),
                         Sign::Minus => changes.debit(account, *asset, *amount),
@@ -143,7 +128,7 @@ impl Made {
         let mut file = BufWriter::new(NamedTempFile::with_suffix(".csv")?);
         let column = if self.kind == Kind::Changes { "change" } else { "balance" };
         writeln!(file, "account,asset,{column}")?;
-        for Change { account, asset, sign, amount } in &*self.rows {
+        for NamedRow { account, asset, sign, amount } in &*self.rows {
             let minus = if *sign == Sign::Minus { "-" } else { "" };
             writeln!(file, "{account},{asset},{minus}{amount}")?;
         }

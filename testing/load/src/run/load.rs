@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
 
-use crate::traffic::{Traffic, percent};
+use rootbook_workload::{Traffic, percent};
 
 /// The defaults are the rates that Rootbook is built for.
 #[derive(Clone, Debug, clap::Args)]

@@ -30,14 +30,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use self::handing::Entrance;
-pub(crate) use self::handing::{Change, Made};
 use self::load::Schedule;
 pub use self::load::{Form, Load};
-use crate::exchange::Slot;
 use crate::judge::Judge;
 use crate::recipe::Recipe;
 use crate::report::{Backlog, Latency, Percentiles, Report, Second};
 use crate::tally::Tally;
+use rootbook_workload::Slot;
 
 /// Time to make the first batches before they are due, for each 100,000 rows.
 const LEAD: Duration = Duration::from_millis(100);
@@ -229,7 +228,7 @@ impl Run {
         let by_leader = self.total.published_by_leader.iter();
         Report {
             form: shared.load.form(),
-            accounts: shared.judge.model.exchange().accounts,
+            accounts: shared.judge.model.books().accounts,
             published_by_leader: by_leader
                 .map(|(name, times)| (name.clone(), Latency::of(times)))
                 .collect(),

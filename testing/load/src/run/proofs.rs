@@ -21,10 +21,9 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::Shared;
 use super::caller::Caller;
-use crate::exchange::{SLOTS_AN_ACCOUNT, Slot};
 use crate::judge::{Checked, Failure};
-use crate::random::{Purpose, Random};
 use crate::tally::Tally;
+use rootbook_workload::{Purpose, Random, SLOTS_AN_ACCOUNT, Slot};
 
 /// How long after its scheduled time a request is no longer sent.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -248,11 +247,11 @@ impl Users {
 
     fn question(&self, number: u64, first_route: usize, now: Instant) -> Question {
         let Shared { load, schedule, judge, .. } = &*self.shared;
-        let exchange = judge.model.exchange();
-        let mut random = Random::new(exchange.seed, Purpose::Proof, number);
+        let books = judge.model.books();
+        let mut random = Random::new(books.seed, Purpose::Proof, number);
         let slot = match random.chance(load.strangers) {
-            true => Slot::MAX - random.below((Slot::MAX - exchange.slots()).into()) as Slot,
-            false => load.traffic.spread.pick(exchange.slots(), &mut random),
+            true => Slot::MAX - random.below((Slot::MAX - books.slots()).into()) as Slot,
+            false => load.traffic.spread.pick(books.slots(), &mut random),
         };
         let batch = random.chance(load.old_roots).then(|| {
             let route = &self.routes[first_route];

@@ -1,10 +1,12 @@
-//! Seeded batches over numbered entries.
+//! Seeded batches of bare keys, for timing a tree without the ledger around it.
 //!
 //! The live entries are a range of numbers: inserts extend its end and deletes eat its start. Keys
 //! are scrambled numbers, so this is uniform to a store, and costs the generator no memory.
 
 use std::collections::HashSet;
 use std::ops::Range;
+
+pub use crate::random::scramble;
 
 pub type Key = [u8; 32];
 
@@ -24,13 +26,6 @@ pub enum Mix {
 pub struct Update {
     pub key: Key,
     pub amount: u64,
-}
-
-/// A random-looking word for each word.
-pub fn scramble(mut word: u64) -> u64 {
-    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ word >> 31
 }
 
 pub fn key(entry: u64) -> Key {

@@ -1,16 +1,14 @@
-//! The batches that a made-up exchange closes.
+//! The benchmark's batches.
 
 use std::collections::hash_map::Entry;
 
-use rootbook_client::submit::{Kind, Sign};
-use rootbook_protocol::Amount;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::exchange::{self, Exchange, Slot};
+use crate::batch::{Batch, Kind};
+use crate::books::Slot;
 use crate::model::Model;
 use crate::random::{Purpose, Random};
-use crate::run::{Change, Made};
 
 /// How many slots to try for one that suits a row. One in sixteen is empty, so an insert finds
 /// one 98 times in 100. Otherwise the row does what it can with the last.
@@ -76,23 +74,6 @@ pub fn percent() -> clap::builder::RangedI64ValueParser<u8> {
     clap::value_parser!(u8).range(0..=100)
 }
 
-/// A batch's rows, in no order. Among credits and debits, a busy entry has many.
-pub struct MadeUpBatch {
-    pub kind: Kind,
-    pub rows: Vec<(Slot, i128)>,
-}
-
-impl MadeUpBatch {
-    pub fn named(&self, exchange: &Exchange, id: u64) -> Made {
-        let name = |&(slot, amount): &(Slot, i128)| {
-            let exchange::Entry { account, asset } = exchange.entry(slot);
-            let sign = if amount < 0 { Sign::Minus } else { Sign::Plus };
-            Change { account, asset, sign, amount: Amount(amount.unsigned_abs()) }
-        };
-        Made { id, kind: self.kind, rows: self.rows.iter().map(name).collect() }
-    }
-}
-
 impl Traffic {
     pub const KESTREL: Self = Self {
         changes: 50_000,
@@ -104,10 +85,10 @@ impl Traffic {
     };
 
     /// Makes up the batch after the model's newest, and applies it to the model.
-    pub fn next_batch(&self, model: &Model) -> MadeUpBatch {
-        let exchange = model.exchange();
+    pub fn next_batch(&self, model: &Model) -> Batch {
+        let books = model.books();
         let batch = model.newest_batch() + 1;
-        let mut random = Random::new(exchange.seed, Purpose::Batch, batch);
+        let mut random = Random::new(books.seed, Purpose::Batch, batch);
         let gives_balances = random.chance(self.balances);
 
         let size = self.changes as usize;
@@ -120,8 +101,8 @@ impl Traffic {
             let deletes = !inserts && roll - self.inserts < self.deletes;
             let is_hot = self.hot > 0 && !gives_balances && random.chance(self.hot);
             let (slots, tries) = match is_hot {
-                true => (HOT_SLOTS.min(exchange.slots()), 1),
-                false => (exchange.slots(), TRIES),
+                true => (HOT_SLOTS.min(books.slots()), 1),
+                false => (books.slots(), TRIES),
             };
             let is_free = |slot: &Slot| !(gives_balances && first_rows.contains_key(slot));
             let mut last_free = None;
@@ -134,7 +115,7 @@ impl Traffic {
             let Some(slot) = suitable.or(last_free) else { continue };
             match first_rows.entry(slot) {
                 Entry::Vacant(first_row) => {
-                    let after = if deletes { 0 } else { exchange.amount(slot, batch) as i128 };
+                    let after = if deletes { 0 } else { books.amount(slot, batch) as i128 };
                     let before = if gives_balances { 0 } else { model.balance(slot) as i128 };
                     first_row.insert(rows.len());
                     rows.push((slot, after - before));
@@ -142,13 +123,13 @@ impl Traffic {
                 }
                 // The entry's first row makes up for this one, so its net result stands.
                 Entry::Occupied(first_row) => {
-                    let change = i128::from(random.next() as i64);
+                    let change = i128::from(random.word() as i64);
                     rows[*first_row.get()].1 -= change;
                     rows.push((slot, change));
                 }
             }
         }
         model.apply(&outcomes);
-        MadeUpBatch { kind: if gives_balances { Kind::Balances } else { Kind::Changes }, rows }
+        Batch { kind: if gives_balances { Kind::Balances } else { Kind::Changes }, rows }
     }
 }

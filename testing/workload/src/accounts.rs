@@ -19,6 +19,9 @@ pub enum Accounts {
     Uuid,
     /// 64 random hex digits, as a hash or a key is written
     Long,
+    /// Mostly digits, but some would merge with a neighbour if parsed, case-folded or normalised
+    #[value(skip)]
+    Lookalike,
 }
 
 /// Room for one name.
@@ -27,10 +30,25 @@ pub struct NameBuffer {
     text: [u8; LONG.len()],
 }
 
-impl NameBuffer {
-    pub fn new() -> Self {
+impl Default for NameBuffer {
+    fn default() -> Self {
         Self { digits: itoa::Buffer::new(), text: [0; _] }
     }
+}
+
+fn lookalike(number: u32, NameBuffer { digits, text }: &mut NameBuffer) -> &str {
+    let (prefix, number) = match number % 100 {
+        1 => ("0", number - 1),
+        2 => ("zo\u{eb}", number),
+        3 => ("Zo\u{eb}", number - 1),
+        4 => ("zoe\u{308}", number - 2),
+        _ => ("", number),
+    };
+    let digits = digits.format(number);
+    let name = &mut text[..prefix.len() + digits.len()];
+    name[..prefix.len()].copy_from_slice(prefix.as_bytes());
+    name[prefix.len()..].copy_from_slice(digits.as_bytes());
+    str::from_utf8(name).expect("it is two whole strings")
 }
 
 impl Accounts {
@@ -38,6 +56,7 @@ impl Accounts {
     pub(crate) fn name(self, seed: u64, number: u32, buffer: &mut NameBuffer) -> &str {
         let pattern = match self {
             Self::Numeric => return buffer.digits.format(FIRST_NUMBER + number),
+            Self::Lookalike => return lookalike(number, buffer),
             Self::Uuid => UUID,
             Self::Long => LONG,
         };
@@ -46,7 +65,7 @@ impl Accounts {
         name.copy_from_slice(pattern);
         let mut bits = 0;
         for (index, digit) in name.iter_mut().filter(|byte| **byte == b'x').enumerate() {
-            bits = if index % 16 == 0 { random.next() } else { bits >> 4 };
+            bits = if index % 16 == 0 { random.word() } else { bits >> 4 };
             *digit = b"0123456789abcdef"[bits as usize % 16];
         }
         str::from_utf8(name).expect("it is ASCII")

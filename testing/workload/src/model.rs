@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
 
-use crate::exchange::{Exchange, Slot};
+use crate::books::{Books, Slot};
 
 /// The last write to a slot: its batch, and whether it left a balance. Zero is genesis.
 #[derive(Clone, Copy, Default)]
@@ -33,14 +33,14 @@ impl Write {
 
 /// For each recent batch, the writes that it replaced.
 #[derive(Default)]
-struct History {
+struct UndoLog {
     /// The oldest batch whose balances can still be worked out.
     oldest: u64,
     /// One map for each batch after `oldest`.
     replaced: VecDeque<FxHashMap<Slot, Write>>,
 }
 
-impl History {
+impl UndoLog {
     fn replaced_by(&self, batch: u64) -> Option<&FxHashMap<Slot, Write>> {
         self.replaced.get(batch.checked_sub(self.oldest + 1)? as usize)
     }
@@ -48,25 +48,25 @@ impl History {
 
 /// One thread adds batches while any number read.
 pub struct Model {
-    exchange: Exchange,
+    books: Books,
     writes: Box<[AtomicU32]>,
-    history: RwLock<History>,
+    undo: RwLock<UndoLog>,
 }
 
 impl Model {
     /// The books at genesis.
-    pub fn new(exchange: Exchange) -> Self {
-        let writes = (0..exchange.slots()).map(|_| AtomicU32::new(0)).collect();
-        Self { exchange, writes, history: RwLock::default() }
+    pub fn new(books: Books) -> Self {
+        let writes = (0..books.slots()).map(|_| AtomicU32::new(0)).collect();
+        Self { books, writes, undo: RwLock::default() }
     }
 
-    pub fn exchange(&self) -> &Exchange {
-        &self.exchange
+    pub fn books(&self) -> &Books {
+        &self.books
     }
 
     pub fn newest_batch(&self) -> u64 {
-        let history = self.history.read();
-        history.oldest + history.replaced.len() as u64
+        let undo = self.undo.read();
+        undo.oldest + undo.replaced.len() as u64
     }
 
     /// The balance after the newest batch. Zero is absent.
@@ -77,9 +77,9 @@ impl Model {
     /// The books after `batch`, unless that is forgotten or yet to be made. No batch can be added
     /// while the view is held.
     pub fn at(&self, batch: u64) -> Option<View<'_>> {
-        let history = self.history.read();
-        let known = history.oldest..=history.oldest + history.replaced.len() as u64;
-        known.contains(&batch).then_some(View { model: self, history, batch })
+        let undo = self.undo.read();
+        let known = undo.oldest..=undo.oldest + undo.replaced.len() as u64;
+        known.contains(&batch).then_some(View { model: self, undo, batch })
     }
 
     /// Adds the next batch, given each slot that it writes, once, and whether a balance remains.
@@ -87,7 +87,7 @@ impl Model {
         let batch = self.newest_batch() + 1;
         let replaced = outcomes.iter().map(|&(slot, _)| (slot, self.last_write(slot))).collect();
         // The way back goes in first, so a reader that sees a new write can always undo it.
-        self.history.write().replaced.push_back(replaced);
+        self.undo.write().replaced.push_back(replaced);
         for &(slot, present) in outcomes {
             self.writes[slot as usize].store(Write::new(batch, present).0, Ordering::Release);
         }
@@ -95,11 +95,11 @@ impl Model {
 
     /// Frees what only the batches before `batch` need.
     pub fn forget_before(&self, batch: u64) {
-        let mut history = self.history.write();
-        let count = (batch.saturating_sub(history.oldest) as usize).min(history.replaced.len());
-        history.oldest += count as u64;
-        let _freed_after_unlocking: Vec<_> = history.replaced.drain(..count).collect();
-        drop(history);
+        let mut undo = self.undo.write();
+        let count = (batch.saturating_sub(undo.oldest) as usize).min(undo.replaced.len());
+        undo.oldest += count as u64;
+        let _freed_after_unlocking: Vec<_> = undo.replaced.drain(..count).collect();
+        drop(undo);
     }
 
     fn last_write(&self, slot: Slot) -> Write {
@@ -108,37 +108,37 @@ impl Model {
 
     fn amount(&self, slot: Slot, write: Write) -> u128 {
         let present = match write.batch() {
-            0 => self.exchange.is_in_genesis(slot),
+            0 => self.books.is_in_genesis(slot),
             _ => write.present(),
         };
-        if present { self.exchange.amount(slot, write.batch()) } else { 0 }
+        if present { self.books.amount(slot, write.batch()) } else { 0 }
     }
 }
 
 /// The books after one batch.
 pub struct View<'a> {
     model: &'a Model,
-    history: RwLockReadGuard<'a, History>,
+    undo: RwLockReadGuard<'a, UndoLog>,
     batch: u64,
 }
 
 impl View<'_> {
-    pub fn exchange(&self) -> &Exchange {
-        &self.model.exchange
+    pub fn books(&self) -> &Books {
+        &self.model.books
     }
 
     /// Zero is absent.
     pub fn balance(&self, slot: Slot) -> u128 {
         let mut write = self.model.last_write(slot);
         while write.batch() > self.batch {
-            write = self.history.replaced_by(write.batch()).expect("it is after ours")[&slot];
+            write = self.undo.replaced_by(write.batch()).expect("it is after ours")[&slot];
         }
         self.model.amount(slot, write)
     }
 
     /// The slots that this batch and the next wrote: those that tell it from its neighbours.
     pub fn written_nearby(&self, each: usize) -> Vec<Slot> {
-        let batches = (self.batch..=self.batch + 1).filter_map(|n| self.history.replaced_by(n));
+        let batches = (self.batch..=self.batch + 1).filter_map(|n| self.undo.replaced_by(n));
         batches.flat_map(|replaced| replaced.keys().copied().take(each)).collect()
     }
 }
