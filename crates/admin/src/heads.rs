@@ -7,7 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::{ClientSettings, FeedClient, Sources};
 use rootbook_io::{Host, MemoryDisk};
-use rootbook_protocol::{Encoded, Evidence, Finding, Keyring, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, Keyring, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, Comparison, EVIDENCE_FILE, Held};
 use tokio::sync::watch;
 
@@ -26,7 +26,7 @@ pub struct Heads {
 #[derive(Debug, Default)]
 pub struct Compared {
     /// The newest batch up to which both histories are known to be one.
-    pub agreed: Option<u64>,
+    pub agreed: Option<BatchNumber>,
     /// How many are later than the auditor's own newest.
     pub ahead: usize,
     /// Why some could not be compared, if any.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join, join_all};
 use rootbook_history::{Catalog, Listed, Order, Past};
 use rootbook_io::reached;
-use rootbook_protocol::{Root, Slicing};
+use rootbook_protocol::{BatchId, BatchNumber, Root, Slicing};
 use rootbook_rpc::{Peer, Role, Roster, Transport};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -23,8 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// One pinned batch, over all the proof servers that answer.
 #[derive(Debug, Serialize)]
 pub struct Pinned {
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     pub time_ms: u64,
     pub root: Root,
     pub until_ms: u64,
@@ -64,10 +64,10 @@ impl Survey {
     }
 
     /// The batches of which every slice is on some node's disk, oldest first.
-    pub fn bases(&self, slicing: Slicing) -> BTreeSet<u64> {
+    pub fn bases(&self, slicing: Slicing) -> BTreeSet<BatchNumber> {
         let pins = || self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, it)| &it.pins);
         let has = |batch, slice| pins().any(|pin| pin.batch == batch && pin.holds(slice));
-        let is_whole = |&batch: &u64| slicing.all().slices().all(|slice| has(batch, slice));
+        let is_whole = |&batch: &BatchNumber| slicing.all().slices().all(|slice| has(batch, slice));
         pins().map(|pin| pin.batch).filter(is_whole).collect()
     }
 
@@ -106,14 +106,14 @@ impl Survey {
         slicing.gap(members.map(|member| member.slices())).is_none()
     }
 
-    fn order_for(&self, batch: u64) -> Option<Order> {
+    fn order_for(&self, batch: BatchNumber) -> Option<Order> {
         let orders =
             self.catalogs.iter().chain(&self.ledgers).flat_map(|(_, catalog)| &catalog.orders);
         orders.filter(|order| order.batch == batch).max().copied()
     }
 
     /// One server is enough, since the others copy it. The ledger nodes keep it in case that one is lost.
-    async fn order(&self, batch: u64, until_ms: u64, now_ms: u64) -> Result<()> {
+    async fn order(&self, batch: BatchNumber, until_ms: u64, now_ms: u64) -> Result<()> {
         // The clock outranks an earlier order that only a silent server knows.
         let next = self.order_for(batch).map_or(0, |order| order.revision.saturating_add(1));
         let order = Order { batch, revision: next.max(now_ms), until_ms };
@@ -129,7 +129,7 @@ impl Survey {
 impl Cluster {
     /// Keeps `batch` provable until `until_ms`, or for as long as it was promised already. Returns
     /// once it is on some proof server's disk with its cosignatures.
-    pub async fn pin(&self, batch: u64, until_ms: u64) -> Result<Pinned> {
+    pub async fn pin(&self, batch: BatchNumber, until_ms: u64) -> Result<Pinned> {
         let (transport, trust) = (self.transport()?, watch::channel(Arc::new(self.trust()?)).1);
         let past = Past::new(self.platform().workers(1)?, transport.clone(), trust);
         // So that no order stands for a batch that is gone.
@@ -166,7 +166,7 @@ impl Cluster {
     }
 
     /// Withdraws the order for `batch`. Gives the proof servers that will hear of it from the others.
-    pub async fn unpin(&self, batch: u64) -> Result<Vec<String>> {
+    pub async fn unpin(&self, batch: BatchNumber) -> Result<Vec<String>> {
         let survey = Survey::take(&self.transport()?).await?;
         ensure!(
             survey.order_for(batch).is_some() || !survey.silent.is_empty(),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use futures::future::join_all;
 use rootbook_feed::feed_server::deltas_of;
 use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
 
 use crate::Past;
 
@@ -12,7 +13,7 @@ use crate::Past;
 pub struct Archived<'a> {
     past: &'a Past,
     /// Every feed server's runs of batches, by their starts.
-    runs: Vec<Range<u64>>,
+    runs: Vec<Range<BatchNumber>>,
     is_anyone_silent: bool,
 }
 
@@ -40,7 +41,7 @@ impl Past {
 impl Archived<'_> {
     /// Whether a replay from `base` reaches `last`, or the feed servers' newest batch if that comes
     /// first.
-    pub async fn replays(&self, base: u64, last: u64) -> Knowledge<()> {
+    pub async fn replays(&self, base: BatchNumber, last: BatchNumber) -> Knowledge<()> {
         match self.past.replays_from(base).await {
             Ok(true) if leads_on(&self.runs, base, last) => Knowledge::Has(()),
             Ok(true) if self.is_anyone_silent => Knowledge::Unknown,
@@ -50,8 +51,10 @@ impl Archived<'_> {
     }
 }
 
-fn leads_on(runs: &[Range<u64>], base: u64, last: u64) -> bool {
-    let extend = |next: u64, run: &Range<u64>| if run.contains(&next) { run.end } else { next };
+fn leads_on(runs: &[Range<BatchNumber>], base: BatchNumber, last: BatchNumber) -> bool {
+    let extend = |next: BatchNumber, run: &Range<BatchNumber>| {
+        if run.contains(&next) { run.end } else { next }
+    };
     let lacking = runs.iter().fold(base + 1, extend);
     lacking > last || runs.last().is_some_and(|run| run.start < lacking)
 }
@@ -63,7 +66,9 @@ mod tests {
     #[test]
     fn one_feed_server_fills_the_gap_of_another_and_only_a_gap_in_all_stops_a_replay() {
         let runs = [0..4, 2..3, 4..7, 8..10];
-        assert!(leads_on(&runs, 0, 6) && leads_on(&runs, 7, u64::MAX));
-        assert!(!leads_on(&runs, 0, 7) && !leads_on(&runs, 6, u64::MAX) && !leads_on(&[], 0, 1));
+        assert!(leads_on(&runs, 0, 6) && leads_on(&runs, 7, BatchNumber::MAX));
+        assert!(
+            !leads_on(&runs, 0, 7) && !leads_on(&runs, 6, BatchNumber::MAX) && !leads_on(&[], 0, 1)
+        );
     }
 }

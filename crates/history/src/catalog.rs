@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_protocol::{AssetList, Cosignature, DecodeError, Encoded, Published, Reader};
+use rootbook_protocol::{
+    AssetList, BatchId, BatchNumber, Cosignature, DecodeError, Encoded, Published, Reader,
+};
 use rootbook_protocol::{Root, SliceRange};
 use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
 use serde::{Deserialize, Serialize};
@@ -53,8 +55,8 @@ impl ScheduleTime {
 /// One pinned batch on one server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     pub time_ms: u64,
     pub root: Root,
     /// How many auditors cover every slice.
@@ -85,7 +87,7 @@ impl Listed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
-    pub batch: u64,
+    pub batch: BatchNumber,
     /// Counts up with each order for the batch.
     pub revision: u64,
     /// 0 withdraws the earlier orders.
@@ -131,7 +133,7 @@ impl Catalog {
     }
 
     /// The oldest pin of which this has a slice, or enough cosignatures, and none of `others` has.
-    pub fn only_copy(&self, others: &[&Self]) -> Option<u64> {
+    pub fn only_copy(&self, others: &[&Self]) -> Option<BatchNumber> {
         let has_genesis = |other: &Self, slice| {
             other.genesis.contains(&slice) || other.pin(0).is_some_and(|pin| pin.holds(slice))
         };
@@ -147,7 +149,7 @@ impl Catalog {
         self.pins.iter().find(is_only_here).map(|pin| pin.batch)
     }
 
-    pub fn pin(&self, batch: u64) -> Option<&Listed> {
+    pub fn pin(&self, batch: BatchNumber) -> Option<&Listed> {
         self.pins.iter().find(|pin| pin.batch == batch)
     }
 }
@@ -224,7 +226,7 @@ pub struct Front {
 
 impl Front {
     /// Its table and assets are the ones that its header names. No signature has been checked.
-    pub(crate) async fn fetch(server: &Peer, batch: u64) -> Result<Self, CallError> {
+    pub(crate) async fn fetch(server: &Peer, batch: BatchNumber) -> Result<Self, CallError> {
         let call = server.get(&format!("{PATH}/{batch}")).timeout(TIMEOUT);
         let front = Self::decode(&call.bytes(FRONT_LIMIT_BYTES).await?);
         front.map_err(|error| CallError::Malformed(error.to_string()))
@@ -250,6 +252,6 @@ impl Encoded for Front {
     }
 }
 
-pub(crate) fn slice_path(batch: u64, slice: usize) -> String {
+pub(crate) fn slice_path(batch: BatchNumber, slice: usize) -> String {
     format!("{PATH}/{batch}/{slice}")
 }

@@ -8,7 +8,7 @@ use rootbook_client::status::status;
 use rootbook_feed::newest::{PATIENCE, newest};
 use rootbook_feed::{ClientSettings, FeedClient, FeedError, LiveTrust, Sources};
 use rootbook_io::{Host, MemoryDisk, Workers};
-use rootbook_protocol::{Header, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Transport;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +25,7 @@ const MOST_SKEW_MS: u64 = 60_000;
 pub enum PastError {
     /// Wait, or ask for another.
     #[error("batch {batch} has not been published")]
-    NotYet { batch: u64 },
+    NotYet { batch: BatchNumber },
     /// Ask for another.
     #[error("no batch {0}")]
     NoSuchBatch(String),
@@ -33,16 +33,16 @@ pub enum PastError {
     #[error(
         "batch {batch} is dated in the future, so times cannot tell which batch came last: check this machine's clock, or name the batch"
     )]
-    Misdated { batch: u64 },
+    Misdated { batch: BatchNumber },
     /// Final, unless a relay that is down holds more.
     #[error("batch {batch} is not pinned, and the archive no longer reaches it")]
-    Gone { batch: u64 },
+    Gone { batch: BatchNumber },
     /// Final.
     #[error("no server has slice {slice} as of batch {batch} or earlier, to replay from")]
-    NoBase { batch: u64, slice: usize },
+    NoBase { batch: BatchNumber, slice: usize },
     /// Try again if auditors were down. Those that began after the batch can never vouch for it.
     #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
-    NotVouched { batch: u64, cause: String },
+    NotVouched { batch: BatchNumber, cause: String },
     /// Try again later.
     #[error("{0}")]
     Unavailable(String),
@@ -56,7 +56,7 @@ pub enum PastError {
 
 impl PastError {
     /// What `error` means to somebody who wants `batch`.
-    pub(crate) fn of(batch: u64, error: FeedError) -> Self {
+    pub(crate) fn of(batch: BatchNumber, error: FeedError) -> Self {
         match error {
             FeedError::NotYet => Self::NotYet { batch },
             FeedError::Gone => Self::Gone { batch },
@@ -113,12 +113,12 @@ impl Past {
     }
 
     /// Every header is kept for ever.
-    pub async fn header(&self, batch: u64) -> Result<SignedHeader, PastError> {
+    pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader, PastError> {
         Ok(self.feed.headers(batch, 1).await.map_err(|error| PastError::of(batch, error))?[0])
     }
 
     /// The batch that the exchange gave this id.
-    pub async fn with_id(&self, id: u64) -> Result<Header, PastError> {
+    pub async fn with_id(&self, id: BatchId) -> Result<Header, PastError> {
         let mut last = self.furthest_held().await?;
         if last.id < id {
             last = self.newest().await?;
@@ -164,7 +164,7 @@ impl Past {
     /// The last header from `first` to `last` that `holds`, which is true up to some batch only.
     pub(crate) async fn last_where(
         &self,
-        mut first: u64,
+        mut first: BatchNumber,
         last: Header,
         holds: impl Fn(&Header) -> bool,
     ) -> Result<Option<Header>, PastError> {
@@ -184,14 +184,14 @@ impl Past {
     }
 
     /// Gets ready to rebuild a recent, pinned or archived batch.
-    pub async fn rebuild(&self, batch: u64) -> Result<Rebuild, PastError> {
+    pub async fn rebuild(&self, batch: BatchNumber) -> Result<Rebuild, PastError> {
         let catalogs = self.catalogs().await;
         let front = self.front(batch, &catalogs).await?;
         Ok(Rebuild::new(self.clone(), front, catalogs, Vec::new()))
     }
 
     /// Whether the archive still has the delta after `batch`, so that a replay can start there.
-    pub(crate) async fn replays_from(&self, batch: u64) -> Result<bool, PastError> {
+    pub(crate) async fn replays_from(&self, batch: BatchNumber) -> Result<bool, PastError> {
         match self.feed.published(batch + 1).await {
             Ok(_) | Err(FeedError::NotYet) => Ok(true),
             Err(FeedError::Gone) => Ok(false),
@@ -204,7 +204,11 @@ impl Past {
     }
 
     /// A signed and coherent front, with no cosignatures: from the archive, or else from a pin.
-    pub(crate) async fn front(&self, batch: u64, catalogs: &Catalogs) -> Result<Front, PastError> {
+    pub(crate) async fn front(
+        &self,
+        batch: BatchNumber,
+        catalogs: &Catalogs,
+    ) -> Result<Front, PastError> {
         let front = match self.archived_front(batch).await {
             Ok(front) => front,
             Err(error) => {
@@ -214,7 +218,7 @@ impl Past {
         front.published.is_coherent().then_some(front).ok_or(PastError::Contradicted)
     }
 
-    async fn archived_front(&self, batch: u64) -> Result<Front, PastError> {
+    async fn archived_front(&self, batch: BatchNumber) -> Result<Front, PastError> {
         let explain = |error| PastError::of(batch, error);
         let published = self.feed.published(batch).await.map_err(explain)?;
         let assets = self.feed.assets(published.header()).await.map_err(explain)?;
@@ -223,7 +227,7 @@ impl Past {
 
     async fn pinned_front(
         &self,
-        batch: u64,
+        batch: BatchNumber,
         catalogs: &Catalogs,
     ) -> Result<Option<Front>, PastError> {
         let mut outcome = Ok(None);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootbook_feed::feed_server::cosignatures_of;
 use rootbook_feed::{ClientSettings, CosignatureStore, CosignatureStoreSettings, MAX_HEADERS};
-use rootbook_protocol::{Attested, Cosignature, Header, SignedHeader};
+use rootbook_protocol::{Attested, BatchNumber, Cosignature, Header, SignedHeader};
 use tokio::time::timeout;
 
 use crate::{Front, Past, PastError};
@@ -20,7 +20,7 @@ const COSIGNING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Past {
     /// A header with the sound cosignatures that any feed server keeps of it. They may be too few.
-    pub async fn attested(&self, batch: u64) -> Result<Attested, PastError> {
+    pub async fn attested(&self, batch: BatchNumber) -> Result<Attested, PastError> {
         let (header, roster) = (self.header(batch).await?, self.transport.roster());
         let feed_servers = Vec::from_iter(
             roster.feed_servers().map(|feed_server| self.transport.peer(&feed_server.name)),
@@ -40,11 +40,11 @@ impl Past {
 
     /// A header that enough auditors cosigned after replaying `batch`, an open one among them, and
     /// the headers from `batch` up to it.
-    pub async fn vouched(&self, batch: u64) -> Result<(Vec<Header>, Attested), PastError> {
+    pub async fn vouched(&self, batch: BatchNumber) -> Result<(Vec<Header>, Attested), PastError> {
         let (trust, newest) = (self.trust.borrow().clone(), self.furthest_held().await?.batch);
         let catalogs = self.catalogs().await;
         let is_recent =
-            |at: u64| at + CosignatureStoreSettings::default().keep_batches as u64 > newest;
+            |at: BatchNumber| at + CosignatureStoreSettings::default().keep_batches as u64 > newest;
         let pins = catalogs.iter().flat_map(|(_, catalog)| &catalog.pins).map(|pin| pin.batch);
         let anchors: BTreeSet<_> =
             pins.chain([newest]).chain(is_recent(batch).then_some(batch)).collect();
@@ -105,7 +105,11 @@ impl Past {
         }
     }
 
-    async fn headers(&self, first: u64, end: u64) -> Result<Vec<Header>, PastError> {
+    async fn headers(
+        &self,
+        first: BatchNumber,
+        end: BatchNumber,
+    ) -> Result<Vec<Header>, PastError> {
         let mut headers = Vec::new();
         while let from = first + headers.len() as u64
             && from < end

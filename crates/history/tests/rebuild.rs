@@ -7,11 +7,16 @@ use std::sync::Arc;
 
 use rootbook_history::{Past, PastError};
 use rootbook_io::Inline;
+use rootbook_protocol::BatchNumber;
 
 use support::*;
 
 /// A relay asks the ledger's nodes in turn, and they fold at different batches.
-async fn rebuilds(batch: u64, kept_from: u64, pieces: &[u64]) -> Result<(), PastError> {
+async fn rebuilds(
+    batch: BatchNumber,
+    kept_from: BatchNumber,
+    pieces: &[BatchNumber],
+) -> Result<(), PastError> {
     let world = World::new(Chain::new(1, 200), 1).await;
     world.grow(12);
     world.feed_server().next_pieces = pieces.iter().copied().collect();

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use rootbook_feed::feed_server::{Cosigner, MAX_COSIGNATURES, post_cosignatures, uncosigned};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{Cosignature, Encoded, HeaderHash, SignedHeader};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, HeaderHash, SignedHeader};
 use rootbook_replica::{Accepted, ended_stretches};
 use rootbook_rpc::{CallError, Peer};
 
@@ -19,7 +19,7 @@ pub enum Failure {
     #[error(transparent)]
     Call(#[from] CallError),
     #[error("the feed server's header of batch {0} is not the one that was replayed")]
-    OtherHeader(u64),
+    OtherHeader(BatchNumber),
 }
 
 impl Outbox {
@@ -71,7 +71,7 @@ impl Outbox {
 async fn headers_up_to(
     mut hash: HeaderHash,
     feed_server: &Peer,
-    batches: RangeInclusive<u64>,
+    batches: RangeInclusive<BatchNumber>,
 ) -> Result<Vec<SignedHeader>, Failure> {
     let (mut run, (mut from, last)) = (Vec::new(), batches.into_inner());
     while from <= last {

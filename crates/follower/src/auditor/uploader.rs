@@ -10,7 +10,7 @@ use std::time::Duration;
 use rootbook_feed::FeedClient;
 use rootbook_feed::feed_server::{Report, post_cosignatures, post_evidence, post_report};
 use rootbook_io::Host;
-use rootbook_protocol::{Cosignature, PROVABLE_ROOTS, SigningKey};
+use rootbook_protocol::{BatchNumber, Cosignature, PROVABLE_ROOTS, SigningKey};
 use rootbook_replica::{Accepted, Phase, Progress};
 use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, StatusCode, Transport};
 use tokio::sync::{Notify, watch};
@@ -233,7 +233,10 @@ impl Uploader {
 
 /// All after `delivered`. A feed server that was out of touch gets only the provable roots', so
 /// that a long absence does not delay the newest.
-fn lacking(recent: &VecDeque<(Accepted, Cosignature)>, delivered: Option<u64>) -> Vec<Cosignature> {
+fn lacking(
+    recent: &VecDeque<(Accepted, Cosignature)>,
+    delivered: Option<BatchNumber>,
+) -> Vec<Cosignature> {
     let provable = recent.len().saturating_sub(PROVABLE_ROOTS as usize);
     let new = delivered.map_or(provable, |last| recent.partition_point(|(_, it)| it.batch <= last));
     recent.range(new..).map(|(_, one)| *one).collect()

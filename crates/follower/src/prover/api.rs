@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootbook_protocol::{Attested, Cosignature, Encoded, ProofAnswer, ProofRequest, Strict, Tag};
+use rootbook_protocol::{
+    Attested, BatchNumber, Cosignature, Encoded, ProofAnswer, ProofRequest, Strict, Tag,
+};
 use rootbook_rpc::header::{self, HeaderName, HeaderValue};
 use rootbook_rpc::{Method, Refusal, Request, Response};
 use rootbook_rpc::{declared_bytes, parse, query, read_body, reply};
@@ -79,7 +81,11 @@ async fn answer(
     Ok(answer)
 }
 
-async fn prove_at(prover: &Prover, batch: u64, tags: Vec<Tag>) -> Result<ProofAnswer, Refusal> {
+async fn prove_at(
+    prover: &Prover,
+    batch: BatchNumber,
+    tags: Vec<Tag>,
+) -> Result<ProofAnswer, Refusal> {
     if let Some(pin) = prover.pinned.pins.get(batch) {
         return Box::pin(routing::prove_pinned(prover, pin, tags)).await;
     }

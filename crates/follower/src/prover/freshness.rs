@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Role, Transport};
 use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
@@ -35,14 +36,14 @@ pub enum Verdict {
     /// Nothing past this batch was published when the request arrived, and the server now holds a
     /// batch within [`ALLOWED_LAG`] of it.
     Fresh {
-        ledger_at_most: u64,
+        ledger_at_most: BatchNumber,
     },
     Stale,
 }
 
 impl Verdict {
     /// The verdict on a server whose newest batch is `held`.
-    pub fn holding(self, held: u64) -> Self {
+    pub fn holding(self, held: BatchNumber) -> Self {
         match self {
             Self::Fresh { ledger_at_most }
                 if ledger_at_most.saturating_sub(held) <= ALLOWED_LAG =>
@@ -136,7 +137,7 @@ impl Freshness {
     pub async fn hold_rounds(
         &self,
         transport: Transport,
-        held: watch::Receiver<Option<u64>>,
+        held: watch::Receiver<Option<BatchNumber>>,
         settings: RoundSettings,
     ) -> ! {
         let timeout = Duration::from_millis(settings.timeout_ms);

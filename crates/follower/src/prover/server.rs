@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_history::{Pins, Standing};
 use rootbook_io::{Host, Lane, Turns, reached};
-use rootbook_protocol::{SliceRange, Tag};
+use rootbook_protocol::{BatchNumber, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{NodeStatus, Refusal, Role, State, Transport};
 use tokio::sync::watch;
@@ -134,7 +134,7 @@ impl Prover {
 
     /// Pins `batch`, waiting until `deadline` if it is just ahead, or to learn why it cannot be
     /// had.
-    pub async fn pin_by(&self, batch: u64, deadline: Instant) -> Result<Pinned, Refusal> {
+    pub async fn pin_by(&self, batch: BatchNumber, deadline: Instant) -> Result<Pinned, Refusal> {
         self.wait_if_just_ahead(batch, deadline).await;
         if let Err(PinError::TooOld { .. }) = self.reader.pin(batch) {
             let _ = timeout_at(deadline, self.pinned.pins.until_asked()).await;
@@ -142,11 +142,11 @@ impl Prover {
         self.pin(batch)
     }
 
-    pub fn pin(&self, batch: u64) -> Result<Pinned, Refusal> {
+    pub fn pin(&self, batch: BatchNumber) -> Result<Pinned, Refusal> {
         self.reader.pin(batch).map_err(|error| self.refuse(batch, error))
     }
 
-    pub async fn wait_if_just_ahead(&self, batch: u64, deadline: Instant) {
+    pub async fn wait_if_just_ahead(&self, batch: BatchNumber, deadline: Instant) {
         let ahead = self.reader.window().map_or(0, |held| batch.saturating_sub(*held.end()));
         if (1..=JUST_AHEAD).contains(&ahead) && !self.is_halted() {
             let _ = timeout_at(deadline, self.until_held(batch)).await;
@@ -158,7 +158,7 @@ impl Prover {
         self.slices.is_none_or(|range| range.contains(pinned.slice_to_prove(&tag.path())))
     }
 
-    fn refuse(&self, batch: u64, error: PinError) -> Refusal {
+    fn refuse(&self, batch: BatchNumber, error: PinError) -> Refusal {
         match error {
             PinError::NotYet { .. } => {
                 Refusal::not_found(format!("batch {batch} is not here yet: {error}"))
@@ -206,7 +206,7 @@ impl Prover {
         })
     }
 
-    pub async fn until_held(&self, batch: u64) {
+    pub async fn until_held(&self, batch: BatchNumber) {
         let _ = self.reader.subscribe().wait_for(|held| *held >= Some(batch)).await;
     }
 

@@ -4,13 +4,13 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use rootbook_io::{Aftermath, DiskFault};
-use rootbook_protocol::{Fault, Form};
+use rootbook_protocol::{BatchNumber, Fault, Form};
 use tokio::time::sleep;
 
 use crate::support::*;
 use crate::{FORMS, Rig};
 
-const HEAD: u64 = 6;
+const HEAD: BatchNumber = 6;
 
 /// A join from pieces of different batches, then following, with folding all along.
 async fn joining(form: Form) -> Rig {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rootbook_protocol::{Encoded, Form, LedgerId, Published, SigningKey};
+use rootbook_protocol::{BatchNumber, Encoded, Form, LedgerId, Published, SigningKey};
 use rootbook_replica::ACCEPTED_FILE;
 use rootbook_rpc::{State, StatusCode};
 
@@ -129,7 +129,7 @@ async fn a_garbled_slice_or_piece_is_refused_and_fetched_again() {
             }));
             rig.start();
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let expected: &[u64] = if part.starts_with("piece") { &[] } else { &[0, 1] };
+            let expected: &[BatchNumber] = if part.starts_with("piece") { &[] } else { &[0, 1] };
             assert_eq!(rig.cosigned(), expected, "{form} {part}");
             rig.world.feed_server().tamper = None;
             rig.cosigns(3).await;

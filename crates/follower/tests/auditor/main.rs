@@ -13,7 +13,7 @@ mod support;
 use rootbook_follower::auditor::{Auditor, Settings};
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{
-    BlindRecord, Encoded, Evidence, Finding, Form, OpenRecord, Path, SigningKey,
+    BatchNumber, BlindRecord, Encoded, Evidence, Finding, Form, OpenRecord, Path, SigningKey,
 };
 use rootbook_replica::{EVIDENCE_FILE, Kept};
 use rootbook_rpc::State;
@@ -77,7 +77,7 @@ impl Rig {
         self.running.as_ref().unwrap().0(path, levels, bit);
     }
 
-    fn cosigned(&self) -> Vec<u64> {
+    fn cosigned(&self) -> Vec<BatchNumber> {
         self.world.feed_server().cosignatures.keys().copied().collect()
     }
 
@@ -85,7 +85,7 @@ impl Rig {
         self.world.feed_server().reports.iter().any(|report| report.state == State::Halted)
     }
 
-    async fn cosigns(&self, batch: u64) {
+    async fn cosigns(&self, batch: BatchNumber) {
         until(&format!("batch {batch} was cosigned"), || {
             assert!(!self.has_halted(), "it halted: {:?}", self.world.feed_server().reports.last());
             self.cosigned().contains(&batch)

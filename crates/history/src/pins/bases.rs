@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
 use tokio::time::Instant;
 
 use super::Keeper;
@@ -88,8 +89,8 @@ impl Keeper {
     pub(super) async fn bases_needed(
         &self,
         catalogs: &Catalogs,
-        short_since: &mut BTreeMap<u64, Instant>,
-    ) -> BTreeMap<u64, Need> {
+        short_since: &mut BTreeMap<BatchNumber, Instant>,
+    ) -> BTreeMap<BatchNumber, Need> {
         let scheduled = self.pins.0.outlook.borrow().marks.clone();
         let (Some(scheduled), Some(newest)) = (scheduled, self.reader.newest()) else {
             return BTreeMap::new();
@@ -99,7 +100,7 @@ impl Keeper {
         let first_to_stay = scheduled.keys().find(|batch| scheduled[batch] > newest.time_ms);
         let patience = Duration::from_millis(self.settings.every_ms / PATIENCES_IN_A_PERIOD);
         let archived = self.past.archived().await;
-        let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&u64::MAX]));
+        let days = scheduled.keys().zip(scheduled.keys().skip(1).chain([&BatchNumber::MAX]));
         let days = Vec::from_iter(days.map(|(&base, &last)| archived.replays(base, last)));
         let replays = join_all(days).await;
 

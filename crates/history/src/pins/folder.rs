@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
+use rootbook_protocol::BatchNumber;
 use tokio::sync::Notify;
 
 use super::note::{self, Found};
@@ -16,17 +17,17 @@ use crate::Order;
 pub const FOLDER: &str = "pins";
 const ORDERS: &str = "orders";
 
-pub type Orders = BTreeMap<u64, Order>;
+pub type Orders = BTreeMap<BatchNumber, Order>;
 
-fn batch_of(file: &str) -> Option<u64> {
+fn batch_of(file: &str) -> Option<BatchNumber> {
     file.split_once('.')?.0.parse().ok()
 }
 
-fn front_name(batch: u64) -> String {
+fn front_name(batch: BatchNumber) -> String {
     format!("{batch}{}", Pin::SUFFIX)
 }
 
-pub fn save_front(disk: &dyn Disk, batch: u64, contents: &[u8]) -> io::Result<()> {
+pub fn save_front(disk: &dyn Disk, batch: BatchNumber, contents: &[u8]) -> io::Result<()> {
     note::write(disk, &front_name(batch), contents)
 }
 
@@ -38,7 +39,7 @@ pub fn save_orders(disk: &dyn Disk, orders: &Orders) -> io::Result<()> {
 pub fn recover(
     disk: &Arc<dyn Disk>,
     to_write: &Arc<Notify>,
-) -> io::Result<(BTreeMap<u64, Arc<Pin>>, Orders)> {
+) -> io::Result<(BTreeMap<BatchNumber, Arc<Pin>>, Orders)> {
     remove_drafts(&**disk)?;
     let batches: BTreeSet<_> = disk.list()?.iter().filter_map(|name| batch_of(name)).collect();
     let mut pins = BTreeMap::new();
@@ -57,7 +58,7 @@ pub fn recover(
     Ok((pins, recover_orders(&**disk, batches)?))
 }
 
-fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<u64>) -> io::Result<Orders> {
+fn recover_orders(disk: &dyn Disk, on_disk: BTreeSet<BatchNumber>) -> io::Result<Orders> {
     let (read, is_twice) = match note::read(disk, ORDERS)? {
         // The first start saves an empty list, so that later a missing one is known to be lost.
         Found::Missing if on_disk.is_empty() => (Some(Vec::new()), false),
@@ -99,8 +100,8 @@ pub fn remove_drafts(disk: &dyn Disk) -> io::Result<()> {
 /// Removes the files of each stray batch that has ended. Says whether that left no stray.
 pub fn sweep(
     disk: &dyn Disk,
-    is_stray: impl Fn(u64) -> bool,
-    has_ended: impl Fn(u64) -> bool,
+    is_stray: impl Fn(BatchNumber) -> bool,
+    has_ended: impl Fn(BatchNumber) -> bool,
 ) -> io::Result<bool> {
     remove_where(disk, |name| batch_of(name).is_some_and(|it| is_stray(it) && has_ended(it)))?;
     Ok(!disk.list()?.iter().filter_map(|name| batch_of(name)).any(is_stray))

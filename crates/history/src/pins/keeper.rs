@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rootbook_feed::feed_server::cosignatures_of;
 use rootbook_feed::{ClientSettings, CosignatureStore, RetentionClock, Sources};
 use rootbook_io::{Clock, Disk, Gauge, Host, reached};
-use rootbook_protocol::{Cosignature, Header, SliceRange};
+use rootbook_protocol::{BatchNumber, Cosignature, Header, SliceRange};
 use rootbook_replica::Reader;
 use rootbook_rpc::{Peer, Transport};
 use tokio::sync::Notify;
@@ -67,9 +67,9 @@ pub struct Keeper {
     orders_clock: RetentionClock,
     failing: Gauge,
     /// The batches that should be pinned, each with the schedule's promise for it.
-    wanted: Mutex<BTreeMap<u64, u64>>,
+    wanted: Mutex<BTreeMap<BatchNumber, u64>>,
     /// On a ledger node, for each scheduled batch that the last round judged.
-    needs: Mutex<BTreeMap<u64, Need>>,
+    needs: Mutex<BTreeMap<BatchNumber, Need>>,
     pub(super) genesis: Genesis,
     reserved_bytes: u64,
 }
@@ -261,7 +261,7 @@ impl Keeper {
     }
 
     /// The live store's segments that have not been folded past `batch`.
-    pub(super) fn segments(&self, batch: u64) -> Vec<Arc<dyn Stored>> {
+    pub(super) fn segments(&self, batch: BatchNumber) -> Vec<Arc<dyn Stored>> {
         let slices = self.reader.newest().map_or(0, |newest| newest.published().table.len());
         let segments = (0..slices).filter_map(|slice| self.reader.segment(slice));
         let usable = segments.filter(|segment| segment.batch() <= batch);

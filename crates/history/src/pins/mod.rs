@@ -29,7 +29,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
 use rootbook_io::{Disk, Host, Job, Lane, Workers};
-use rootbook_protocol::Header;
+use rootbook_protocol::{BatchNumber, Header};
 use serde_json::json;
 use tokio::sync::{Notify, watch};
 
@@ -52,10 +52,10 @@ struct Shared {
     disk: Arc<dyn Disk>,
     workers: Arc<dyn Workers>,
     trust: LiveTrust,
-    pins: Mutex<BTreeMap<u64, Arc<Pin>>>,
+    pins: Mutex<BTreeMap<BatchNumber, Arc<Pin>>>,
     outlook: watch::Sender<Outlook>,
     /// Why each batch that should be pinned has not even its front here.
-    unmade: Mutex<BTreeMap<u64, String>>,
+    unmade: Mutex<BTreeMap<BatchNumber, String>>,
     /// As they are on disk.
     orders: Mutex<Orders>,
     /// Held while they are written.
@@ -68,7 +68,7 @@ struct Shared {
 #[derive(Default)]
 struct Outlook {
     /// Each batch that the schedule pins, and until when.
-    marks: Option<BTreeMap<u64, u64>>,
+    marks: Option<BTreeMap<BatchNumber, u64>>,
     round: Option<Round>,
     /// These two are for the [`Catalog`].
     schedule: Option<ScheduleTime>,
@@ -99,12 +99,12 @@ impl Pins {
         host.workers.run(Lane::Disk, recover).await.map(|shared| Self(Arc::new(shared)))
     }
 
-    pub fn get(&self, batch: u64) -> Option<Arc<Pin>> {
+    pub fn get(&self, batch: BatchNumber) -> Option<Arc<Pin>> {
         self.0.pins.lock().get(&batch).cloned()
     }
 
     /// It may be pinned though [`Self::get`] does not have it yet, as on a new server.
-    pub fn standing(&self, batch: u64) -> Standing {
+    pub fn standing(&self, batch: BatchNumber) -> Standing {
         let promised_ms = self.get(batch).map_or(0, |pin| pin.state().promised_ms);
         let own = self.0.orders.lock().get(&batch).copied();
         let Outlook { marks: Some(marks), round: Some(round), .. } = &*self.0.outlook.borrow()
@@ -150,14 +150,14 @@ impl Pins {
         Some(format!("cannot pin batch {batch}: {trouble}"))
     }
 
-    fn troubles(&self) -> BTreeMap<u64, String> {
+    fn troubles(&self) -> BTreeMap<BatchNumber, String> {
         let mut troubles = self.0.unmade.lock().clone();
         let of_pin = |pin: &Arc<Pin>| Some((pin.batch(), pin.state().trouble.clone()?));
         troubles.extend(self.all().iter().filter_map(of_pin));
         troubles
     }
 
-    fn ordered_ms(&self, batch: u64) -> u64 {
+    fn ordered_ms(&self, batch: BatchNumber) -> u64 {
         self.0.orders.lock().get(&batch).map_or(0, |order| order.until_ms)
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{CallError, Caller, Method, Peer, Refusal, Request, Response, Role, Transport};
 use rootbook_rpc::{parse, read_json, reply, segments};
 
@@ -73,7 +74,8 @@ fn cosigning(pin: &Listed) -> (bool, usize) {
 fn join(catalogs: Vec<Catalog>) -> Catalog {
     let times = catalogs.iter().map(|catalog| catalog.schedule).collect::<Option<Vec<_>>>();
     let schedule = times.and_then(|times| times.into_iter().min_by_key(|time| time.now_ms));
-    let (mut pins, mut orders) = (BTreeMap::<u64, Listed>::new(), BTreeMap::<u64, Order>::new());
+    let (mut pins, mut orders) =
+        (BTreeMap::<BatchNumber, Listed>::new(), BTreeMap::<BatchNumber, Order>::new());
     let mut genesis = Vec::new();
     for catalog in catalogs {
         genesis.extend(catalog.genesis);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use rootbook_io::{Disk, Lane};
-use rootbook_protocol::{Amount, Path, Proof, ProofAnswer, Tag};
+use rootbook_protocol::{Amount, BatchNumber, Path, Proof, ProofAnswer, Tag};
 
 use super::Pin;
 use crate::{Past, PastError, Rebuild};
@@ -15,7 +15,7 @@ impl Past {
     /// only while it is walked.
     pub async fn prove(
         &self,
-        batch: u64,
+        batch: BatchNumber,
         tags: &[Tag],
         scratch: Arc<dyn Disk>,
     ) -> Result<ProofAnswer, PastError> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_io::Disk;
 use rootbook_protocol::{
-    AssetList, Cosignature, DecodeError, Encoded, Header, OpenRecord, TopTree,
+    AssetList, BatchNumber, Cosignature, DecodeError, Encoded, Header, OpenRecord, TopTree,
 };
 use rootbook_protocol::{Path, PathProof, Published, Reader, SliceRange, Trust};
 use rootbook_replica::ProveError;
@@ -98,7 +98,7 @@ impl Pin {
         self.published.header()
     }
 
-    pub(super) fn batch(&self) -> u64 {
+    pub(super) fn batch(&self) -> BatchNumber {
         self.published.batch()
     }
 

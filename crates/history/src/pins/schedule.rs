@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_protocol::Header;
+use rootbook_protocol::{BatchNumber, Header};
 
 use super::PinSettings;
 use crate::{Past, PastError};
@@ -11,7 +11,7 @@ use crate::{Past, PastError};
 #[derive(Default)]
 pub struct Schedule {
     /// Each batch to pin, and the time until which to keep it.
-    pub marks: BTreeMap<u64, u64>,
+    pub marks: BTreeMap<BatchNumber, u64>,
     place: Place,
 }
 
@@ -20,9 +20,9 @@ enum Place {
     #[default]
     Unknown,
     /// This batch is pinned, and the next has not been looked at.
-    Pinned(u64),
+    Pinned(BatchNumber),
     /// The newest period seen so far.
-    Period { first_batch: u64, end_ms: u64 },
+    Period { first_batch: BatchNumber, end_ms: u64 },
 }
 
 impl Schedule {

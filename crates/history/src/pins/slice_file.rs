@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use rootbook_hash::Lanes;
 use rootbook_io::{Disk, File};
-use rootbook_protocol::{AssetList, Hash, Leaf, OpenRecord, Path, PathProof, Published};
+use rootbook_protocol::{
+    AssetList, BatchNumber, Hash, Leaf, OpenRecord, Path, PathProof, Published,
+};
 use rootbook_protocol::{Record, Subtree};
 
 use crate::rebuild::{Stored, decode_records};
@@ -34,7 +36,7 @@ const CHECK_BYTES: u64 = 1 << 20;
 #[derive(Clone)]
 pub struct SliceFile {
     disk: Arc<dyn Disk>,
-    batch: u64,
+    batch: BatchNumber,
     slice: usize,
     /// Of the slice's top node in the whole tree.
     depth: usize,
@@ -146,7 +148,7 @@ impl Stored for SliceFile {
         self.slice
     }
 
-    fn batch(&self) -> u64 {
+    fn batch(&self) -> BatchNumber {
         self.batch
     }
 

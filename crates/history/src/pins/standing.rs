@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
 
 use crate::Order;
@@ -49,9 +50,9 @@ pub struct Round {
     /// No later than the first question.
     asked_ms: u64,
     /// `None` for a node that was silent.
-    orders: Vec<Option<BTreeMap<u64, Order>>>,
+    orders: Vec<Option<BTreeMap<BatchNumber, Order>>>,
     /// The latest end that a proof server has promised for each batch, perhaps under other settings.
-    promises: BTreeMap<u64, u64>,
+    promises: BTreeMap<BatchNumber, u64>,
 }
 
 impl Round {
@@ -71,7 +72,7 @@ impl Round {
     }
 
     /// The batches that others have promised to keep past `now_ms`, and until when.
-    pub fn promises(&self, now_ms: u64) -> impl Iterator<Item = (u64, u64)> {
+    pub fn promises(&self, now_ms: u64) -> impl Iterator<Item = (BatchNumber, u64)> {
         self.promises.iter().map(|(&batch, &ms)| (batch, ms)).filter(move |&(_, ms)| ms > now_ms)
     }
 
@@ -79,7 +80,7 @@ impl Round {
         self.orders.iter().all(Option::is_some)
     }
 
-    pub fn standing(&self, batch: u64, promised_ms: u64, own: Option<Order>) -> Standing {
+    pub fn standing(&self, batch: BatchNumber, promised_ms: u64, own: Option<Order>) -> Standing {
         let said = |order: Option<Order>| order.map_or(Knowledge::HasNone, Knowledge::Has);
         let theirs = self.orders.iter().map(|orders| match orders {
             Some(orders) => said(orders.get(&batch).copied()),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
+use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::settings::{pause, time_for};
@@ -22,7 +23,7 @@ impl Keeper {
     /// One pin at a time, the newest first: only for that one are the live segments still of use.
     pub(super) async fn write(&self) {
         // For each pin that failed, how often, and when to try again.
-        let mut failed = BTreeMap::<u64, (u32, Instant)>::new();
+        let mut failed = BTreeMap::<BatchNumber, (u32, Instant)>::new();
         let retry = pause(self.settings.sync_ms);
         loop {
             failed.retain(|&batch, _| self.pins.get(batch).is_some());

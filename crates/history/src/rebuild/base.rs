@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_feed::{FeedError, Piece};
 use rootbook_io::Lane;
-use rootbook_protocol::{Form, OpenRecord, Record};
+use rootbook_protocol::{BatchNumber, Form, OpenRecord, Record};
 use rootbook_replica::PieceReader;
 use rootbook_rpc::Peer;
 
@@ -20,7 +20,7 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// A slice on this node's own disk.
 pub trait Stored: Send + Sync {
     fn slice(&self) -> usize;
-    fn batch(&self) -> u64;
+    fn batch(&self) -> BatchNumber;
     fn count(&self) -> u64;
     /// Up to `limit` records from the `first` on. Blocks.
     fn records(&self, first: u64, limit: usize) -> io::Result<Vec<OpenRecord>>;
@@ -31,7 +31,7 @@ impl Stored for rootbook_store::Piece<OpenRecord> {
         self.slice()
     }
 
-    fn batch(&self) -> u64 {
+    fn batch(&self) -> BatchNumber {
         self.batch()
     }
 
@@ -49,12 +49,12 @@ pub enum Base {
     Stored(Arc<dyn Stored>),
     Pinned {
         server: Peer,
-        batch: u64,
+        batch: BatchNumber,
     },
     /// The ledger's snapshot piece, which was at `batch` when last seen and keeps moving on.
     Snapshot {
         attempt: usize,
-        batch: u64,
+        batch: BatchNumber,
     },
 }
 
@@ -64,7 +64,7 @@ pub enum Reading {
 }
 
 impl Base {
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         match self {
             Self::Stored(stored) => stored.batch(),
             Self::Pinned { batch, .. } | Self::Snapshot { batch, .. } => *batch,
@@ -87,7 +87,7 @@ impl Base {
 }
 
 impl Reading {
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         match self {
             Self::Stored { stored, .. } => stored.batch(),
             Self::Arriving(piece) => piece.head.batch,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_feed::Batch;
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::Lane;
-use rootbook_protocol::{Form, OpenRecord, SliceRange, decode_slice};
+use rootbook_protocol::{BatchNumber, Form, OpenRecord, SliceRange, decode_slice};
 use tokio::time::timeout;
 
 use super::{Entry, range_of};
@@ -22,7 +22,7 @@ const LEAST_TO_SETTLE: usize = 1 << 16;
 /// Deltas hold new values and not differences, so these also bring a *later* base up to date.
 #[derive(Clone)]
 pub struct Changes {
-    pub after: u64,
+    pub after: BatchNumber,
     pub entries: Arc<Vec<Entry>>,
 }
 
@@ -32,7 +32,7 @@ impl Changes {
         &self,
         past: &Past,
         slice: usize,
-        after: u64,
+        after: BatchNumber,
     ) -> Result<Self, PastError> {
         let older = fetch(past, range_of(slice, slice), after, self.after).await?.remove(0);
         let newer = self.entries.clone();
@@ -49,8 +49,8 @@ impl Changes {
 pub async fn fetch(
     past: &Past,
     range: SliceRange,
-    after: u64,
-    last: u64,
+    after: BatchNumber,
+    last: BatchNumber,
 ) -> Result<Vec<Changes>, PastError> {
     let mut piles: Vec<_> = range.slices().map(|_| Pile::default()).collect();
     if after < last {

@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_feed::FeedError;
 use rootbook_io::Lane;
-use rootbook_protocol::{AssetList, OpenRecord, Path, Published, Record, SliceRange};
+use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, Published, Record, SliceRange};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -138,7 +138,7 @@ impl Rebuild {
             .boxed()
     }
 
-    fn batch(&self) -> u64 {
+    fn batch(&self) -> BatchNumber {
         self.published().batch()
     }
 
@@ -189,7 +189,7 @@ impl Rebuild {
     }
 
     /// An archive that is short of room keeps fewer than [`NEAR_BATCHES`] deltas.
-    async fn is_near(&self, base: Option<u64>) -> bool {
+    async fn is_near(&self, base: Option<BatchNumber>) -> bool {
         let Some(base) = base.filter(|base| base + NEAR_BATCHES >= self.batch()) else {
             return false;
         };

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use rootbook_admin::Revoking;
-use rootbook_protocol::{Form, PublicKey, SliceRange};
+use rootbook_protocol::{BatchNumber, Form, PublicKey, SliceRange};
 use rootbook_rpc::{NodeKey, Part};
 use serde_json::json;
 
@@ -141,7 +141,7 @@ pub struct Revoke {
     same_as: Option<String>,
     /// The last batch for which its cosignature counts [default: the newest]
     #[arg(long, value_name = "N")]
-    last_batch: Option<u64>,
+    last_batch: Option<BatchNumber>,
     /// From now on, ask for this many cosigners [default: as before]
     #[arg(long, value_name = "N")]
     require: Option<usize>,

@@ -9,6 +9,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -48,7 +49,7 @@ pub fn start(shell: &Shell, node: &str) -> Running {
 }
 
 /// Each credits `1001 BTC` with one, so its balance at batch N is N.5.
-fn submit(shell: &Shell, ids: std::ops::RangeInclusive<u64>) {
+fn submit(shell: &Shell, ids: std::ops::RangeInclusive<BatchId>) {
     ids.for_each(|id| assert_eq!(shell.submit(id, "1001,BTC,1").json(0)["batch"], id));
 }
 
@@ -56,7 +57,7 @@ fn pins(shell: &Shell) -> Vec<Value> {
     shell.run("pins -c c --json").json(0)["pins"].as_array().unwrap().clone()
 }
 
-fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
+fn wait_for_pin(shell: &Shell, batch: BatchNumber, copies: usize) {
     eventually(&format!("batch {batch} has {copies} copies"), || {
         let is_it = |pin: &Value| pin["batch"] == batch && pin["copies"] == copies;
         pins(shell).iter().any(|pin| is_it(pin) && pin["is_cosigned"] == true)
@@ -65,7 +66,7 @@ fn wait_for_pin(shell: &Shell, batch: u64, copies: usize) {
 
 /// A held asset and an absent one, verified offline.
 #[track_caller]
-pub fn assert_proves(shell: &Shell, batch: u64, server: &str) {
+pub fn assert_proves(shell: &Shell, batch: BatchNumber, server: &str) {
     let receipt =
         shell.run(&format!("prove -c c 1001 BTC USDT ETH --batch {batch} --from {server}"));
     let shown = shell.pipe(&receipt.succeeds(), "verify - --trust c/trust.json --json").json(0);
@@ -74,7 +75,7 @@ pub fn assert_proves(shell: &Shell, batch: u64, server: &str) {
     assert_eq!(shown["batch"], batch);
 }
 
-fn wait_until_old(shell: &Shell, batch: u64, server: &str) {
+fn wait_until_old(shell: &Shell, batch: BatchNumber, server: &str) {
     let prove = format!("prove -c c 1001 BTC --batch {batch} --from {server}");
     eventually("an unpinned batch is refused", || shell.run(&prove).stderr.contains("not pinned"));
 }
@@ -150,7 +151,7 @@ fn servers_agree_on_the_last_batch_of_each_period_even_if_they_were_down() {
     });
     submit(&shell, 4..=8);
 
-    let period = |batch: u64| {
+    let period = |batch: BatchNumber| {
         let rebuilt = shell.run(&format!("rebuild -c c --batch {batch} --json")).json(0);
         rebuilt["time_ms"].as_u64().unwrap() / PERIOD_MS
     };
@@ -261,12 +262,12 @@ fn any_archived_batch_rebuilds_and_has_totals_that_verify_offline() {
     }
 }
 
-fn until_ms(shell: &Shell, batch: u64) -> Option<u64> {
+fn until_ms(shell: &Shell, batch: BatchNumber) -> Option<u64> {
     pins(shell).iter().find(|pin| pin["batch"] == batch)?["until_ms"].as_u64()
 }
 
 /// Once it returns, the server has been through its pins at least twice.
-fn pin_next(shell: &Shell, id: u64) {
+fn pin_next(shell: &Shell, id: BatchId) {
     submit(shell, id..=id);
     shell.run(&format!("pin -c c --batch {id}")).succeeds();
 }

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use rootbook_feed::newest::{VOTERS_HEADER, seal_path};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -23,7 +24,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
 
 pub struct Rounds {
     transport: Transport,
-    held: watch::Receiver<Option<u64>>,
+    held: watch::Receiver<Option<BatchNumber>>,
     timeout: Duration,
     last_number: u64,
     /// The question, which names the ledger nodes that are counted, and the first round that put it.
@@ -44,20 +45,20 @@ pub struct Round {
     pub waiting: Vec<oneshot::Sender<Verdict>>,
     number: u64,
     /// What each ledger node has said, when asked after the round began.
-    seals: Vec<(String, Option<u64>)>,
+    seals: Vec<(String, Option<BatchNumber>)>,
 }
 
 struct Answer {
     node: String,
     round: u64,
-    seal: Option<u64>,
+    seal: Option<BatchNumber>,
     voters: Option<Vec<String>>,
 }
 
 impl Rounds {
     pub fn new(
         transport: Transport,
-        held: watch::Receiver<Option<u64>>,
+        held: watch::Receiver<Option<BatchNumber>>,
         timeout: Duration,
     ) -> Self {
         let (question, voters, under_way, asked, answers) = Default::default();
@@ -90,7 +91,7 @@ impl Rounds {
     }
 
     /// Settles whom to count, and gives a place for each one's answer.
-    fn recount(&mut self) -> Vec<(String, Option<u64>)> {
+    fn recount(&mut self) -> Vec<(String, Option<BatchNumber>)> {
         let roster = self.transport.roster();
         let mut nodes = Vec::from_iter(roster.with_role(Role::Ledger).map(|node| &node.name));
         if !self.voters.is_empty() && self.voters.iter().all(|voter| nodes.contains(&voter)) {
@@ -176,10 +177,11 @@ impl Rounds {
 
 impl Round {
     /// By the lowest batch that some majority has no seal beyond.
-    fn fresh(&self, held: u64) -> Option<Verdict> {
+    fn fresh(&self, held: BatchNumber) -> Option<Verdict> {
         let heard = || self.seals.iter().filter_map(|(_, seal)| *seal);
-        let is_bound =
-            |bound: &u64| heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2;
+        let is_bound = |bound: &BatchNumber| {
+            heard().filter(|seal| seal <= bound).count() > self.seals.len() / 2
+        };
         let ledger_at_most = heard().filter(is_bound).min()?;
         Some(Verdict::Fresh { ledger_at_most }.holding(held)).filter(|it| *it != Verdict::Stale)
     }

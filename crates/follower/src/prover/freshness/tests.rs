@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use rootbook_io::Tcp;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Member, Refusal, Roster, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -28,18 +29,18 @@ enum Mood {
 }
 
 struct Node {
-    state: watch::Sender<(u64, Mood)>,
+    state: watch::Sender<(BatchNumber, Mood)>,
     questions: watch::Sender<usize>,
 }
 
 struct Fixture {
     nodes: Vec<Arc<Node>>,
-    held: watch::Sender<Option<u64>>,
+    held: watch::Sender<Option<BatchNumber>>,
     freshness: Arc<Freshness>,
 }
 
 impl Fixture {
-    async fn start(held: u64, nodes: &[(u64, Mood)], timeout: Duration) -> Self {
+    async fn start(held: BatchNumber, nodes: &[(BatchNumber, Mood)], timeout: Duration) -> Self {
         let member = |name: String, role, key, address| Member {
             name,
             role,
@@ -87,7 +88,7 @@ impl Fixture {
         Self { nodes: started, held, freshness }
     }
 
-    fn set_all(&self, seal: u64, mood: Mood) {
+    fn set_all(&self, seal: BatchNumber, mood: Mood) {
         self.nodes.iter().for_each(|node| _ = node.state.send_replace((seal, mood)));
     }
 
@@ -103,11 +104,11 @@ impl Fixture {
     }
 }
 
-async fn verdict(held: u64, nodes: &[(u64, Mood)], timeout: Duration) -> Verdict {
+async fn verdict(held: BatchNumber, nodes: &[(BatchNumber, Mood)], timeout: Duration) -> Verdict {
     Fixture::start(held, nodes, timeout).await.freshness.verdict().await
 }
 
-fn fresh(ledger_at_most: u64) -> Verdict {
+fn fresh(ledger_at_most: BatchNumber) -> Verdict {
     Verdict::Fresh { ledger_at_most }
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_protocol::SliceRange;
+use rootbook_protocol::{BatchNumber, SliceRange};
 use rootbook_rpc::{Member, Peer, Refusal, Role, Roster, Transport};
 use thread_local::ThreadLocal;
 use tokio::time::Instant;
@@ -73,7 +73,7 @@ pub(super) struct Holder {
 struct Health {
     shunned_until: Option<Instant>,
     /// Where it was when waiting for it was in vain. It is not asked to wait until it has moved on.
-    stuck_at: Option<u64>,
+    stuck_at: Option<BatchNumber>,
     has_been_logged: bool,
 }
 
@@ -97,7 +97,7 @@ impl Holder {
         Share::decode(&link.ask(question, may_wait).await?, &question.tags)
     }
 
-    pub fn served(&self, batch: u64) {
+    pub fn served(&self, batch: BatchNumber) {
         let mut health = self.health.lock();
         if Some(batch) > health.stuck_at && std::mem::take(&mut *health).has_been_logged {
             tracing::info!(holder = self.peer.name(), "a holder of a key range answers again");
@@ -108,7 +108,7 @@ impl Holder {
         self.health.lock().shunned_until = Some(Instant::now() + self.shun);
     }
 
-    pub fn lagged(&self, newest: u64) {
+    pub fn lagged(&self, newest: BatchNumber) {
         self.was_slow();
         self.health.lock().stuck_at = Some(newest);
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use rootbook_protocol::{Amount, Proof, ProofAnswer, Root, Tag};
+use rootbook_protocol::{Amount, BatchNumber, Proof, ProofAnswer, Root, Tag};
 use rootbook_replica::Pinned;
 use rootbook_rpc::{Refusal, StatusCode};
 use tokio::time::sleep;
@@ -35,7 +35,7 @@ pub enum Leeway {
     /// The user named the batch.
     None,
     /// Holders are waited for until they reach this batch. Failing that, any is better than none.
-    BackTo(u64),
+    BackTo(BatchNumber),
 }
 
 /// One proof for `tags` under one root: `pinned`'s, or within `leeway` an earlier one.
@@ -99,7 +99,7 @@ async fn gather(prover: &Prover, pinned: &Pinned, whole: Question) -> Result<Sha
         ask_any(prover, &in_turn, &Question { tags, ..whole }, root).await
     };
     let mut shares = Vec::new();
-    let mut behind = None::<u64>;
+    let mut behind = None::<BatchNumber>;
     for share in try_join_all(Vec::from_iter(groups.iter().map(fetch))).await? {
         match share {
             Share::Proved(proved) => shares.push(proved),

@@ -10,7 +10,9 @@
 
 use bytes::Bytes;
 use rootbook_io::Stream;
-use rootbook_protocol::{Asset, DecodeError, Encoded, ProofAnswer, ProofRequest, Reader, Tag};
+use rootbook_protocol::{
+    Asset, BatchNumber, DecodeError, Encoded, ProofAnswer, ProofRequest, Reader, Tag,
+};
 use rootbook_rpc::{Refusal, StatusCode};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
@@ -40,9 +42,9 @@ pub fn split_id(mut message: Bytes) -> Option<(u64, Bytes)> {
 }
 
 pub struct Question {
-    pub batch: u64,
+    pub batch: BatchNumber,
     /// The earliest batch that would do instead.
-    pub at_least: u64,
+    pub at_least: BatchNumber,
     pub tags: Vec<Tag>,
 }
 
@@ -63,18 +65,18 @@ impl Question {
         let request = ProofRequest::decode(request.ok_or_else(unreadable)?);
         let ProofRequest { batch, tags } = request.map_err(Refusal::bad_request)?;
         let batch = batch.ok_or_else(unreadable)?;
-        Ok(Self { batch, at_least: u64::from_be_bytes(*at_least), tags })
+        Ok(Self { batch, at_least: BatchNumber::from_be_bytes(*at_least), tags })
     }
 }
 
 pub enum Share {
     Proved(Proved),
-    Behind { newest: u64 },
+    Behind { newest: BatchNumber },
 }
 
 impl Share {
     /// A batch that the holder has reached.
-    pub fn batch(&self) -> u64 {
+    pub fn batch(&self) -> BatchNumber {
         match self {
             Self::Proved(proved) => proved.answer.batch,
             Self::Behind { newest } => *newest,

@@ -38,7 +38,7 @@ pub fn tag(number: u64) -> Tag {
 
 /// Genesis gives every account its own number, so account 0 is absent. Batch `b` sets account 1 to
 /// `1000 + b`, and drains or refills account 2.
-pub fn balance(number: u64, batch: u64) -> Amount {
+pub fn balance(number: u64, batch: BatchNumber) -> Amount {
     Amount(match number {
         1 if batch > 0 => 1000 + u128::from(batch),
         2 if batch % 2 == 1 => 0,
@@ -200,7 +200,7 @@ fn assets() -> AssetList {
 }
 
 /// The records of one slice at `batch`, for the accounts that `wanted` picks, in path order.
-fn records(slice: usize, batch: u64, wanted: impl Fn(u64) -> bool) -> Vec<OpenRecord> {
+fn records(slice: usize, batch: BatchNumber, wanted: impl Fn(u64) -> bool) -> Vec<OpenRecord> {
     let record = |number| OpenRecord { tag: tag(number), asset: 0, amount: balance(number, batch) };
     let all = (0..ACCOUNTS).filter(|&number| wanted(number)).map(record);
     let by_path: BTreeMap<_, _> = all.map(|record| (record.tag.path(), record)).collect();
@@ -211,7 +211,7 @@ fn records(slice: usize, batch: u64, wanted: impl Fn(u64) -> bool) -> Vec<OpenRe
         .collect()
 }
 
-fn entries(slice: usize, batch: u64) -> Vec<OpenRecord> {
+fn entries(slice: usize, batch: BatchNumber) -> Vec<OpenRecord> {
     records(slice, batch, |number| !balance(number, batch).is_zero())
 }
 

@@ -120,7 +120,7 @@ async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
     timeout(PATIENCE, attempts).await.expect("it happens in time")
 }
 
-fn request(batch: Option<u64>, accounts: impl IntoIterator<Item = u64>) -> ProofRequest {
+fn request(batch: Option<BatchNumber>, accounts: impl IntoIterator<Item = u64>) -> ProofRequest {
     ProofRequest { batch, tags: accounts.into_iter().map(tag).collect() }
 }
 
@@ -145,7 +145,7 @@ async fn the_latest_hundred_roots_are_provable_and_older_ones_are_refused() {
     }
     assert!(matches!(server.fetch(&request(Some(30), [1])).await, Err(FetchError::TooOld(_))));
     assert!(matches!(server.root(Some(30), 0, Duration::ZERO).await, Err(FetchError::TooOld(_))));
-    for batch in [141, u64::MAX] {
+    for batch in [141, BatchNumber::MAX] {
         assert!(matches!(
             server.fetch(&request(Some(batch), [1])).await,
             Err(FetchError::NotYet(_))

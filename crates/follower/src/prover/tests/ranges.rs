@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use rootbook_io::{Inline, Job, Lane, Workers};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{CallError, Member, Part, Peer, Role, Roster};
 
 use super::*;
@@ -80,7 +81,7 @@ async fn share_from(holder: Peer, question: Question) -> Vec<u8> {
     next_answer(&mut frames).await.1.to_vec()
 }
 
-fn question(batch: u64, accounts: impl IntoIterator<Item = u64>) -> Question {
+fn question(batch: BatchNumber, accounts: impl IntoIterator<Item = u64>) -> Question {
     Question { batch, at_least: batch, tags: request(None, accounts).tags }
 }
 

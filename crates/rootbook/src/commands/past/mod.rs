@@ -16,7 +16,7 @@ use jiff::Timestamp;
 use rootbook_admin::{Cluster, OpenAuditor};
 use rootbook_history::{Past, Rebuild as Rebuilding};
 use rootbook_io::Threads;
-use rootbook_protocol::{Header, SigningKey, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Header, SigningKey, Trust};
 use rootbook_rpc::Transport;
 use tokio::sync::watch;
 
@@ -79,10 +79,10 @@ impl Asker {
 pub struct BatchFlags {
     /// The batch [default: the newest]
     #[arg(long, value_name = "N")]
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     /// The batch with this id of the exchange's
     #[arg(long, value_name = "ID")]
-    id: Option<u64>,
+    id: Option<BatchId>,
     /// The last batch that closed before this time, such as 2027-01-01T00:00:00Z
     #[arg(long, value_name = "TIME", value_parser = calendar::parse_time)]
     at: Option<Timestamp>,

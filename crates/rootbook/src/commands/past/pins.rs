@@ -9,6 +9,7 @@ use jiff::{Span, Timestamp};
 use rootbook_admin::{Pinned, Survey};
 use rootbook_history::{Listed, Order};
 use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
 use serde_json::json;
 
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
@@ -39,7 +40,7 @@ impl Pins {
         );
         let rows = survey.pins(newest.slicing);
         // Newest first, for as long as each base leads to the batch before the next.
-        let (archived, mut archived_from) = (asker.past.archived().await, None::<u64>);
+        let (archived, mut archived_from) = (asker.past.archived().await, None::<BatchNumber>);
         for base in survey.bases(newest.slicing).into_iter().rev() {
             let last = archived_from.map_or(newest.batch, |next| next - 1);
             if archived.replays(base, last).await != Knowledge::Has(()) {
@@ -125,7 +126,7 @@ pub struct Unpin {
     #[command(flatten)]
     cluster: ClusterFlag,
     #[arg(long, value_name = "N")]
-    batch: u64,
+    batch: BatchNumber,
 }
 
 impl Unpin {

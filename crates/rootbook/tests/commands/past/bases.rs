@@ -1,11 +1,13 @@
 //! A ledger node keeps the pins that the archive needs as bases, and only if proof servers do not.
 
+use rootbook_protocol::{BatchId, BatchNumber};
+
 use super::outages::{fold_past, has_folded_past};
 use super::*;
 use crate::shell::ROOT;
 
 /// The batches of which the ledger node has a first slice, and whether it still keeps genesis apart.
-fn bases(shell: &Shell) -> (Vec<u64>, bool) {
+fn bases(shell: &Shell) -> (Vec<BatchNumber>, bool) {
     let batch_of = |name: &String| name.strip_suffix(".000.slice")?.parse().ok();
     let pinned = shell.list("c/ledger-1/data/pins").iter().filter_map(batch_of).collect();
     (pinned, shell.list("c/ledger-1/data/segments").iter().any(|name| name.ends_with(".genesis")))
@@ -19,7 +21,7 @@ fn a_ledger_node_keeps_two_bases_until_two_proof_servers_have_them_and_then_none
     configure(&shell, "ledger-1", FOLDS_AT_ONCE);
     configure(&shell, "ledger-1", "settings.pins.sync_ms = 200");
     shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
-    let close = |id: u64| {
+    let close = |id: BatchId| {
         shell.run(&format!("submit -c c --id {id} {} credit.csv", noon(id))).succeeds();
     };
     let _ledger = start(&shell, "ledger-1");
@@ -106,14 +108,14 @@ fn the_segments_of_genesis_give_way_on_a_disk_that_is_nearly_full() {
     eventually("they have gone", || bases(&shell) == (vec![], false));
 }
 
-pub fn close_on(shell: &Shell, id: u64, day: &str) {
+pub fn close_on(shell: &Shell, id: BatchId, day: &str) {
     let submit = format!("submit -c c --id {id} --closed-at 2020-{day}T12:00:00Z -");
     shell.pipe("account,asset,change\n1001,BTC,1\n", &submit).succeeds();
 }
 
 /// Closes batches on the `day` of batch `id`, until these nodes would replay none of an earlier day
 /// at a start. A new clock begins at the first header that it sees.
-pub fn fold_up_to(shell: &Shell, nodes: &[&str], id: u64, day: &str) {
+pub fn fold_up_to(shell: &Shell, nodes: &[&str], id: BatchId, day: &str) {
     let mut last = id;
     eventually("every piece has moved on", || {
         last += 1;

@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Instant;
 
+use rootbook_protocol::{BatchId, BatchNumber};
+
 use super::*;
 use crate::shell::ROOT;
 
@@ -12,7 +14,7 @@ fn wait_until(time_ms: u64) {
     eventually("that time has passed", || now_ms() > time_ms);
 }
 
-pub fn has_folded_past(shell: &Shell, node: &str, batch: u64) -> bool {
+pub fn has_folded_past(shell: &Shell, node: &str, batch: BatchNumber) -> bool {
     (0..4).all(|slice| {
         let segment = shell.path(&format!("c/{node}/data/segments/slice-{slice:03}.segment"));
         fs::read(segment).is_ok_and(|bytes| bytes[8..16] > batch.to_be_bytes()[..])
@@ -20,7 +22,7 @@ pub fn has_folded_past(shell: &Shell, node: &str, batch: u64) -> bool {
 }
 
 /// Submits until no segment of these nodes is at `batch` or before. Gives the last id.
-pub fn fold_past(shell: &Shell, nodes: &[&str], batch: u64, mut id: u64) -> u64 {
+pub fn fold_past(shell: &Shell, nodes: &[&str], batch: BatchNumber, mut id: BatchId) -> BatchId {
     eventually("every piece has moved on", || {
         id += 1;
         submit(shell, id..=id);
@@ -191,7 +193,7 @@ fn a_time_in_the_middle_of_a_backlog_waits_for_the_ledger_to_pass_it() {
     let shell = cluster(1, "--auditors 0 --closed-at 2020-03-01T00:00:00Z");
     let _ledger = start(&shell, "ledger-1");
     shell.write("credit.csv", "account,asset,change\n1001,BTC,1\n");
-    let close = |id: u64, at: &str| {
+    let close = |id: BatchId, at: &str| {
         shell.run(&format!("submit -c c --id {id} --closed-at {at} credit.csv")).succeeds();
     };
     let (mut last, mut longest_gap) = (0, Duration::ZERO);
