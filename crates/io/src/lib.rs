@@ -25,6 +25,7 @@ mod pool_tests;
 mod public;
 mod reached;
 mod read_only_disk;
+mod retry;
 mod scheduling;
 mod sync;
 mod turns;
@@ -47,6 +48,7 @@ pub use ownership::inherit_owner;
 pub use pipes::Pipes;
 pub use public::PublicTcp;
 pub use read_only_disk::ReadOnlyDisk;
+pub use retry::Retry;
 pub use scheduling::take_short_turns;
 #[doc(hidden)]
 pub use tracing;

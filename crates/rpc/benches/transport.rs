@@ -5,7 +5,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rootbook_io::Tcp;
-use rootbook_rpc::{Authority, Member, NodeKey, Peer, Role, Roster, Transport, read_body, reply};
+use rootbook_rpc::{
+    Authority, Member, NodeKey, Peer, Role, Roster, Route, Transport, read_body, reply,
+};
 use tokio_util::sync::CancellationToken;
 
 const BATCH_BYTES: usize = 2_500_000;
@@ -44,7 +46,11 @@ async fn time(label: &str, body_bytes: usize, peer: impl Fn() -> Peer) {
     let mut micros = Vec::new();
     for _ in 0..CALLS {
         let start = Instant::now();
-        peer().post("/", body.clone()).bytes(0).await.expect("the server is up");
+        peer()
+            .post(Route::RaftMessage.with(&[&"echo"]).as_str(), body.clone())
+            .bytes(0)
+            .await
+            .expect("the server is up");
         micros.push(start.elapsed().as_micros());
     }
     micros.sort();

@@ -9,13 +9,12 @@
 //! # async fn example(transport: Transport) -> Result<(), Box<dyn std::error::Error>> {
 //! # let shutdown = tokio_util::sync::CancellationToken::new();
 //! let server = transport.listen().await?;
-//! let echo = |caller: Caller, request: Request| async move {
-//!     caller.require(&[Role::Exchange])?;
+//! let echo = |_: Caller, request: Request| async move {
 //!     Ok(reply::bytes(read_body(request, 1024).await?))
 //! };
 //! tokio::spawn(server.serve(echo, shutdown));
 //!
-//! let echoed = transport.peer("ledger-1").post("/v1/echo", "hello").bytes(1024).await?;
+//! let echoed = transport.peer("ledger-1").post(Route::Submit.path(), "hello").bytes(1024).await?;
 //! # Ok(()) }
 //! ```
 
@@ -31,9 +30,9 @@ mod refusal;
 pub mod reply;
 mod request;
 mod revocable;
-mod rights;
 mod roster;
 mod roster_desk;
+mod routes;
 mod seats;
 mod server;
 mod status;
@@ -50,9 +49,9 @@ pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
-pub use rights::{BACKUP, MONITOR};
 pub use roster::{Member, Part, Role, Roster, RosterError};
 pub use roster_desk::{MAX_ROSTER_BYTES, ROSTER_PATH, RosterDesk, RosterOffer};
+pub use routes::{BACKUP, MONITOR, Params, PortKind, Route};
 pub use server::{Caller, Server};
 pub use status::{NodeStatus, State};
 pub use tls::certificates_in;

@@ -108,8 +108,12 @@ impl Peer {
         }
     }
 
+    pub fn request(&self, method: Method, path: &str, body: impl Into<Body>) -> Call {
+        Call::new(self.clone(), method, path, body.into())
+    }
+
     pub fn get(&self, path: &str) -> Call {
-        Call::new(self.clone(), Method::GET, path, Body::default()).repeatable()
+        self.request(Method::GET, path, Body::default()).repeatable()
     }
 
     pub fn post(&self, path: &str, body: impl Into<Body>) -> Call {
@@ -121,7 +125,7 @@ impl Peer {
     }
 
     fn post_typed(&self, path: &str, content_type: &'static str, body: Body) -> Call {
-        Call::new(self.clone(), Method::POST, path, body)
+        self.request(Method::POST, path, body)
             .header(CONTENT_TYPE, HeaderValue::from_static(content_type))
     }
 

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::{Http, accept_all, speak_http, turn_away};
 use crate::guarded::Guarded;
 use crate::seats::{Newcomer, Seats};
-use crate::{Limits, Member, Probe, Refusal, Request, Response, Role, Transport};
+use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Route, Transport};
 
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
@@ -28,32 +28,40 @@ pub struct Server {
     listener: Box<dyn Listener>,
     transport: Transport,
     limits: Limits,
+    kind: PortKind,
 }
 
 impl Server {
     pub(crate) fn new(listener: Box<dyn Listener>, transport: Transport) -> Self {
-        Self { listener, transport, limits: Limits::default() }
+        Self { listener, transport, limits: Limits::default(), kind: PortKind::Usual }
     }
 
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
     }
 
+    /// A head's port and a worker's admit fewer callers to some routes.
+    pub fn with_kind(self, kind: PortKind) -> Self {
+        Self { kind, ..self }
+    }
+
     pub fn port(&self) -> io::Result<u16> {
         self.listener.port()
     }
 
-    /// Serves until `shutdown`. A handler's future is dropped if its caller hangs up or is revoked,
+    /// Serves until `shutdown`. The handler gets only the requests that [`Route`] allows.
+    ///
+    /// A handler's future is dropped if its caller hangs up or is revoked,
     /// so work that must finish belongs in a task of its own.
     pub async fn serve<H, F>(self, handler: H, shutdown: CancellationToken)
     where
         H: Fn(Caller, Request) -> F + Send + Sync + 'static,
         F: Future<Output = Result<Response, Refusal>> + Send + 'static,
     {
-        let Self { listener, transport, limits } = self;
+        let Self { listener, transport, limits, kind } = self;
         let seats = Seats::new(limits.connections, listener.room());
         let limits = Limits { connections: seats.count(), ..limits };
-        let port = Arc::new(Port { transport, limits, handler, seats: Mutex::default() });
+        let port = Arc::new(Port { transport, limits, kind, handler, seats: Mutex::default() });
         accept_all(listener, seats, limits, shutdown, |stream, room| {
             port.clone().attend(stream, room)
         })
@@ -64,6 +72,7 @@ impl Server {
 struct Port<H> {
     transport: Transport,
     limits: Limits,
+    kind: PortKind,
     handler: H,
     /// Each of a member's connections holds a clone of its entry.
     seats: Mutex<BTreeMap<String, Arc<()>>>,
@@ -97,18 +106,18 @@ where
     }
 
     async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
-        crate::rights::require(caller, request.method(), request.uri())?;
-        if request.uri().path() == crate::ROSTER_PATH {
-            return self.transport.roster_desk().answer(request).await;
+        let (route, params) = Route::find(request.method(), request.uri().path())?;
+        route.admit(params, self.kind, caller)?;
+        let vitals = self.transport.vitals();
+        match route {
+            Route::Roster | Route::OfferRoster => {
+                self.transport.roster_desk().answer(request).await
+            }
+            Route::Health => vitals.answer(Probe::Health).await,
+            Route::Readiness => vitals.answer(Probe::Readiness).await,
+            Route::Metrics => vitals.answer(Probe::Metrics).await,
+            _ => (self.handler)(caller.clone(), request).await,
         }
-        let Some(probe) = Probe::of(&request) else {
-            return (self.handler)(caller.clone(), request).await;
-        };
-        // How many proofs users ask for is the exchange's own business.
-        if probe == Probe::Metrics {
-            caller.require(&[Role::Exchange])?;
-        }
-        self.transport.vitals().answer(probe).await
     }
 
     fn counted(&self, refusal: Refusal) -> Refusal {

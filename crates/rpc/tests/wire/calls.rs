@@ -11,7 +11,8 @@ async fn a_large_body_arrives_whole_on_one_reused_connection() {
     let streamed = Body::stream(stream::iter(parts().map(Ok)));
     for body in [batch.clone().into(), Body::joined(parts()), streamed] {
         assert!(
-            peer.post("/echo", body).timeout(PATIENCE).bytes(BODY_LIMIT).await.unwrap() == batch
+            peer.post("/v1/batches", body).timeout(PATIENCE).bytes(BODY_LIMIT).await.unwrap()
+                == batch
         );
     }
 }
@@ -19,7 +20,7 @@ async fn a_large_body_arrives_whole_on_one_reused_connection() {
 #[tokio::test]
 async fn a_stream_that_fails_never_looks_complete() {
     let fixture = Fixture::start(Limits::default()).await;
-    let cut = fixture.seen_by("exchange").get("/cut").bytes(100).await;
+    let cut = fixture.seen_by("exchange").get("/v1/stream/cut").bytes(100).await;
     assert!(matches!(cut, Err(CallError::Broken(_))));
 }
 
@@ -28,14 +29,17 @@ async fn silence_is_a_time_out_and_a_closed_port_is_unreachable() {
     let fixture = Fixture::start(Limits::default()).await;
     let peer = fixture.seen_by("exchange");
     let soon = Duration::from_millis(20);
-    let mut silent = peer.get("/silent").send().await.unwrap();
+    let mut silent = peer.get("/v1/stream/silent").send().await.unwrap();
     assert!(matches!(silent.chunk(soon).await, Err(CallError::TimedOut)));
     who(&peer).await.unwrap();
-    assert!(matches!(peer.get("/never").timeout(soon).bytes(0).await, Err(CallError::TimedOut)));
+    assert!(matches!(
+        peer.get("/v1/stream/never").timeout(soon).bytes(0).await,
+        Err(CallError::TimedOut)
+    ));
 
     fixture.stop().await;
     assert!(matches!(silent.chunk(PATIENCE).await, Err(CallError::Broken(_))));
-    assert!(matches!(peer.post("/echo", "").bytes(0).await, Err(CallError::Unreachable(_))));
+    assert!(matches!(peer.post("/v1/batches", "").bytes(0).await, Err(CallError::Unreachable(_))));
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ async fn a_body_past_the_limit_gets_a_refusal_that_the_caller_can_read() {
     let declared = Body::joined(std::iter::repeat_with(chunk).take(1000));
     let endless = Body::stream(stream::repeat_with(chunk).map(Ok));
     for body in [declared, endless] {
-        let refused = peer.post("/echo", body).timeout(PATIENCE).bytes(0).await.unwrap_err();
+        let refused = peer.post("/v1/batches", body).timeout(PATIENCE).bytes(0).await.unwrap_err();
         assert_eq!(refused.status(), Some(StatusCode::PAYLOAD_TOO_LARGE), "{refused}");
     }
 }
@@ -21,7 +21,7 @@ async fn a_body_past_the_limit_gets_a_refusal_that_the_caller_can_read() {
 #[tokio::test]
 async fn a_reply_past_the_limit_is_dropped() {
     let fixture = Fixture::start(Limits::default()).await;
-    let endless = fixture.seen_by("exchange").get("/endless").bytes(BODY_LIMIT).await;
+    let endless = fixture.seen_by("exchange").get("/v1/stream/endless").bytes(BODY_LIMIT).await;
     assert!(matches!(endless, Err(CallError::Malformed(_))));
     timeout(PATIENCE, fixture.endless.dropped.notified()).await.unwrap();
 }
@@ -29,7 +29,7 @@ async fn a_reply_past_the_limit_is_dropped() {
 #[tokio::test]
 async fn a_caller_that_stops_reading_is_dropped_and_little_is_produced_for_it() {
     let fixture = Fixture::start(Limits { stall_timeout_ms: 200, ..Limits::default() }).await;
-    let _unread = fixture.seen_by("auditor-1").get("/endless").send().await.unwrap();
+    let _unread = fixture.seen_by("auditor-1").get("/v1/stream/endless").send().await.unwrap();
     timeout(PATIENCE, fixture.endless.dropped.notified()).await.unwrap();
     // Nearly all of this is the kernel's socket buffers.
     assert!(fixture.endless.chunks.load(Ordering::Relaxed) * CHUNK_BYTES < 64 << 20);
@@ -42,14 +42,14 @@ async fn one_member_cannot_take_every_connection() {
     let (auditor, exchange) = (fixture.seen_by("auditor-1"), fixture.seen_by("exchange"));
     let mut held = Vec::new();
     for peer in [&exchange, &auditor, &auditor] {
-        held.push(peer.get("/silent").send().await.unwrap());
+        held.push(peer.get("/v1/stream/silent").send().await.unwrap());
     }
     assert!(who(&exchange).await.unwrap_err().to_string().contains("limit of 3 connections"));
 
     let fixture = Fixture::start(Limits { connections: 10, ..limits }).await;
     let auditor = fixture.seen_by("auditor-1");
     for _ in 0..2 {
-        held.push(auditor.get("/silent").send().await.unwrap());
+        held.push(auditor.get("/v1/stream/silent").send().await.unwrap());
     }
     assert_eq!(who(&auditor).await.unwrap_err().status(), Some(StatusCode::SERVICE_UNAVAILABLE));
     who(&fixture.seen_by("exchange")).await.unwrap();
@@ -90,7 +90,7 @@ async fn headers_past_the_limit_are_refused() {
 async fn connections_that_say_nothing_make_way_for_a_member() {
     let limits = Limits { connections: 4, handshake_timeout_ms: 3_600_000, ..Limits::default() };
     let fixture = Fixture::start(limits).await;
-    let _in_use = fixture.seen_by("auditor-1").get("/silent").send().await.unwrap();
+    let _in_use = fixture.seen_by("auditor-1").get("/v1/stream/silent").send().await.unwrap();
     let mut mute = Vec::new();
     for _ in 0..3 {
         mute.push(TcpStream::connect(&fixture.address).await.unwrap());
@@ -104,7 +104,7 @@ async fn connections_that_say_nothing_make_way_for_a_member() {
 async fn the_end_of_a_small_port_is_kept_for_members_that_hold_few() {
     let fixture = Fixture::start(Limits { connections: 16, ..Limits::default() }).await;
     let (auditor, mut held) = (fixture.seen_by("auditor-1"), Vec::new());
-    while let Ok(answer) = auditor.get("/silent").send().await {
+    while let Ok(answer) = auditor.get("/v1/stream/silent").send().await {
         held.push(answer);
     }
     assert_eq!(held.len(), 12);

@@ -3,6 +3,7 @@
 mod calls;
 mod limits;
 mod rights;
+mod routes;
 mod stock_clients;
 
 use std::sync::Arc;
@@ -114,25 +115,25 @@ async fn handle(
     request: Request,
     endless: Arc<Endless>,
 ) -> Result<Response, Refusal> {
-    match segments(&request.uri().clone())[..] {
-        ["who"] => Ok(reply::json(&caller.name)),
-        ["submit"] => caller.require(&[Role::Exchange]).map(|()| reply::empty()),
-        ["echo"] => Ok(reply::bytes(read_body(request, BODY_LIMIT).await?)),
-        ["never"] => std::future::pending().await,
-        ["silent"] => Ok(reply::stream(stream::pending())),
-        ["cut"] => {
+    match segments(&request.uri().clone())[1..] {
+        ["status"] => Ok(reply::json(&caller.name)),
+        ["submit"] => Ok(reply::empty()),
+        ["batches"] => Ok(reply::bytes(read_body(request, BODY_LIMIT).await?)),
+        ["stream", "never"] => std::future::pending().await,
+        ["stream", "silent"] => Ok(reply::stream(stream::pending())),
+        ["stream", "cut"] => {
             let failure =
                 stream::once(tokio::task::yield_now()).map(|()| Err(std::io::Error::other("cut")));
             Ok(reply::stream(stream::iter([Ok(Bytes::from("part"))]).chain(failure)))
         }
-        ["endless"] => {
+        ["stream", "endless"] => {
             let watched = NotifyOnDrop(endless);
             Ok(reply::stream(stream::repeat_with(move || {
                 watched.0.chunks.fetch_add(1, Ordering::Relaxed);
                 Ok(Bytes::from_static(&[0; CHUNK_BYTES]))
             })))
         }
-        ["raw"] => upgrade(request, |mut stream| async move {
+        ["stream", "raw"] => upgrade(request, |mut stream| async move {
             while let Ok(number) = stream.read_u64().await {
                 stream.write_u64(number + 1).await.unwrap();
                 stream.flush().await.unwrap();
@@ -143,5 +144,5 @@ async fn handle(
 }
 
 async fn who(peer: &Peer) -> Result<String, rootbook_rpc::CallError> {
-    peer.get("/who").timeout(PATIENCE).json().await
+    peer.get("/v1/status").timeout(PATIENCE).json().await
 }

@@ -14,8 +14,8 @@ fn outsider(name: &str, key: &NodeKey, roster: Roster) -> Peer {
 #[tokio::test]
 async fn rights_follow_the_role() {
     let fixture = Fixture::start(Limits::default()).await;
-    fixture.seen_by("exchange").post("/submit", "").send().await.unwrap();
-    let refused = fixture.seen_by("auditor-1").post("/submit", "").bytes(0).await.unwrap_err();
+    fixture.seen_by("exchange").post("/v1/submit", "").send().await.unwrap();
+    let refused = fixture.seen_by("auditor-1").post("/v1/submit", "").bytes(0).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN));
 }
 
@@ -60,9 +60,9 @@ async fn a_caller_without_a_certificate_gets_no_answer() {
 async fn revocation_ends_open_streams_and_spares_other_members() {
     let fixture = Fixture::start(Limits::default()).await;
     let (auditor, exchange) = (fixture.seen_by("auditor-1"), fixture.seen_by("exchange"));
-    let mut feed = auditor.get("/silent").send().await.unwrap();
-    let mut raw = auditor.upgrade("/raw", PATIENCE).await.unwrap();
-    let mut spared = exchange.upgrade("/raw", PATIENCE).await.unwrap();
+    let mut feed = auditor.get("/v1/stream/silent").send().await.unwrap();
+    let mut raw = auditor.upgrade("/v1/stream/raw", PATIENCE).await.unwrap();
+    let mut spared = exchange.upgrade("/v1/stream/raw", PATIENCE).await.unwrap();
 
     fixture.server.set_roster(roster(&fixture.address, |members| drop(members.pop())));
     assert!(matches!(feed.chunk(PATIENCE).await, Err(CallError::Broken(_))));
@@ -78,7 +78,7 @@ async fn revocation_ends_open_streams_and_spares_other_members() {
 async fn a_callers_stream_ends_once_its_roster_drops_the_server() {
     let fixture = Fixture::start(Limits::default()).await;
     let caller = transport("exchange", roster(&fixture.address, |_| {}));
-    let open = async || caller.peer("ledger-1").upgrade("/raw", PATIENCE).await.unwrap();
+    let open = async || caller.peer("ledger-1").upgrade("/v1/stream/raw", PATIENCE).await.unwrap();
     let (mut idle, mut waiting) = (open().await, open().await);
     let waiting = tokio::spawn(async move { waiting.read_u64().await });
     caller.set_roster(roster(&fixture.address, |members| drop(members.pop())));
@@ -95,9 +95,9 @@ async fn a_callers_stream_ends_once_its_roster_drops_the_server() {
 async fn a_change_of_role_reaches_a_connection_that_is_already_open() {
     let fixture = Fixture::start(Limits::default()).await;
     let exchange = fixture.seen_by("exchange");
-    exchange.post("/submit", "").bytes(0).await.unwrap();
+    exchange.post("/v1/submit", "").bytes(0).await.unwrap();
     fixture.server.set_roster(roster(&fixture.address, |members| members[1].role = Role::Relay));
-    let refused = exchange.post("/submit", "").repeatable().bytes(0).await.unwrap_err();
+    let refused = exchange.post("/v1/submit", "").repeatable().bytes(0).await.unwrap_err();
     assert_eq!(refused.status(), Some(StatusCode::FORBIDDEN));
 }
 
@@ -139,7 +139,7 @@ async fn users_reach_a_port_with_the_operators_certificate() {
     tokio::spawn(server.serve(path, CancellationToken::new()));
 
     let user = |authority: &str| Peer::public(Arc::new(Tcp), &url, Some(authority)).unwrap();
-    assert_eq!(who(&user(&site.authority_pem)).await.unwrap(), "/base/who");
+    assert_eq!(who(&user(&site.authority_pem)).await.unwrap(), "/base/v1/status");
     let distrustful = who(&user(&authority().certificate_pem())).await;
     assert!(matches!(distrustful, Err(CallError::Unreachable(_))));
 }

@@ -53,7 +53,7 @@ async fn the_call_after_a_refused_upload_goes_through() {
     for _ in 0..100 {
         let upload = peer.post("/nowhere", vec![0; CHUNK_BYTES]).timeout(PATIENCE);
         assert!(upload.bytes(0).await.unwrap_err().status().is_some());
-        peer.post("/submit", "").timeout(PATIENCE).bytes(0).await.unwrap();
+        peer.post("/v1/submit", "").timeout(PATIENCE).bytes(0).await.unwrap();
     }
 }
 

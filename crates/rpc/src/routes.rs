@@ -1,0 +1,346 @@
+//! Every route of the members' port, and who may call it.
+//!
+//! [`Server`](crate::Server) checks each request against this table before any handler runs: 404
+//! for a method and path that are not here, 403 for a caller that is not listed. A handler needs no
+//! check of its caller's role. A proof server's public port is open to all, and is not listed.
+
+use std::fmt::{self, Display, Write};
+
+use http::Method;
+
+use crate::refusal::Refusal;
+use crate::roster::{Member, Role};
+
+/// The monitor and the backup are in the roster with the role `exchange`, because auditors of 0.3.0
+/// refuse a role that they do not know. These names are what limits them.
+pub const MONITOR: &str = "monitor";
+pub const BACKUP: &str = "backup";
+
+/// A set of the kinds of caller in [`CALLER_NAMES`], one bit each.
+type Callers = u16;
+
+const CALLER_NAMES: [&str; 9] = [
+    "ledger",
+    "worker",
+    "relay",
+    "prover",
+    "open-auditor",
+    "blind-auditor",
+    "exchange",
+    MONITOR,
+    BACKUP,
+];
+const LEDGER: Callers = 1;
+const WORKER: Callers = 1 << 1;
+const RELAY: Callers = 1 << 2;
+const PROVER: Callers = 1 << 3;
+const OPEN_AUDITOR: Callers = 1 << 4;
+const BLIND_AUDITOR: Callers = 1 << 5;
+const EXCHANGE: Callers = 1 << 6;
+const MONITOR_KEY: Callers = 1 << 7;
+const BACKUP_KEY: Callers = 1 << 8;
+
+const AUDITORS: Callers = OPEN_AUDITOR | BLIND_AUDITOR;
+const FEED_SERVERS: Callers = LEDGER | RELAY;
+const ROLES: Callers = FEED_SERVERS | WORKER | PROVER | AUDITORS | EXCHANGE;
+const FEED_READERS: Callers = ROLES | BACKUP_KEY;
+/// Who may learn tags, assets and amounts.
+const OPEN_READERS: Callers = FEED_READERS & !BLIND_AUDITOR;
+const PIN_READERS: Callers = LEDGER | WORKER | PROVER | OPEN_AUDITOR | EXCHANGE;
+
+/// The port that a request came to, where that changes who may call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PortKind {
+    Usual,
+    /// A ledger node whose tree is held by workers.
+    Head,
+    Worker,
+}
+
+/// When a route is open to fewer callers than usual.
+#[derive(Clone, Copy)]
+enum When {
+    OpenForm,
+    OnHead,
+    OnWorker,
+}
+
+struct Row {
+    route: Route,
+    method: Method,
+    path: &'static str,
+    callers: Callers,
+    narrower: &'static [(When, Callers)],
+    purpose: &'static str,
+}
+
+macro_rules! routes {
+    ($(
+        #[doc = $purpose:literal]
+        $name:ident: $method:ident $path:literal => $callers:expr $(, $when:ident => $fewer:expr)*;
+    )*) => {
+        /// A method and path of the members' port.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Route {$(#[doc = $purpose] $name,)*}
+
+        static TABLE: &[Row] = &[$(Row {
+            route: Route::$name,
+            method: Method::$method,
+            path: $path,
+            callers: $callers,
+            narrower: &[$((When::$when, $fewer)),*],
+            purpose: $purpose,
+        },)*];
+    };
+}
+
+routes! {
+    /// The newest sealed batch that a ledger node knows of
+    Seal: GET "/v1/seal" => FEED_READERS;
+
+    /// A ticket to submit with, from the leader
+    Ticket: POST "/v1/ticket" => EXCHANGE;
+    /// Submits a batch as its rows come
+    SubmitFrames: POST "/v1/batches" => EXCHANGE;
+    /// Submits a whole batch
+    Submit: POST "/v1/submit" => EXCHANGE;
+    /// Submits a batch as a file
+    SubmitFile: PUT "/v1/batches/{id}" => EXCHANGE;
+    /// Settles whether a batch was saved
+    Outcome: POST "/v1/outcome" => EXCHANGE;
+    /// Hands over to another signing key
+    SigningKey: POST "/v1/signing-key" => EXCHANGE;
+    /// Takes a ledger node out of the voters
+    RemoveLedgerNode: POST "/v1/remove-ledger-node" => EXCHANGE;
+
+    /// The process is alive
+    Health: GET "/healthz" => ROLES | MONITOR_KEY;
+    /// The node is ready for work
+    Readiness: GET "/readyz" => ROLES | MONITOR_KEY;
+    /// Prometheus metrics
+    Metrics: GET "/metrics" => EXCHANGE | MONITOR_KEY;
+    /// The node's state and newest batch
+    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    /// The signed roster, if it is later than the caller's
+    Roster: GET "/v1/roster" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    /// Offers a signed roster
+    OfferRoster: POST "/v1/roster" => ROLES;
+
+    /// The newest header and its slice table
+    Head: GET "/v1/head" => FEED_READERS;
+    /// A stream of the newest headers
+    Heads: GET "/v1/heads" => ROLES;
+    /// The newest published batch, as a relay learns it from the ledger nodes
+    Newest: GET "/v1/newest" => ROLES;
+    /// A run of signed headers
+    Headers: GET "/v1/headers" => FEED_READERS;
+    /// The headers at which the signing key changed
+    Handovers: GET "/v1/handovers" => FEED_READERS;
+    /// A batch's header and slice table
+    Batch: GET "/v1/batches/{batch}" => FEED_READERS;
+    /// One slice of a batch's delta
+    BatchSlice: GET "/v1/batches/{batch}/{form}/{slice}" => FEED_READERS, OpenForm => OPEN_READERS;
+    /// A stream of deltas
+    Stream: GET "/v1/stream/{form}" => FEED_READERS, OpenForm => OPEN_READERS;
+    /// A snapshot of one slice
+    Piece: GET "/v1/pieces/{form}/{slice}" => FEED_READERS, OpenForm => OPEN_READERS,
+        OnWorker => FEED_SERVERS | WORKER | EXCHANGE | BACKUP_KEY;
+    /// The asset list
+    Assets: GET "/v1/assets/{count}" => OPEN_READERS;
+    /// Which batches' deltas are kept
+    Deltas: GET "/v1/deltas" => ROLES;
+
+    /// A stream of cosignatures
+    Cosignatures: GET "/v1/cosignatures" => ROLES;
+    /// A batch's cosignatures
+    BatchCosignatures: GET "/v1/cosignatures/{batch}" => ROLES;
+    /// Delivers cosignatures
+    PostCosignatures: POST "/v1/cosignatures" => AUDITORS;
+    /// The batches that lack an auditor's cosignature
+    Uncosigned: GET "/v1/uncosigned/{form}/{key}" => ROLES;
+    /// How long the last batches took to be cosigned
+    Recent: GET "/v1/recent" => EXCHANGE | MONITOR_KEY;
+    /// Each auditor's last report
+    Reports: GET "/v1/reports" => ROLES | MONITOR_KEY;
+    /// Delivers an auditor's report
+    PostReport: POST "/v1/reports" => AUDITORS;
+    /// The names of the evidence that is kept
+    EvidenceNames: GET "/v1/evidence" => FEED_SERVERS | EXCHANGE;
+    /// One file of evidence, which may hold open records
+    Evidence: GET "/v1/evidence/{name}" => FEED_SERVERS | EXCHANGE;
+    /// Delivers evidence against the ledger
+    PostEvidence: POST "/v1/evidence" => AUDITORS | PROVER;
+
+    /// What a feed server holds
+    Inventory: GET "/v1/inventory" => FEED_SERVERS;
+    /// A batch's whole delta, to fill a gap
+    Delta: GET "/v1/deltas/{batch}" => FEED_SERVERS;
+    /// One file's worth of cosignatures, to fill a gap
+    CosignatureGroup: GET "/v1/cosignature-groups/{first}" => FEED_SERVERS;
+    /// Whether a feed server has all that the others have
+    Backfill: GET "/v1/backfill" => EXCHANGE;
+
+    /// The pinned batches, and the orders to pin
+    Pins: GET "/v1/pins" => ROLES;
+    /// Orders a batch pinned. A head passes the order on to its workers
+    OrderPin: POST "/v1/pins" => EXCHANGE | LEDGER, OnHead => EXCHANGE;
+    /// A pinned batch's header, slice table and cosignatures
+    Pin: GET "/v1/pins/{batch}" => PIN_READERS;
+    /// One slice of a pinned batch
+    PinSlice: GET "/v1/pins/{batch}/{slice}" => PIN_READERS;
+    /// A connection for the parts of proofs that another proof server holds
+    Shares: GET "/v1/shares" => PROVER;
+
+    /// A stream of the header hashes that a ledger node computes
+    Results: GET "/v1/results" => LEDGER;
+    /// A ledger node's wall clock
+    Clock: GET "/v1/clock" => LEDGER;
+    /// How long ago a ledger node applied a fence
+    FenceAge: POST "/v1/fence-age" => LEDGER;
+    /// A connection to a worker, which takes it from its own head alone
+    Work: GET "/v1/work" => LEDGER;
+    /// A slice's blinder at a published batch
+    Blinder: GET "/v1/blinders/{batch}/{slice}" => WORKER;
+    /// A connection for Raft's replication or pings
+    RaftStream: GET "/v1/raft/{stream}" => LEDGER;
+    /// One Raft message, such as a vote
+    RaftMessage: POST "/v1/raft/{message}" => LEDGER;
+
+    /// The newest header that a follower has seen, for the rollback check
+    Seen: GET "/v1/seen" => ROLES;
+    /// The headers that a ledger node has been shown, for the rollback check
+    RollbackAnswer: POST "/v1/witnesses/testimony" => LEDGER;
+    /// Delivers the header that halted the caller
+    Contradiction: POST "/v1/witnesses/contradiction" => LEDGER;
+    /// Names members that the rollback check need not wait for
+    Dismiss: POST "/v1/witnesses/dismiss" => EXCHANGE;
+}
+
+/// What stands for a path's `{parameters}`, in order. Those that a route lacks are empty.
+pub type Params<'a> = [&'a str; 3];
+
+impl Route {
+    /// The route of a request, or 404. Allocates nothing when there is one.
+    pub fn find<'a>(method: &Method, path: &'a str) -> Result<(Self, Params<'a>), Refusal> {
+        let mut rows = TABLE.iter().filter(|row| row.method == method);
+        let found = rows.find_map(|row| Some((row.route, params(row.path, path)?)));
+        found.ok_or_else(Refusal::no_route)
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        TABLE.iter().map(|row| row.route)
+    }
+
+    pub fn method(self) -> Method {
+        self.row().method.clone()
+    }
+
+    /// The path, with its `{parameters}` if it has any.
+    pub const fn path(self) -> &'static str {
+        self.row().path
+    }
+
+    /// The path, with `params` filled in.
+    pub fn with(self, params: &[&dyn Display]) -> String {
+        let (mut path, mut rest) = (String::new(), self.path());
+        for param in params {
+            let (before, after) = rest.split_once('{').expect("a value for each parameter");
+            write!(path, "{before}{param}").expect("a string takes any text");
+            rest = after.split_once('}').expect("the table's braces are paired").1;
+        }
+        assert!(rest.is_empty() || params.is_empty(), "{} needs more values", self.path());
+        path + rest
+    }
+
+    /// The whole table, in Markdown.
+    pub fn table() -> impl Display {
+        Markdown
+    }
+
+    /// Refuses with 403 unless `caller` may call this route.
+    pub(crate) fn admit(
+        self,
+        params: Params,
+        port: PortKind,
+        caller: &Member,
+    ) -> Result<(), Refusal> {
+        let applies = |(when, _): &&(When, Callers)| match when {
+            When::OpenForm => params.contains(&"open"),
+            When::OnHead => port == PortKind::Head,
+            When::OnWorker => port == PortKind::Worker,
+        };
+        let narrower = self.row().narrower.iter().filter(applies);
+        let callers = narrower.fold(self.row().callers, |callers, (_, fewer)| callers & fewer);
+        match kind_of(caller) {
+            kind if kind & callers != 0 => Ok(()),
+            MONITOR_KEY | BACKUP_KEY => {
+                Err(Refusal::forbidden(format!("the {}'s key may not do this", caller.name)))
+            }
+            _ => Err(Refusal::forbidden(format!("the role {} may not do this", caller.role))),
+        }
+    }
+
+    const fn row(self) -> &'static Row {
+        &TABLE[self as usize]
+    }
+}
+
+/// In the table, a path's parameters are always its last segments.
+fn params<'a>(pattern: &str, path: &'a str) -> Option<Params<'a>> {
+    let mut params = Params::default();
+    let Some((prefix, names)) = pattern.split_once('{') else {
+        return (pattern == path).then_some(params);
+    };
+    let mut values = path.strip_prefix(prefix)?.split('/');
+    for (param, _name) in params.iter_mut().zip(names.split('/')) {
+        *param = values.next()?;
+    }
+    values.next().is_none().then_some(params)
+}
+
+fn kind_of(caller: &Member) -> Callers {
+    match (caller.role, caller.name.as_str()) {
+        (Role::Ledger, _) => LEDGER,
+        (Role::Worker, _) => WORKER,
+        (Role::Relay, _) => RELAY,
+        (Role::Prover, _) => PROVER,
+        (Role::OpenAuditor, _) => OPEN_AUDITOR,
+        (Role::BlindAuditor, _) => BLIND_AUDITOR,
+        (Role::Exchange, MONITOR) => MONITOR_KEY,
+        (Role::Exchange, BACKUP) => BACKUP_KEY,
+        (Role::Exchange, _) => EXCHANGE,
+    }
+}
+
+struct Markdown;
+
+impl Display for Markdown {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(out, "| Route | Who may call it | Purpose |\n|---|---|---|")?;
+        for Row { method, path, callers, narrower, purpose, .. } in TABLE {
+            write!(out, "| `{method} {path}` | {}", describe(*callers))?;
+            for (when, fewer) in *narrower {
+                let when = match when {
+                    When::OpenForm => "In the open form",
+                    When::OnHead => "On a head",
+                    When::OnWorker => "On a worker",
+                };
+                write!(out, ". {when}: {}", describe(*fewer))?;
+            }
+            writeln!(out, " |{purpose} |")?;
+        }
+        Ok(())
+    }
+}
+
+fn describe(callers: Callers) -> String {
+    let names = |set: Callers| {
+        let listed = CALLER_NAMES.iter().enumerate().filter(|(bit, _)| set >> bit & 1 == 1);
+        Vec::from_iter(listed.map(|(_, name)| *name)).join(", ")
+    };
+    match CALLER_NAMES.len() - callers.count_ones() as usize {
+        0 => "all".into(),
+        1 | 2 => format!("all but {}", names(!callers)),
+        _ => names(callers),
+    }
+}
