@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use rootbook_protocol::BatchNumber;
 use rootbook_raft::Checkpoint;
 use rootbook_replica::Reader;
 use tokio::sync::watch;
@@ -14,7 +15,11 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 
-pub async fn run(node: &Node, reader: Reader, fold_limit: watch::Sender<u64>) -> Infallible {
+pub async fn run(
+    node: &Node,
+    reader: Reader,
+    fold_limit: watch::Sender<BatchNumber>,
+) -> Infallible {
     let settings = &node.settings;
     let mut saved = None;
     loop {

@@ -3,14 +3,14 @@
 use rootbook_client::submit::frames::SubmitName;
 use rootbook_client::submit::request::{After, Request};
 use rootbook_client::submit::{ChunkTable, Kind, RowsChunk};
-use rootbook_protocol::{Digest, PublicKey};
+use rootbook_protocol::{BatchId, Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 /// Every node works out a result, which counts once it is sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
     Submit(Submit),
-    Fence { id: u64 },
+    Fence { id: BatchId },
     ChangeKey { key: PublicKey },
 }
 
@@ -24,7 +24,7 @@ pub struct Submit {
 /// What is known of a batch from its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
-    pub id: u64,
+    pub id: BatchId,
     #[serde(with = "KindFields")]
     pub kind: Kind,
     pub submit: SubmitName,
@@ -51,7 +51,7 @@ enum KindFields {
 
 impl Command {
     /// The exchange's id that it is about.
-    pub fn id(&self) -> Option<u64> {
+    pub fn id(&self) -> Option<BatchId> {
         match *self {
             Self::Submit(submit) => Some(submit.open.id),
             Self::Fence { id } => Some(id),
@@ -89,7 +89,7 @@ pub mod examples {
 
     use super::*;
 
-    pub fn open(id: u64) -> Open {
+    pub fn open(id: BatchId) -> Open {
         Open { id, kind: Kind::Changes, submit: SubmitName([id as u8; 16]) }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rootbook_client::submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
 use rootbook_io::{Workers, reached};
-use rootbook_protocol::{Header, Secret};
+use rootbook_protocol::{BatchId, Header, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
 
 use crate::command::{Command, Open, Submit};
@@ -189,7 +189,7 @@ fn garbled() -> CommandResult {
     CommandResult::Void
 }
 
-fn fence(id: u64, Execution { state, saved, .. }: &Execution) -> CommandResult {
+fn fence(id: BatchId, Execution { state, saved, .. }: &Execution) -> CommandResult {
     let earlier = state.fences.rejection(id).map(|rejection| rejection.reason);
     match (saved, state.last_id) {
         (Some(saved), _) => CommandResult::AlreadySaved { batch: saved.batch },

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rootbook_client::submit::Reason;
-use rootbook_protocol::{Digest, sha256};
+use rootbook_protocol::{BatchId, Digest, sha256};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Submit;
@@ -19,12 +19,12 @@ const MAX_BROKEN_LINKS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
-    by_id: BTreeMap<u64, Fence>,
+    by_id: BTreeMap<BatchId, Fence>,
     /// The fence that stands on every id.
     floor: u64,
     /// The highest id whose own fence `floor` replaced. A checkpoint that does not say means any.
     #[serde(default = "any_id")]
-    floor_id: u64,
+    floor_id: BatchId,
     /// The newest submits that were rejected, or that repeated a saved batch behind such a one.
     /// An id below the last saved one has no fence, so only these pass its rejection on.
     #[serde(default)]
@@ -34,12 +34,12 @@ pub struct Fences {
 /// A submit, as the one behind it in a pipeline names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Link {
-    id: u64,
+    id: BatchId,
     ticket: u64,
     rows: Digest,
 }
 
-fn any_id() -> u64 {
+fn any_id() -> BatchId {
     u64::MAX
 }
 
@@ -71,7 +71,7 @@ impl Rejection {
 
 impl Fences {
     /// Whether a submit of `id` with this ticket has been ended.
-    pub fn stops(&self, id: u64, ticket: u64) -> bool {
+    pub fn stops(&self, id: BatchId, ticket: u64) -> bool {
         ticket < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket < fence.index)
     }
 
@@ -83,28 +83,28 @@ impl Fences {
     }
 
     /// Whether `id` may ever have been called rejected, if it can still be saved.
-    pub fn may_cover(&self, id: u64) -> bool {
+    pub fn may_cover(&self, id: BatchId) -> bool {
         self.by_id.contains_key(&id) || (self.floor > 0 && id <= self.floor_id)
     }
 
-    pub fn rejection(&self, id: u64) -> Option<Rejection> {
+    pub fn rejection(&self, id: BatchId) -> Option<Rejection> {
         self.by_id.get(&id)?.rejection
     }
 
     /// The lowest id above `saved_id` that was rejected, which is the one that stopped a pipeline.
-    pub fn first_rejected_after(&self, saved_id: u64) -> Option<(u64, Reason)> {
+    pub fn first_rejected_after(&self, saved_id: BatchId) -> Option<(BatchId, Reason)> {
         let later = self.by_id.iter().filter(|(id, _)| **id > saved_id);
         later.filter_map(|(id, fence)| Some((*id, fence.rejection?.reason))).next()
     }
 
     /// The index of a fence that is no older than any that `outcome` has raised on `id`.
-    pub fn asked_by(&self, id: u64) -> Option<u64> {
+    pub fn asked_by(&self, id: BatchId) -> Option<u64> {
         let own = self.by_id.get(&id).filter(|fence| !fence.is_unasked).map(|fence| fence.index);
         own.or((self.floor > 0 && id <= self.floor_id).then_some(self.floor))
     }
 
     /// `rejection` is `None` for `outcome`, which keeps the id's last one.
-    pub fn raise(&mut self, id: u64, index: u64, rejection: Option<Rejection>) {
+    pub fn raise(&mut self, id: BatchId, index: u64, rejection: Option<Rejection>) {
         let is_unasked = rejection.is_some() && self.by_id.get(&id).is_none_or(|it| it.is_unasked);
         let rejection = rejection.or(self.rejection(id));
         self.by_id.insert(id, Fence { index, rejection, is_unasked });
@@ -130,7 +130,7 @@ impl Fences {
     }
 
     /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
-    pub fn drop_below(&mut self, saved_id: u64) {
+    pub fn drop_below(&mut self, saved_id: BatchId) {
         self.by_id = self.by_id.split_off(&saved_id);
     }
 }

@@ -12,6 +12,7 @@ use rootbook_client::submit::frames::Close;
 use rootbook_client::submit::request::After;
 use rootbook_client::submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
 use rootbook_io::{Lane, Workers};
+use rootbook_protocol::BatchId;
 use rootbook_rpc::header::{CONTENT_TYPE, EXPECT, LOCATION};
 use rootbook_rpc::{self as wire, BodyReader, Refusal, Response, StatusCode, reply};
 use serde::Serialize;
@@ -28,8 +29,8 @@ const MOST_OTHER_BYTES: usize = 1 << 20;
 
 /// What a call says besides its rows.
 struct Asked {
-    id: u64,
-    after: Option<u64>,
+    id: BatchId,
+    after: Option<BatchId>,
     ticket: Option<u64>,
     rows: Option<u64>,
     closed_ms: Option<u64>,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use rootbook_feed::Archive;
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, Digest, Header, HeaderHash, LedgerId, Published, TopTree};
+use rootbook_protocol::{
+    AssetList, BatchId, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
+};
 use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
 
 use crate::state::State;
@@ -17,7 +19,7 @@ pub const MAX_ROWS: u32 = 1_000_000;
 pub struct Genesis {
     pub ledger: LedgerId,
     /// The exchange's id for batch 0.
-    pub id: u64,
+    pub id: BatchId,
     pub time_ms: u64,
     pub slicing: Slicing,
     pub assets: AssetList,

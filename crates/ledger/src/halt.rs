@@ -1,7 +1,7 @@
 //! Why a node stops taking part. It goes on answering `status` and roll calls.
 
 use rootbook_feed::WriteError;
-use rootbook_protocol::{HeaderHash, KeyId};
+use rootbook_protocol::{BatchNumber, HeaderHash, KeyId};
 use rootbook_raft::LogId;
 use rootbook_replica::RestoreError;
 
@@ -15,12 +15,12 @@ pub enum Halt {
     )]
     Disagreed { position: LogId, sealed: String, computed: String },
     #[error("the log seals header {sealed} for batch {batch}, but its archive holds {held}")]
-    OtherHistory { batch: u64, sealed: HeaderHash, held: HeaderHash },
+    OtherHistory { batch: BatchNumber, sealed: HeaderHash, held: HeaderHash },
     /// This one outlasts a restart, since carrying on could sign a second header for a batch.
     #[error(
         "a caller showed it a signed header for batch {batch} that is not in its history, so the ledger's disks may have been rolled back"
     )]
-    Contradicted { batch: u64 },
+    Contradicted { batch: BatchNumber },
     #[error(
         "a header that is not in its history once halted it, and data/contradiction is damaged"
     )]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
 use rootbook_io::{Host, Lane};
-use rootbook_protocol::{Form, Header, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
 use rootbook_rpc::Transport;
 use tokio::time::sleep;
@@ -59,7 +59,7 @@ impl History {
     pub async fn restore(
         &self,
         replica: &mut Replica,
-        at_least: u64,
+        at_least: BatchNumber,
     ) -> Result<SignedHeader, Halt> {
         let newest =
             replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
@@ -70,7 +70,7 @@ impl History {
 
     /// For a head, which has no tree: brings the archive to the sealed `batch`, and gives its header.
     /// If no peer keeps that batch any more, it goes on to a later one.
-    pub async fn reach(&self, mut batch: u64) -> Result<SignedHeader, Halt> {
+    pub async fn reach(&self, mut batch: BatchNumber) -> Result<SignedHeader, Halt> {
         while self.archive.head().is_none_or(|head| head.batch() < batch) {
             match self.peers.batch(batch, Form::Open, None).await {
                 Ok(found) => self.archive.append(found).await?,
@@ -131,27 +131,27 @@ impl History {
     }
 
     /// The header of a published batch. Waits while a missing or damaged one is fetched.
-    pub async fn header(&self, batch: u64) -> SignedHeader {
+    pub async fn header(&self, batch: BatchNumber) -> SignedHeader {
         self.patiently(|| self.archive.header(batch)).await
     }
 
     /// The header that has the exchange's `id`. A result rests on this, so it waits as long as
     /// it takes to be sure.
-    pub async fn header_with_id(&self, id: u64) -> Option<SignedHeader> {
+    pub async fn header_with_id(&self, id: BatchId) -> Option<SignedHeader> {
         self.patiently(|| self.archive.header_by_id(id)).await
     }
 
     /// The newest batch that a power cut cannot take from the archive.
-    pub fn durable(&self) -> Option<u64> {
+    pub fn durable(&self) -> Option<BatchNumber> {
         *self.archive.durable().borrow()
     }
 
     /// How many of the batches up to `newest` it can.
-    pub fn unarchived(&self, newest: u64) -> u64 {
+    pub fn unarchived(&self, newest: BatchNumber) -> u64 {
         newest.saturating_sub(self.durable().unwrap_or(0))
     }
 
-    pub async fn until_durable(&self, batch: u64) {
+    pub async fn until_durable(&self, batch: BatchNumber) {
         let mut durable = self.archive.durable();
         drop(
             durable

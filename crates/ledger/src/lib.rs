@@ -55,7 +55,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
 use rootbook_io::{Host, Lane, reached};
-use rootbook_protocol::{Secret, SigningKey};
+use rootbook_protocol::{BatchNumber, Secret, SigningKey};
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
 use rootbook_rpc::Transport;
@@ -234,7 +234,7 @@ async fn take_part(
     node: Arc<Node>,
     replica: Replica,
     events: rootbook_raft::Events,
-    fold_limit: watch::Sender<u64>,
+    fold_limit: watch::Sender<BatchNumber>,
 ) {
     let reader = replica.reader();
     tokio::select! {

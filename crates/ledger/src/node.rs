@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
 use rootbook_io::{Host, reached};
-use rootbook_protocol::{Keyring, SignedHeader, Trust};
+use rootbook_protocol::{BatchNumber, Keyring, SignedHeader, Trust};
 use rootbook_raft::{Consensus, LogId, Phase};
 use rootbook_rpc::{Refusal, Transport};
 use tokio::sync::{Semaphore, watch};
@@ -170,7 +170,7 @@ impl Node {
 
     /// The newest batch whose seal is in this node's log, committed or not. Any published batch is
     /// in a majority's. `None` until the node knows that its log is not an old one.
-    pub fn newest_seal(&self) -> Option<u64> {
+    pub fn newest_seal(&self) -> Option<BatchNumber> {
         let (head, checkpoint) = self.log.newest_flagged()?;
         head.and_then(|head| Seal::published_batch(&head)).max(State::batch_of(&checkpoint.state))
     }

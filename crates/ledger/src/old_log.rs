@@ -5,7 +5,7 @@ use std::io;
 
 use rootbook_client::submit::RowsChunk;
 use rootbook_io::Disk;
-use rootbook_protocol::{Header, HeaderHash, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
 use rootbook_raft::{Entry, LogId, Remains};
 
 use crate::command::Command;
@@ -16,7 +16,7 @@ use crate::state::State;
 
 pub struct OldLog {
     /// The batch of its checkpoint, which was certainly published. 0 without one.
-    pub checkpoint_batch: u64,
+    pub checkpoint_batch: BatchNumber,
     /// Each batch since. A later leader may have voided a seal that was never committed.
     pub sealed: Vec<Sealed>,
     pub last: Option<LogId>,
@@ -25,8 +25,8 @@ pub struct OldLog {
 }
 
 pub struct Sealed {
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     pub header: HeaderHash,
     pub(crate) command: Command,
     pub(crate) chunks: Vec<RowsChunk>,
@@ -61,7 +61,7 @@ impl OldLog {
         Ok(log)
     }
 
-    pub fn newest_batch(&self) -> u64 {
+    pub fn newest_batch(&self) -> BatchNumber {
         self.sealed.last().map_or(self.checkpoint_batch, |sealed| sealed.batch)
     }
 

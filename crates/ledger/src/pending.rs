@@ -185,6 +185,8 @@ impl Pending {
 mod tests {
     use std::ops::Range;
 
+    use rootbook_protocol::BatchId;
+
     use super::*;
     use crate::command::examples::{chunks, close, open};
 
@@ -196,7 +198,7 @@ mod tests {
         Record::Seal(Seal { position, result: CommandResult::Void })
     }
 
-    fn rows(id: u64, rows: Range<u32>, closes: bool) -> Record {
+    fn rows(id: BatchId, rows: Range<u32>, closes: bool) -> Record {
         let close = closes.then(|| close(rows.end));
         Record::Rows { open: open(id), chunks: chunks(rows), close }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rootbook_client::submit::RowsChunk;
 use rootbook_client::submit::frames::{Frame, ROWS_HEAD_BYTES};
 use rootbook_client::submit::request::Request;
-use rootbook_protocol::{Digest, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
 use rootbook_raft::{self as consensus, LogId};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub enum Record {
     /// Drops every command that has no seal.
     Cancel,
     Fence {
-        id: u64,
+        id: BatchId,
     },
     ChangeKey {
         key: PublicKey,
@@ -61,7 +61,7 @@ enum Head {
     Abort,
     Cancel,
     Fence {
-        id: u64,
+        id: BatchId,
     },
     ChangeKey {
         key: PublicKey,
@@ -149,7 +149,7 @@ fn chunks_in(mut body: Bytes) -> Option<Vec<RowsChunk>> {
 
 impl Seal {
     /// The batch that a flagged entry's head publishes.
-    pub fn published_batch(head: &[u8]) -> Option<u64> {
+    pub fn published_batch(head: &[u8]) -> Option<BatchNumber> {
         match Head::decode(head)?.1 {
             Head::Seal(Self { result: CommandResult::Publish { batch, .. }, .. }) => Some(batch),
             _ => None,

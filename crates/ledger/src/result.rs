@@ -1,7 +1,7 @@
 //! What a node concludes about a command.
 
 use rootbook_client::submit::Reason;
-use rootbook_protocol::{HeaderHash, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, HeaderHash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::fences::Rejection;
@@ -14,21 +14,21 @@ use crate::fences::Rejection;
 #[serde(rename_all = "snake_case")]
 pub enum CommandResult {
     Publish {
-        id: u64,
-        batch: u64,
+        id: BatchId,
+        batch: BatchNumber,
         header: HeaderHash,
     },
     AlreadySaved {
-        batch: u64,
+        batch: BatchNumber,
     },
     /// Raises a fence on the id.
     Reject {
-        id: u64,
+        id: BatchId,
         rejection: Rejection,
     },
     /// Raises a fence on an id that `outcome` found not saved.
     Fence {
-        id: u64,
+        id: BatchId,
         reason: Reason,
     },
     /// Rejected for good by what is already in place. It raises no fence, or a late copy of an old

@@ -200,18 +200,20 @@ impl Sequencer {
 mod tests {
     use std::ops::Range;
 
+    use rootbook_protocol::BatchId;
+
     use super::*;
     use crate::command::examples::{chunks, close, open};
 
-    fn request(sequencer: &mut Sequencer, id: u64, rows: Range<u32>) -> Received {
+    fn request(sequencer: &mut Sequencer, id: BatchId, rows: Range<u32>) -> Received {
         Received { chunks: chunks(rows), ..sequencer.begin(|_| open(id)) }
     }
 
-    fn step(id: u64, rows: Range<u32>) -> Result<Option<Record>, Gap> {
+    fn step(id: BatchId, rows: Range<u32>) -> Result<Option<Record>, Gap> {
         Ok(Some(Record::Rows { open: open(id), chunks: chunks(rows), close: None }))
     }
 
-    fn last_step(id: u64, rows: Range<u32>) -> Result<Closing, Gap> {
+    fn last_step(id: BatchId, rows: Range<u32>) -> Result<Closing, Gap> {
         let close = Some(close(rows.end));
         Ok(Closing::Log(Record::Rows { open: open(id), chunks: chunks(rows), close }))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
 use rootbook_io::reached;
-use rootbook_protocol::{Digest, Header, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
 use rootbook_raft::Checkpoint;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,8 @@ const MAX_LAST_DIGESTS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     /// The newest batch.
-    pub batch: u64,
-    pub last_id: u64,
+    pub batch: BatchNumber,
+    pub last_id: BatchId,
     /// The digests under which that batch's rows were sent, since each writer may order and cut them
     /// in its own way. Empty after genesis, a restore, or a checkpoint of 0.3.0.
     #[serde(default)]
@@ -122,12 +122,12 @@ impl State {
         Some(Self { ticket: state.ticket.min(checkpoint.applied.index), ..state })
     }
 
-    pub fn batch_of(encoded: &[u8]) -> Option<u64> {
+    pub fn batch_of(encoded: &[u8]) -> Option<BatchNumber> {
         split(encoded).map(|(batch, _)| batch)
     }
 }
 
-fn split(encoded: &[u8]) -> Option<(u64, &[u8])> {
+fn split(encoded: &[u8]) -> Option<(BatchNumber, &[u8])> {
     let (batch, json) = encoded.strip_prefix(&[VERSION])?.split_first_chunk()?;
     Some((u64::from_be_bytes(*batch), json))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_protocol::PublicKey;
+use rootbook_protocol::{BatchNumber, PublicKey};
 use rootbook_raft::{Phase, Seat};
 use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub struct Status {
     pub node: NodeStatus,
     pub term: u64,
     /// The newest batch that the archive has synced.
-    pub archived: Option<u64>,
+    pub archived: Option<BatchNumber>,
     /// The public halves of the keys that the node can sign with.
     pub signing_keys: Vec<PublicKey>,
     /// Whether somebody has vouched, since it started, that its history is not an old one.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
 use rootbook_io::{Histogram, Labelled, Metrics};
+use rootbook_protocol::BatchNumber;
 use rootbook_raft::LogId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -35,7 +36,7 @@ pub enum Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BatchTimings {
-    pub batch: u64,
+    pub batch: BatchNumber,
     /// Microseconds from the first stage that this node saw.
     pub stages_us: BTreeMap<Stage, u64>,
 }
@@ -48,7 +49,7 @@ pub struct Timings {
 
 struct Trace {
     position: LogId,
-    batch: Option<u64>,
+    batch: Option<BatchNumber>,
     stages: BTreeMap<Stage, Instant>,
 }
 
@@ -71,7 +72,7 @@ impl Timings {
         self.update(position, |trace| _ = trace.stages.insert(stage, time));
     }
 
-    pub fn publish(&self, position: LogId, batch: u64) {
+    pub fn publish(&self, position: LogId, batch: BatchNumber) {
         self.reach(position, Stage::Published);
         self.update(position, |trace| {
             trace.batch = Some(batch);

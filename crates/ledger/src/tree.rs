@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::{Kind, RowsChunk};
 use rootbook_io::Lane;
-use rootbook_protocol::{Published, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader};
 use rootbook_raft::LogId;
 use rootbook_replica::Replica;
 
@@ -64,7 +64,7 @@ impl Tree {
         node: Arc<Node>,
         position: LogId,
         mut execution: Box<Execution>,
-        look_up: Option<u64>,
+        look_up: Option<BatchId>,
     ) -> Job {
         async move {
             if let Some(id) = look_up {
@@ -85,7 +85,7 @@ impl Tree {
         .boxed()
     }
 
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         match self {
             Self::Own(replica) => replica.discard_after(batch),
             Self::Remote(tree) => tree.discard_after(batch),

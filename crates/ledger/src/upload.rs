@@ -13,7 +13,7 @@ use rootbook_client::submit::api::{Answer, NEXT_TICKET_HEADER};
 use rootbook_client::submit::frames::{self, SubmitName};
 use rootbook_client::submit::{ChunkTable, Kind, Reason, RowsChunk};
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::Digest;
+use rootbook_protocol::{BatchId, Digest};
 use rootbook_raft::{LogId, Refused};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use tokio::sync::OwnedSemaphorePermit;
@@ -62,7 +62,7 @@ impl Place {
     /// `term` is the one that the attempt was meant for.
     pub fn open(
         self,
-        id: u64,
+        id: BatchId,
         kind: Kind,
         term: u64,
         name: Option<SubmitName>,

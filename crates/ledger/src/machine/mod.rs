@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use rootbook_client::submit::{Kind, RowsChunk};
 use rootbook_io::reached;
-use rootbook_protocol::Header;
+use rootbook_protocol::{BatchId, BatchNumber, Header};
 use rootbook_raft::LogId;
 
 use crate::command::{Command, Open};
@@ -68,13 +68,13 @@ pub enum Action {
     Execute {
         position: LogId,
         execution: Box<Execution>,
-        look_up: Option<u64>,
+        look_up: Option<BatchId>,
     },
     /// The rows' job is holding up a command, so it should leave what it can to that.
     Hurry,
     /// Drop the tree's open batch, and its versions after this batch.
     Discard {
-        after: u64,
+        after: BatchNumber,
     },
     Report(Report),
     Seal {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rootbook_protocol::{Digest, HeaderHash, LedgerId, Root, SigningKey, Slicing};
+use rootbook_protocol::{BatchId, Digest, HeaderHash, LedgerId, Root, SigningKey, Slicing};
 
 use super::*;
 use crate::command::examples::{chunks, close, open};
@@ -14,7 +14,7 @@ const fn at(term: u64, index: u64) -> LogId {
     LogId { term, index }
 }
 
-fn header(batch: u64) -> Header {
+fn header(batch: BatchNumber) -> Header {
     let key = SigningKey::from_seed([1; 32]).public();
     Header {
         ledger: LedgerId([1; 32]),
@@ -40,14 +40,14 @@ fn machine() -> Machine {
 }
 
 /// With a log that ends at `found`, and a tree at `batch`.
-fn started(found: LogId, batch: u64) -> Machine {
+fn started(found: LogId, batch: BatchNumber) -> Machine {
     let mut machine =
         Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch));
     machine.handle(Event::Voters(vec![0, 1, 2]));
     machine
 }
 
-fn rows(position: LogId, id: u64, rows: Range<u32>, closes: bool) -> Event {
+fn rows(position: LogId, id: BatchId, rows: Range<u32>, closes: bool) -> Event {
     let close = closes.then(|| close(rows.end));
     Event::Appended(position, Record::Rows { open: open(id), chunks: chunks(rows), close })
 }

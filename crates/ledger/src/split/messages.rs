@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rootbook_client::submit::{Kind, Reason};
 use rootbook_feed::Inserts;
 use rootbook_protocol::{
-    AssetList, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
+    AssetList, BatchNumber, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
 };
 use rootbook_protocol::{SignedHeader, SliceSummary, Subtree};
 
@@ -30,7 +30,7 @@ pub enum Order {
     },
     /// Drop the open batch, and those staged after this one.
     Discard {
-        after: u64,
+        after: BatchNumber,
     },
     /// The oldest staged batch is sealed, and the head's archive has synced it.
     Publish(Box<Published>),
@@ -50,7 +50,7 @@ pub enum Reply {
     /// Answers [`Order::Close`] with the range's first bad row. Nothing is staged.
     Refused(Reason),
     /// At any time: a restart would replay the deltas after this batch.
-    OldestSegment(u64),
+    OldestSegment(BatchNumber),
 }
 
 const UNKNOWN: DecodeError = DecodeError::Invalid("a message is of an unknown kind");

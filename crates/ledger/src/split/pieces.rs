@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_feed::{Chunks, Pieces};
-use rootbook_protocol::{Blinder, Form, LedgerId};
+use rootbook_protocol::{BatchNumber, Blinder, Form, LedgerId};
 use rootbook_replica::Blinders;
 use rootbook_rpc::{Caller, Peer, Refusal, Response, Role, Transport, parse, reply};
 
@@ -39,7 +39,12 @@ impl Pieces for WorkersPieces {
 pub struct HeadsBlinders(pub Peer);
 
 impl Blinders for HeadsBlinders {
-    fn of(&self, _: LedgerId, batch: u64, slice: usize) -> BoxFuture<'_, Result<Blinder, Refusal>> {
+    fn of(
+        &self,
+        _: LedgerId,
+        batch: BatchNumber,
+        slice: usize,
+    ) -> BoxFuture<'_, Result<Blinder, Refusal>> {
         let call = self.0.get(&format!("{BLINDERS_PREFIX}{batch}/{slice}")).timeout(CALL_TIMEOUT);
         let failed = |error| Refusal::unavailable(format!("{}: {error}", self.0.name()));
         call.json().map(move |blinder| blinder.map_err(failed)).boxed()

@@ -11,7 +11,7 @@ use futures::future::{select_all, try_join_all};
 use rootbook_client::submit::{Kind, Reason, RowsChunk};
 use rootbook_feed::Inserts;
 use rootbook_io::{Lane, reached};
-use rootbook_protocol::{AssetList, Header, LedgerId, Published, SliceRange, Slicing};
+use rootbook_protocol::{AssetList, BatchNumber, Header, LedgerId, Published, SliceRange, Slicing};
 use rootbook_raft::LogId;
 use rootbook_replica::{Dealer, Dealt, Part, RowKeys, StageError, Staged};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -40,7 +40,7 @@ pub struct RemoteTree {
     ledger: LedgerId,
     slicing: Slicing,
     /// The newest published batch and the staged ones, each with its list.
-    batches: BTreeMap<u64, Arc<AssetList>>,
+    batches: BTreeMap<BatchNumber, Arc<AssetList>>,
     /// Of the open batch.
     dealer: Option<Dealer>,
     keys: RowKeys,
@@ -196,13 +196,13 @@ impl RemoteTree {
         dealt.iter().for_each(|dealt| self.keys.note(dealt));
     }
 
-    fn newest_staged(&self) -> (u64, &Arc<AssetList>) {
+    fn newest_staged(&self) -> (BatchNumber, &Arc<AssetList>) {
         let (batch, assets) = self.batches.last_key_value().expect("the published one stays");
         (*batch, assets)
     }
 
     /// Drops the staged batches after `batch`, and the open one.
-    pub fn discard_after(&mut self, batch: u64) {
+    pub fn discard_after(&mut self, batch: BatchNumber) {
         (self.dealer, self.keys) = (None, RowKeys::default());
         self.batches.split_off(&(batch + 1));
         self.workers.iter().for_each(|it| it.link.outbox.send(&Order::Discard { after: batch }));

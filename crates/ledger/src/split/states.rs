@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Metrics};
+use rootbook_protocol::BatchNumber;
 use tokio::time::Instant;
 
 /// Workers that have all reached some batch this recently are about to be level.
@@ -26,9 +27,9 @@ struct WorkerState {
     awaited: Option<String>,
     /// When it last reached the batch that it was asked for.
     reached: Option<Instant>,
-    oldest_segment: Option<u64>,
+    oldest_segment: Option<BatchNumber>,
     /// The head's batch when it was first seen to have said nothing of its segments since.
-    silent_since: Option<u64>,
+    silent_since: Option<BatchNumber>,
 }
 
 impl WorkerStates {
@@ -66,7 +67,7 @@ impl WorkerStates {
     }
 
     /// The oldest batch that some worker would replay from, if that is known. `newest` is the head's.
-    pub fn oldest_segment(&self, newest: u64) -> Option<u64> {
+    pub fn oldest_segment(&self, newest: BatchNumber) -> Option<BatchNumber> {
         let mut states = self.states.lock();
         let needs = states.values_mut().map(|state| {
             let silent_batches = newest.saturating_sub(*state.silent_since.get_or_insert(newest));
@@ -95,7 +96,7 @@ impl WorkerStates {
         self.update(name, |state| (state.awaited, state.reached) = (None, Some(Instant::now())));
     }
 
-    pub(super) fn note_segment(&self, name: &str, batch: u64) {
+    pub(super) fn note_segment(&self, name: &str, batch: BatchNumber) {
         self.update(name, |state| (state.oldest_segment, state.silent_since) = (Some(batch), None));
     }
 

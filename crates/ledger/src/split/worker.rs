@@ -15,7 +15,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rootbook_feed::{FeedClient, LiveTrust, Pieces as _, Sources};
 use rootbook_io::{Host, Lane, reached};
-use rootbook_protocol::{Encoded, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Encoded, SignedHeader, SliceRange};
 use rootbook_replica::{Hurry, Pieces, Pinned, Reader, Replica, RestoreError, StageError};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
 use rootbook_rpc::{Peer, Transport, parse, query, reply, segments, upgrade};
@@ -161,7 +161,7 @@ impl Worker {
     }
 
     /// Waits until the head's archive has synced another batch. No crash can take that from it.
-    async fn synced_after(&self, reached: Option<u64>) -> SignedHeader {
+    async fn synced_after(&self, reached: Option<BatchNumber>) -> SignedHeader {
         loop {
             sleep(FOLLOWING_PAUSE).await;
             let status = self.head.get(STATUS_PATH).json::<Status>().await;

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Caller, Method, Refusal, Role};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -42,7 +42,7 @@ const ROUNDS_PER_ROLLBACK_CHECK: u32 = 4;
 pub struct Witnesses {
     started: Instant,
     /// The newest batch in the archive at the start.
-    archived: Option<u64>,
+    archived: Option<BatchNumber>,
     /// The newest header that each witness has shown, and when it last did. None is a known
     /// forgery.
     shown: Mutex<BTreeMap<String, (SignedHeader, Instant)>>,
@@ -57,7 +57,7 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(memory: Memory, archived: Option<u64>, absent_voters: &[String]) -> Self {
+    pub fn new(memory: Memory, archived: Option<BatchNumber>, absent_voters: &[String]) -> Self {
         Self {
             started: Instant::now(),
             archived,

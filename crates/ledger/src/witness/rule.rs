@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
-use rootbook_protocol::Trust;
+use rootbook_protocol::{BatchNumber, Trust};
 use rootbook_rpc::{Member, Role, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,9 @@ pub enum Reach {
 pub struct Answers {
     /// Each relay, proof server and auditor, and the newest batch of our history that it holds now.
     /// A name that is missing is unknown.
-    pub followers: BTreeMap<String, Knowledge<u64>>,
+    pub followers: BTreeMap<String, Knowledge<BatchNumber>>,
     /// The newest batch of our history that the exchange or a follower has shown unasked.
-    pub shown: Knowledge<u64>,
+    pub shown: Knowledge<BatchNumber>,
     /// The ledger nodes that have not said what they were shown.
     pub silent_ledgers: BTreeSet<String>,
     /// Those who have said something that no other answer outweighs.
@@ -40,10 +40,10 @@ pub struct Rule<'a> {
     pub trust: &'a Trust,
     pub reach: Reach,
     /// Our newest batch.
-    pub newest: u64,
+    pub newest: BatchNumber,
     /// A witness at this batch kept up until the stop, and speaks for relays and proof servers that
     /// are silent. With `None`, nobody speaks for another.
-    pub level: Option<u64>,
+    pub level: Option<BatchNumber>,
     /// The operator's word that these hold nothing later.
     pub dismissed: &'a BTreeSet<String>,
 }
@@ -120,7 +120,7 @@ impl Rule<'_> {
 }
 
 impl Answers {
-    fn of(&self, follower: &str) -> Knowledge<u64> {
+    fn of(&self, follower: &str) -> Knowledge<BatchNumber> {
         self.followers.get(follower).copied().unwrap_or(Unknown)
     }
 }
@@ -134,7 +134,7 @@ pub struct Quorum<'a> {
 
 impl<'a> Quorum<'a> {
     /// For the batches after `newest`. `None` if users ask for no cosigner.
-    pub fn after(newest: u64, trust: &'a Trust, roster: &'a Roster) -> Option<Self> {
+    pub fn after(newest: BatchNumber, trust: &'a Trust, roster: &'a Roster) -> Option<Self> {
         // Among equals `max_by_key` takes the last, and the first is the broadest.
         let demand = trust.require.iter().rev().max_by_key(|demand| demand.at_least)?;
         let mut auditors = BTreeMap::<_, BTreeSet<&str>>::new();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use rootbook_feed::feed_server::{Reported, newest_seen};
 use rootbook_io::Knowledge::{self, Has, HasNone, Unknown};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Member, Role, State, StatusCode, Transport};
 
 /// No header in it is checked.
@@ -16,7 +16,7 @@ pub struct Survey {
     /// Every header that came up, with who had it. An auditor's may be from long ago.
     pub headers: Vec<(String, SignedHeader)>,
     /// The batches that auditors have named, with or without a header.
-    pub numbers: Vec<(String, u64)>,
+    pub numbers: Vec<(String, BatchNumber)>,
     /// The relays whose roster lacks the asker's key.
     pub refusing: Vec<String>,
 }

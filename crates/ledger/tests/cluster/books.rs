@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rootbook_client::submit::{Kind, Row, Rows, RowsBuilder, Sign};
-use rootbook_protocol::{Account, Amount, Asset, Leaf, Root, Secret, Subtree, Tag, value_hash};
+use rootbook_protocol::{
+    Account, Amount, Asset, BatchId, Leaf, Root, Secret, Subtree, Tag, value_hash,
+};
 
 pub const SECRET: Secret = Secret([7; 32]);
 
@@ -39,7 +41,7 @@ pub fn changes(lines: &[Line]) -> Rows {
 }
 
 /// A batch that always applies, once the one before has: it moves the last one's deposits on.
-pub fn traffic(id: u64) -> Vec<Line> {
+pub fn traffic(id: BatchId) -> Vec<Line> {
     let deposits = (0..8).map(|n| (1000 + 8 * id + n, "USD", 10));
     let withdrawals = (0..8).filter(|_| id > 1).map(|n| (992 + 8 * id + n, "USD", -3 - n as i128));
     deposits.chain(withdrawals).collect()

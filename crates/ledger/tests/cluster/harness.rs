@@ -9,7 +9,9 @@ use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
 use rootbook_io::{Clock, Disk, Host, MemoryDisk};
 use rootbook_ledger::{Genesis, Keys, Settings, Status};
-use rootbook_protocol::{Amount, AssetList, Encoded, LedgerId, OpenRecord, SignedHeader};
+use rootbook_protocol::{
+    Amount, AssetList, BatchId, BatchNumber, Encoded, LedgerId, OpenRecord, SignedHeader,
+};
 use rootbook_protocol::{SigningKey, SliceRange, SliceSummary, Slicing, Trust};
 use rootbook_replica::{GenesisSlice, Reader, Replica};
 use rootbook_rpc::{Body, CallError, Member, Part, Peer, Role, Roster, State, Transport};
@@ -80,8 +82,8 @@ pub struct Cluster {
     pub submitter: Submitter,
     pub books: Books,
     /// The newest batch that the books include, and its id.
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     roster: Roster,
     exchange: Transport,
 }
@@ -368,16 +370,16 @@ impl Cluster {
     }
 
     /// Enters the next batch in the books, and gives the outcome that it must have.
-    pub fn book(&mut self, id: u64, lines: &[Line]) -> Outcome {
+    pub fn book(&mut self, id: BatchId, lines: &[Line]) -> Outcome {
         (self.batch, self.id) = (self.batch + 1, id);
         Outcome::Saved { batch: self.batch, root: self.books.apply(lines).expect("no overdraft") }
     }
 
-    pub fn submit(&self, id: u64, rows: Rows) -> impl Future<Output = Outcome> + use<> {
+    pub fn submit(&self, id: BatchId, rows: Rows) -> impl Future<Output = Outcome> + use<> {
         self.submitter.submit(Batch { id, after: None, rows })
     }
 
-    pub async fn save(&mut self, id: u64, lines: &[Line]) -> Outcome {
+    pub async fn save(&mut self, id: BatchId, lines: &[Line]) -> Outcome {
         let outcome = self.submit(id, changes(lines)).await;
         assert_eq!(outcome, self.book(id, lines));
         outcome
@@ -404,7 +406,7 @@ impl Cluster {
     }
 
     /// A request as a submit that starts now would send it, to be delivered later.
-    pub async fn request(&self, id: u64, rows: Rows) -> Request {
+    pub async fn request(&self, id: BatchId, rows: Rows) -> Request {
         let call =
             self.peer(self.leader().await).post_json(TICKET_PATH, &TicketQuery { id, term: None });
         let Ticket { ticket, term, .. } = call.json().await.unwrap();

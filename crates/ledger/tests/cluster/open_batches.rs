@@ -14,6 +14,7 @@ use rootbook_client::submit::frames::{Close, Frame, Open, SubmitName};
 use rootbook_client::submit::{
     Batch, ChunkBuilder, ChunkTable, Kind, Outcome, Reason, Row, RowsChunk, Sign,
 };
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, StatusCode};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -36,7 +37,7 @@ struct Attempt {
     answer: JoinHandle<Result<Answer, CallError>>,
 }
 
-async fn ticket(cluster: &Cluster, id: u64) -> Ticket {
+async fn ticket(cluster: &Cluster, id: BatchId) -> Ticket {
     let leader = cluster.peer(cluster.leader().await);
     leader.post_json(TICKET_PATH, &TicketQuery { id, term: None }).json().await.unwrap()
 }
@@ -55,13 +56,13 @@ fn outcome(answer: Answer) -> Outcome {
 
 impl Submit {
     /// With ten rows to a chunk.
-    async fn new(cluster: &Cluster, id: u64, lines: &[Line]) -> Self {
+    async fn new(cluster: &Cluster, id: BatchId, lines: &[Line]) -> Self {
         Self::cut(cluster, id, Kind::Changes, lines.chunks(10)).await
     }
 
     async fn cut(
         cluster: &Cluster,
-        id: u64,
+        id: BatchId,
         kind: Kind,
         runs: impl Iterator<Item = &[Line]>,
     ) -> Self {

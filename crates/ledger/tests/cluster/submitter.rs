@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootbook_client::submit::{Batch, Kind, OpenBatch, Outcome, Reason, Row, Sign};
+use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep};
 
 use crate::books::{Line, asset, changes};
@@ -17,7 +18,7 @@ fn deposits() -> Vec<Line> {
     (1..=3000u64).map(|n| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15), "BTC", n.into())).collect()
 }
 
-fn open(cluster: &Cluster, id: u64) -> OpenBatch {
+fn open(cluster: &Cluster, id: BatchId) -> OpenBatch {
     cluster.submitter.open_batch(id, Some(id - 1), Kind::Changes)
 }
 

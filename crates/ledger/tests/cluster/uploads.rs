@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use rootbook_client::submit::api::{Answer, SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::Request;
 use rootbook_client::submit::{Outcome, Reason};
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError};
 use tokio::time::sleep;
 
@@ -36,7 +37,7 @@ async fn trickle(
     cluster.peer(cluster.leader().await).post(SUBMIT_PATH, body).json().await
 }
 
-async fn save_slowly(cluster: &mut Cluster, id: u64, lines: &[Line]) {
+async fn save_slowly(cluster: &mut Cluster, id: BatchId, lines: &[Line]) {
     let request = cluster.request(id, changes(lines)).await;
     let rows_logged_early = async {
         sleep(PAUSE / 2).await;

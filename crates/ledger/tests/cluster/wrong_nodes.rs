@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use rootbook_client::submit::Outcome;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::State;
 use tokio::time::sleep;
 
 use crate::books::{Line, asset, changes, tag};
 use crate::harness::{Cluster, slicing};
 
-pub async fn expect_halted(cluster: &Cluster, node: usize, at_batch: u64) {
+pub async fn expect_halted(cluster: &Cluster, node: usize, at_batch: BatchNumber) {
     let status = cluster.until(node, "halted", |status| status.node.state == State::Halted).await;
     assert!(status.node.detail.unwrap().contains("disagrees with the majority"));
     assert_eq!(status.node.batch, Some(at_batch));

@@ -5,8 +5,8 @@ use rootbook_rpc::Part;
 
 use super::*;
 
-const NEWEST: u64 = 5;
-const HELD: [Knowledge<u64>; 4] = [Unknown, HasNone, Has(NEWEST - 1), Has(NEWEST)];
+const NEWEST: BatchNumber = 5;
+const HELD: [Knowledge<BatchNumber>; 4] = [Unknown, HasNone, Has(NEWEST - 1), Has(NEWEST)];
 const SERVERS: [&str; 2] = ["relay", "prover"];
 const AUDITORS: [&[&str]; 3] = [&["a"], &["b"], &["c-0", "c-1"]];
 
@@ -41,7 +41,7 @@ fn members() -> (Roster, Trust) {
     (roster, trust)
 }
 
-fn everybody(held: Knowledge<u64>) -> Answers {
+fn everybody(held: Knowledge<BatchNumber>) -> Answers {
     Answers {
         followers: followers().into_iter().map(|name| (name.into(), held)).collect(),
         shown: held,
