@@ -12,7 +12,7 @@ use crate::{Disk, File};
 /// Every change fails with `ReadOnlyFilesystem`, and a missing subfolder is an empty one.
 pub struct ReadOnlyDisk {
     path: PathBuf,
-    lock: Arc<fs::File>,
+    lock: Option<Arc<fs::File>>,
 }
 
 impl ReadOnlyDisk {
@@ -20,7 +20,12 @@ impl ReadOnlyDisk {
     pub fn lock(path: &Path) -> io::Result<Self> {
         let lock = fs::File::open(path)?;
         lock.try_lock_shared().map_err(|error| lock_failure(path, error))?;
-        Ok(Self { path: path.to_owned(), lock: Arc::new(lock) })
+        Ok(Self { path: path.to_owned(), lock: Some(Arc::new(lock)) })
+    }
+
+    /// For a folder whose node may be running, so that files come and go while it is read.
+    pub fn unlocked(path: &Path) -> Self {
+        Self { path: path.to_owned(), lock: None }
     }
 }
 

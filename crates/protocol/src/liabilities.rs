@@ -233,7 +233,8 @@ impl TotalsStatement {
 }
 
 impl Opening {
-    fn sums(&self, header: &Header) -> Result<Vec<Owed>, TotalsError> {
+    /// What is owed in each asset, if this opens the commitments of `header`.
+    pub fn sums(&self, header: &Header) -> Result<Vec<Owed>, TotalsError> {
         let Self { published, assets, slices } = self;
         let opens = slices.iter().zip(&published.table).all(|(slice, summary)| {
             Totals::commitment(&slice.totals.digest(), &slice.blinder) == summary.totals

@@ -27,7 +27,9 @@ pub use books::Kept;
 pub use check::check;
 pub use comparison::{Comparison, Held};
 pub use follower::logbook::ended_stretches;
-pub use follower::{ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, Phase, Progress};
+pub use follower::{
+    ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
+};
 pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};

@@ -58,6 +58,11 @@ impl<R: Kept> Slice<R> {
         self.books.back().expect("the published batch has books")
     }
 
+    /// The totals at the newest published batch, if their blinder is known.
+    pub fn published_totals(&self) -> Option<(Blinder, Arc<Totals>)> {
+        Some((self.books[0].blinder?, self.books[0].totals.clone()))
+    }
+
     /// Stages the next batch, in which `resolve` gives each path's new record from its place in
     /// `paths` and its old record. Some paths may be [`abridged`](rootbook_store::Slice::apply_abridged).
     /// Returns what changed.

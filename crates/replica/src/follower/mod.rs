@@ -14,7 +14,8 @@ use std::time::Duration;
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
-    BatchNumber, Encoded, Evidence, Finding, OpenRecord, SignedHeader, TrustError,
+    AssetList, BatchNumber, Blinder, Encoded, Evidence, Finding, OpenRecord, Published,
+    SignedHeader, Totals, TrustError,
 };
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -56,11 +57,20 @@ pub struct Progress {
     pub evidence: Option<Arc<Evidence>>,
 }
 
+/// Every slice's totals at the newest accepted batch, with the blinders that open their commitments.
+#[derive(Clone)]
+pub struct NewestTotals {
+    pub published: Arc<Published>,
+    pub assets: Arc<AssetList>,
+    pub slices: Vec<(Blinder, Arc<Totals>)>,
+}
+
 /// Keeps a replica at the ledger's head, and runs its upkeep.
 pub struct Follower<R = OpenRecord> {
     replica: Replica<R>,
     feed: FeedClient,
     progress: watch::Sender<Progress>,
+    totals: watch::Sender<Option<NewestTotals>>,
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
@@ -95,8 +105,8 @@ impl<R: Kept> Follower<R> {
         };
         let ages = Ages::new(&host);
         let (replica, progress) = (Replica::new(host, settings), watch::Sender::new(start));
-        let (is_outdated, is_auditing, short_slices) = Default::default();
-        Self { replica, feed, progress, ages, is_outdated, is_auditing, short_slices }
+        let (totals, is_outdated, is_auditing, short_slices) = Default::default();
+        Self { replica, feed, progress, totals, ages, is_outdated, is_auditing, short_slices }
     }
 
     /// Has a restore leap only over batches that it has accepted before, and judge all others.
@@ -115,6 +125,11 @@ impl<R: Kept> Follower<R> {
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    /// Stays `None` unless this follower holds every slice in the open form.
+    pub fn totals(&self) -> watch::Receiver<Option<NewestTotals>> {
+        self.totals.subscribe()
     }
 
     /// Follows until `shutdown`, and waits for it if it halts.
@@ -275,6 +290,20 @@ impl<R: Kept> Follower<R> {
             self.announce(accepted, on_accepted);
             self.ages.reach("accepted", &accepted.signed.header);
         }
+        self.show_totals();
+    }
+
+    fn show_totals(&self) {
+        if self.totals.is_closed() {
+            return;
+        }
+        let edition = self.replica.edition();
+        let slices =
+            Vec::from_iter(self.replica.slices.values().filter_map(|it| it.published_totals()));
+        if slices.len() == edition.published.table.len() {
+            let (published, assets) = (edition.published.clone(), edition.assets.clone());
+            self.totals.send_replace(Some(NewestTotals { published, assets, slices }));
+        }
     }
 
     /// Lands on the last accepted batch, or failing that accepts the earliest later one.
@@ -315,6 +344,7 @@ impl<R: Kept> Follower<R> {
             }
         }
         self.replica.show_repaired(&repaired);
+        self.show_totals();
         if resumed.is_none() {
             self.announce(landed, on_accepted);
         }
