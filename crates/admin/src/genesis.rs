@@ -9,7 +9,9 @@ use futures::future::join_all;
 use rootbook_books::{Commitment, Dump, Error, Loading, Sorted, Summary, SummedSlice};
 use rootbook_io::{Disk, OsDisk};
 use rootbook_ledger::Genesis;
-use rootbook_protocol::{AssetList, LedgerId, Root, Secret, SliceRange, SliceSummary, Slicing};
+use rootbook_protocol::{
+    AssetList, BatchId, LedgerId, Root, Secret, SliceRange, SliceSummary, Slicing,
+};
 use rootbook_protocol::{Subtree, Totals};
 use rootbook_replica::GenesisSlice;
 use rootbook_rpc::{Member, NodeStatus, Peer, Role, Transport};
@@ -30,7 +32,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
-    pub id: u64,
+    pub id: BatchId,
     pub time_ms: u64,
     pub slicing: Slicing,
     pub max_rows: u32,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rayon::prelude::*;
 use rootbook_books::{Commitment, Dump, Loading, summarize};
-use rootbook_protocol::{LedgerId, Root, Secret, SigningKey, Slicing, Trust};
+use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
 use rootbook_rpc::{Authority, NodeKey, Role, Roster};
 
 use crate::cluster::{AUTHORITY_KEY, EXCHANGE, TERMS, Terms};
@@ -25,7 +25,7 @@ const FOLDERS_AT_ONCE: usize = 64;
 /// Genesis, as [`init`] made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Founded {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     pub entries: u64,
 }

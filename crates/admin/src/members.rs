@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_feed::newest::{PATIENCE, newest};
-use rootbook_protocol::{Auditor, Form, PublicKey, Slicing, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Slicing, Trust};
 use rootbook_rpc::{Member, NodeKey, Part, Role, Roster};
 
 use crate::addresses::{address, listen_address, parse_address};
@@ -27,7 +27,7 @@ pub struct Revoking {
     pub key: Option<PublicKey>,
     /// The name under which the same auditor was enrolled again. Its old keys move there.
     pub same_as: Option<String>,
-    pub last_batch: Option<u64>,
+    pub last_batch: Option<BatchNumber>,
     pub require: Option<usize>,
 }
 
@@ -121,7 +121,7 @@ impl Cluster {
 
     /// Shuts out an auditor with all its parts, one part, or one key. Its cosignatures still count
     /// up to `last_batch`, or else up to the last that it can have delivered. Returns that batch.
-    pub async fn revoke(&self, revoking: &Revoking) -> Result<u64> {
+    pub async fn revoke(&self, revoking: &Revoking) -> Result<BatchNumber> {
         let _alone = self.lock()?;
         let newest =
             async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
@@ -150,7 +150,7 @@ impl Cluster {
         &self,
         revoking: &Revoking,
         names: &Roster,
-        last_batch: u64,
+        last_batch: BatchNumber,
     ) -> Result<(Roster, Trust)> {
         let Revoking { name, key, same_as, require, .. } = revoking;
         let (old, mut trust) = (self.roster()?, self.trust()?);

@@ -3,7 +3,7 @@
 use std::fs::File;
 
 use anyhow::{Result, bail};
-use rootbook_protocol::{Auditor, PublicKey, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 use rootbook_rpc::Roster;
 
 use crate::Cluster;
@@ -57,7 +57,7 @@ impl Cluster {
 
 /// A key whose listing, ending or merging under one name is in `old`, and would be lost with `new`.
 fn undone(old: &Trust, new: &Trust, roster: &Roster) -> Option<PublicKey> {
-    let end = |last_batch: Option<u64>| last_batch.unwrap_or(u64::MAX);
+    let end = |last_batch: Option<BatchNumber>| last_batch.unwrap_or(BatchNumber::MAX);
     let ledger_key = old.ledger_keys.iter().find(|was| {
         new.ledger_keys.iter().find(|now| now.key == was.key).is_none_or(|now| {
             now.certifies && !was.certifies || end(now.last_batch) > end(was.last_batch)

@@ -7,7 +7,7 @@ use clap::{Args, value_parser};
 use rootbook_books::Summary;
 use rootbook_io::{Entropy, SystemEntropy};
 use rootbook_ledger::MAX_ROWS;
-use rootbook_protocol::{Secret, SliceRange, Slicing};
+use rootbook_protocol::{BatchId, Secret, SliceRange, Slicing};
 use rootbook_rpc::{Part, Role};
 
 use crate::addresses::{LOOPBACK, check_host};
@@ -60,7 +60,7 @@ pub struct Plan {
     pub max_rows: u32,
     /// The exchange's id for the last batch that genesis includes
     #[arg(long, value_name = "N", default_value_t = 0)]
-    pub genesis_id: u64,
+    pub genesis_id: BatchId,
     /// Cut the tree into 2^N slices
     #[arg(long, value_name = "N", default_value_t = Self::default().slice_bits)]
     pub slice_bits: u8,

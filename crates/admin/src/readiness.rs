@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use rootbook_client::prove::ProofServer;
 use rootbook_client::status::status;
-use rootbook_protocol::{Slicing, Trust};
+use rootbook_protocol::{BatchNumber, Slicing, Trust};
 use rootbook_rpc::{Member, NodeStatus, Role, State, Transport};
 
 use crate::Cluster;
@@ -16,10 +16,10 @@ pub enum Readiness {
     Waiting(String),
     /// Batches can be submitted and proofs get cosigned, but some node is not there yet.
     Working {
-        batch: u64,
+        batch: BatchNumber,
     },
     Complete {
-        batch: u64,
+        batch: BatchNumber,
     },
 }
 
@@ -65,7 +65,7 @@ impl Probe {
         if is_complete { Readiness::Complete { batch } } else { Readiness::Working { batch } }
     }
 
-    async fn proves(&self, server: &ProofServer, batch: u64) -> Result<()> {
+    async fn proves(&self, server: &ProofServer, batch: BatchNumber) -> Result<()> {
         server.ready().await?;
         // Under load the newest root is never cosigned yet, so this one gets a moment.
         let wanted = self.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);

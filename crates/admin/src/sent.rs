@@ -3,6 +3,7 @@
 //! While the ledger is out of reach, nothing else shows that a faulty file's id may be saved.
 
 use anyhow::Result;
+use rootbook_protocol::BatchId;
 
 use crate::Cluster;
 use crate::cluster::EXCHANGE;
@@ -12,19 +13,19 @@ const SENT: &str = "sent";
 
 impl Cluster {
     /// Whether this folder has sent `id` or a later one, or has been answered with one.
-    pub fn may_have_saved(&self, id: u64) -> Result<bool> {
+    pub fn may_have_saved(&self, id: BatchId) -> Result<bool> {
         Ok(self.sent()?.max(self.seen()?.map(|seen| seen.header.id)) >= Some(id))
     }
 
     /// Durably, since a power cut both ends a submit and spoils its file.
-    pub fn note_sending(&self, id: u64) -> Result<()> {
+    pub fn note_sending(&self, id: BatchId) -> Result<()> {
         if self.sent()? >= Some(id) {
             return Ok(());
         }
         self.folder(EXCHANGE).write(SENT, format!("{id}\n"), Readers::Owner)
     }
 
-    fn sent(&self) -> Result<Option<u64>> {
+    fn sent(&self) -> Result<Option<BatchId>> {
         let path = self.folder(EXCHANGE).file(SENT);
         files::is_there(&path)?.then(|| files::parse(&path, |text| text.trim().parse())).transpose()
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_protocol::{Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
+use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey};
 use rootbook_rpc::Role;
 
 use crate::Cluster;
@@ -51,7 +51,7 @@ impl Cluster {
     /// Once the ledger has handed over to the newest key, lists that in the trust file and ends the
     /// keys before it. Returns the batch of the handover. If any key `was_stolen`, all
     /// certificates so far go too, and `issuer/` gets a new key: one for each signing key.
-    pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<u64> {
+    pub async fn retire_signing_keys(&self, was_stolen: bool) -> Result<BatchNumber> {
         let (number, key) = self.newest_signing_key()?;
         let key = key.public();
         let mut handovers = None;

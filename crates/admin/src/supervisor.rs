@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_io::OsDisk;
+use rootbook_protocol::BatchNumber;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
 
@@ -184,7 +185,7 @@ impl Supervisor {
     }
 
     /// Waits until batches can be submitted and proofs get cosigned, and returns the newest batch.
-    pub async fn ready(&mut self, timeout: Duration) -> Result<u64> {
+    pub async fn ready(&mut self, timeout: Duration) -> Result<BatchNumber> {
         self.ready_or_else(timeout, |waiting_for| {
             bail!("the cluster is not ready after {timeout:?}: {waiting_for}")
         })
@@ -196,7 +197,7 @@ impl Supervisor {
         &mut self,
         period: Duration,
         mut impatient: impl FnMut(&str) -> Result<()>,
-    ) -> Result<u64> {
+    ) -> Result<BatchNumber> {
         let mut due = Instant::now() + period;
         let mut working_since = None;
         let probe = Probe::new(&self.cluster)?;

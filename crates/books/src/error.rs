@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rootbook_protocol::{AmountError, AssetListError, NameError};
+use rootbook_protocol::{AmountError, AssetListError, BatchId, NameError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -130,7 +130,7 @@ pub enum Cause {
     #[error(r#"no batch is open; begin each with {{"open": ID}}"#)]
     NothingOpen,
     #[error("id {id} is open, and must be closed first")]
-    StillOpen { id: u64 },
+    StillOpen { id: BatchId },
     #[error("wrong count: `rows` is {stated}, but the batch has {found}")]
     WrongCount { stated: u64, found: u32 },
     #[error("`{0}` must be a whole number from 0 to 2^64 - 1")]

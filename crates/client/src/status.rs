@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, NodeStatus, Role, State, Transport};
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,9 @@ const READY_WITHIN_BATCHES: u64 = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ClusterStatus {
     /// The newest published batch that any node holds.
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     pub root: Option<String>,
-    pub id: Option<u64>,
+    pub id: Option<BatchId>,
     /// In the roster's order.
     #[serde(serialize_with = "serialize_nodes")]
     pub nodes: Vec<NodeStatus>,
@@ -42,7 +43,7 @@ struct Report {
     name: String,
     age_ms: u64,
     state: State,
-    batch: Option<u64>,
+    batch: Option<BatchNumber>,
     root: Option<String>,
     detail: Option<String>,
 }
@@ -76,7 +77,7 @@ pub async fn status(transport: &Transport) -> ClusterStatus {
 }
 
 /// A node knows only of the batches that have reached it, so its own word on its lag falls short.
-fn note_lag(node: &mut NodeStatus, newest: Option<u64>) {
+fn note_lag(node: &mut NodeStatus, newest: Option<BatchNumber>) {
     let lag = newest.zip(node.batch).map_or(0, |(newest, own)| newest.saturating_sub(own));
     let is_behind = match node.state {
         // A proof server asks the ledger whether it is stale, and tells its users the same.

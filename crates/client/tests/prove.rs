@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer, ProveError, Proven};
 use rootbook_io::Tcp;
-use rootbook_protocol::*;
+use rootbook_protocol::{BatchNumber, *};
 use rootbook_rpc::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
 use tokio_util::sync::CancellationToken;
 
 const LEDGER: LedgerId = LedgerId([1; 32]);
 const SECRET: Secret = Secret([2; 32]);
-const BATCH: u64 = 7;
+const BATCH: BatchNumber = 7;
 
 fn key(seed: u8) -> SigningKey {
     SigningKey::from_seed([seed; 32])
@@ -137,7 +137,11 @@ async fn client(mocks: &[Mock]) -> ProofClient {
     ProofClient::new(servers, trust()).with_patience(Duration::from_secs(60))
 }
 
-async fn prove(client: ProofClient, asset: &str, batch: Option<u64>) -> Result<Proven, ProveError> {
+async fn prove(
+    client: ProofClient,
+    asset: &str,
+    batch: Option<BatchNumber>,
+) -> Result<Proven, ProveError> {
     let credential = Credential::issue(LEDGER, &SECRET, account(), &key(0));
     client.prove(&credential, asset.parse().unwrap(), batch).await
 }

@@ -10,6 +10,7 @@ use futures::future::join;
 use parking_lot::Mutex;
 use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
+use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -93,7 +94,7 @@ impl Exchange {
     }
 
     /// Says for certain what became of `id`, after ending every submit of it that is under way.
-    pub async fn outcome(&self, id: u64) -> Outcome {
+    pub async fn outcome(&self, id: BatchId) -> Outcome {
         self.noted(self.submitter().outcome(id).await).await
     }
 

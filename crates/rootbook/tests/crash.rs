@@ -11,7 +11,7 @@ use rootbook_admin::{Cluster, Plan, Supervisor};
 use rootbook_books::Loading;
 use rootbook_client::status::status;
 use rootbook_load::{Exchange, Load, Report, Run, Traffic, found};
-use rootbook_protocol::PROVABLE_ROOTS;
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -67,7 +67,7 @@ async fn the_cluster_resumes_at_its_last_published_root_with_the_whole_window() 
     assert_eq!(nodes.ended(), []);
 }
 
-async fn until_published(run: &mut Run, batch: u64) {
+async fn until_published(run: &mut Run, batch: BatchNumber) {
     while run.published().0 < batch {
         let second = run.next_second().await.expect("the ledger publishes before the run ends");
         assert_eq!(second.counts.wrong, 0, "{:?}", run.so_far().wrong_answers);

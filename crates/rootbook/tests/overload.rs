@@ -15,7 +15,9 @@ use rootbook_client::status::status;
 use rootbook_client::submit::{Batch, Kind, Outcome, Row, RowsBuilder, Sign, Submitter};
 use rootbook_io::Tcp;
 use rootbook_load::{Exchange, found};
-use rootbook_protocol::{Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256};
+use rootbook_protocol::{
+    BatchNumber, Cosignature, Encoded, Form, ProofRequest, SigningKey, Tag, sha256,
+};
 use rootbook_rpc::{Credentials, NodeKey, Peer, Role, StatusCode, Transport};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,7 +36,7 @@ struct Rig {
     cluster: Cluster,
     submitter: Submitter,
     prover: ProofServer,
-    batch: u64,
+    batch: BatchNumber,
     callers: usize,
     _folder: tempfile::TempDir,
 }

@@ -11,7 +11,7 @@ use rootbook_feed::{
 };
 use rootbook_io::{Disk, Host};
 use rootbook_ledger::{Reenactor, Sealed};
-use rootbook_protocol::{Published, Secret, SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{BatchNumber, Published, Secret, SignedHeader, SigningKey, Trust};
 use rootbook_replica::{Replica, Stuck};
 use rootbook_rpc::{Role, Roster, Transport};
 use tokio::sync::watch;
@@ -88,7 +88,7 @@ impl Mirror {
     pub async fn advance(
         &mut self,
         feed: &FeedClient,
-        batch: u64,
+        batch: BatchNumber,
         patience: Duration,
     ) -> Result<Arc<Published>> {
         let batch = self.newest().map_or(batch, |own| own.batch().max(batch));

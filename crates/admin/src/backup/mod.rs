@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rootbook_feed::Sources;
 use rootbook_feed::newest::newest;
-use rootbook_protocol::{Published, Root, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Published, Root, Trust};
 use rootbook_rpc::BACKUP;
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
@@ -29,8 +29,8 @@ use crate::{Cluster, Platform, files};
 /// The batch that a backup holds.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Backup {
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     pub root: Root,
     pub entries: u64,
     pub time_ms: u64,

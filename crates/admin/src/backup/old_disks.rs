@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
-use rootbook_protocol::{Form, Header, SignedHeader};
+use rootbook_protocol::{BatchId, Form, Header, SignedHeader};
 
 use super::mirror::Mirror;
 use super::witnesses::RollbackAnswer;
@@ -121,7 +121,7 @@ impl OldLogs {
     /// restore.
     pub fn require_none_hidden(
         &self,
-        (name, id): (&str, u64),
+        (name, id): (&str, BatchId),
         newest: &Header,
         rollback_answer: &RollbackAnswer,
     ) -> Result<()> {

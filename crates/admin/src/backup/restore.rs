@@ -16,7 +16,7 @@ use rootbook_client::submit::Rows;
 use rootbook_feed::{FeedClient, Sources};
 use rootbook_io::reached;
 use rootbook_ledger::{Sealed, Why};
-use rootbook_protocol::{Published, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader};
 use rootbook_rpc::{Member, NodeStatus, Role, State};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -49,7 +49,7 @@ pub struct Restoring {
     pub accepts_damaged_log: bool,
     /// The operator's word on the batches that only an old log holds: those up to this id were
     /// saved.
-    pub last_saved_id: Option<u64>,
+    pub last_saved_id: Option<BatchId>,
     pub patience: Duration,
 }
 
@@ -57,9 +57,9 @@ pub struct Restoring {
 pub struct Restored {
     #[serde(flatten)]
     pub at: Backup,
-    pub backup_batch: u64,
+    pub backup_batch: BatchNumber,
     /// Of the batches that only a log held, and that were applied on the operator's word.
-    pub ids_only_in_log: Vec<u64>,
+    pub ids_only_in_log: Vec<BatchId>,
     /// With their workers.
     pub ledgers: Vec<String>,
 }
@@ -161,7 +161,7 @@ impl Restore<'_> {
     }
 
     /// What an earlier run gathered is kept, unless the backup has more or it may be wrong.
-    async fn copy(&self, backup_batch: u64) -> Result<Mirror> {
+    async fn copy(&self, backup_batch: BatchNumber) -> Result<Mirror> {
         let (data, trust) = (self.bench.file(folder::DATA), self.cluster.trust()?);
         if files::is_there(&data)? {
             let earlier = Mirror::open(self.platform(), &self.bench, trust.clone()).await?;
@@ -187,7 +187,7 @@ impl Restore<'_> {
         &self,
         mirror: &mut Mirror,
         round: Round,
-    ) -> Result<(Arc<Published>, Vec<u64>)> {
+    ) -> Result<(Arc<Published>, Vec<BatchId>)> {
         let newest = |mirror: &Mirror| mirror.newest().context("the backup holds no batch");
         let mut rollback_answer = self.hear_everyone(round, newest(mirror)?.batch()).await?;
         let logs = self.salvage(mirror, &mut rollback_answer).await?;
@@ -236,7 +236,7 @@ impl Restore<'_> {
         let newest = mirror.advance(&feed, batch, *patience).await?;
         rollback_answer.check_against(mirror).await?;
         mirror.require_secret(&self.cluster.secret()?)?;
-        let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, u64::max);
+        let last_id = sealed.iter().map(|one| one.id).fold(newest.header().id, BatchId::max);
         if let Some(id) = self.restoring.last_saved_id.filter(|id| *id > last_id) {
             logs.require_none_hidden((name, id), newest.header(), &rollback_answer)?;
             bail!(
@@ -256,7 +256,7 @@ impl Restore<'_> {
     }
 
     /// A relay may reach a node that this machine cannot.
-    async fn require_old_ledger_stopped(&self, newest: u64) -> Result<()> {
+    async fn require_old_ledger_stopped(&self, newest: BatchNumber) -> Result<()> {
         let listening =
             join_all(self.ledgers.iter().map(|one| self.cluster.is_listening(one))).await;
         if let Some((alive, _)) = self.ledgers.iter().zip(listening).find(|(_, is_up)| *is_up) {
@@ -289,11 +289,11 @@ impl Restore<'_> {
         Ok(())
     }
 
-    async fn gather(&self, newest: u64) -> Result<RollbackAnswer> {
+    async fn gather(&self, newest: BatchNumber) -> Result<RollbackAnswer> {
         RollbackAnswer::gather(self.cluster, &self.restoring.absent, newest).await
     }
 
-    async fn hear_everyone(&self, round: Round, newest: u64) -> Result<RollbackAnswer> {
+    async fn hear_everyone(&self, round: Round, newest: BatchNumber) -> Result<RollbackAnswer> {
         let deadline = Instant::now() + self.restoring.patience;
         let advice = match round {
             Round::Final => {
@@ -320,7 +320,7 @@ impl Restore<'_> {
 
     /// The last of `sealed` that may be applied. Those after `shown` are in nothing but a log,
     /// where a published seal looks the same as one that was voided and reported rejected.
-    fn last_published(&self, sealed: &[Sealed], shown: u64) -> u64 {
+    fn last_published(&self, sealed: &[Sealed], shown: BatchNumber) -> BatchNumber {
         let was_saved = |one: &&Sealed| Some(one.id) <= self.restoring.last_saved_id;
         sealed.iter().rfind(was_saved).map_or(shown, |one| one.batch.max(shown))
     }

@@ -8,7 +8,7 @@ use futures::future::join;
 use rootbook_client::status::status;
 use rootbook_io::Knowledge;
 use rootbook_ledger::{Answers, Awaited, Reach, Rule, Survey, Why};
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{NodeStatus, State};
 
 use super::mirror::Mirror;
@@ -21,7 +21,7 @@ pub struct RollbackAnswer {
     /// Each with who showed it. Their signatures are not checked yet.
     pub headers: Vec<(String, SignedHeader)>,
     /// Batches that were published, though no header comes with the word. Each with whose word.
-    pub numbers: Vec<(String, u64)>,
+    pub numbers: Vec<(String, BatchNumber)>,
     /// Of the nodes that answered.
     pub positions: Vec<NodeStatus>,
     /// Those who may know of more, by the rule of a cold start.
@@ -31,7 +31,11 @@ pub struct RollbackAnswer {
 impl RollbackAnswer {
     /// The backup holds batch `newest`. `absent` members are not awaited, and are believed only if
     /// they show a later header that the ledger signed.
-    pub async fn gather(cluster: &Cluster, absent: &BTreeSet<String>, newest: u64) -> Result<Self> {
+    pub async fn gather(
+        cluster: &Cluster,
+        absent: &BTreeSet<String>,
+        newest: BatchNumber,
+    ) -> Result<Self> {
         let (transport, seen) = (cluster.transport()?, cluster.seen()?);
         let survey = Survey::take(&transport, ANSWER_PATIENCE, ANSWER_PATIENCE);
         let (Survey { followers, mut headers, mut numbers, refusing }, status) =
@@ -66,12 +70,12 @@ impl RollbackAnswer {
     }
 
     /// The newest batch that anybody shows a header of.
-    pub fn furthest_header(&self) -> Option<u64> {
+    pub fn furthest_header(&self) -> Option<BatchNumber> {
         self.headers.iter().map(|(_, signed)| signed.header.batch).max()
     }
 
     /// The newest batch that anybody speaks of, and who.
-    pub fn furthest(&self) -> Option<(u64, &str)> {
+    pub fn furthest(&self) -> Option<(BatchNumber, &str)> {
         let shown = self.headers.iter().map(|(who, signed)| (signed.header.batch, &**who));
         let held = self.positions.iter().filter_map(|node| Some((node.batch?, &*node.name)));
         shown.chain(held).chain(self.numbers.iter().map(|(who, batch)| (*batch, &**who))).max()

@@ -7,6 +7,7 @@ use futures::future::{join, join_all};
 use rootbook_client::status::{ClusterStatus, status};
 use rootbook_feed::recent::{Recent, RecentRoot};
 use rootbook_io::{Clock, SystemClock};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{NodeStatus, Role, Roster, Transport};
 use serde::Serialize;
 
@@ -54,7 +55,7 @@ impl Survey {
 /// Proof servers listen to every feed server, so for each batch the feed server that did best is
 /// what users get.
 fn roots(feed_servers: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
-    let mut roots = BTreeMap::<u64, RecentRoot>::new();
+    let mut roots = BTreeMap::<BatchNumber, RecentRoot>::new();
     for seen in feed_servers.iter().flat_map(|feed_server| &feed_server.roots) {
         let best = roots.entry(seen.batch).or_insert(*seen);
         best.cosigners = best.cosigners.max(seen.cosigners);
@@ -73,7 +74,7 @@ fn roots(feed_servers: &[Recent], now_ms: u64) -> Vec<RecentRoot> {
 fn latencies(
     feed_servers: &[Recent],
     roster: &Roster,
-    newest: Option<u64>,
+    newest: Option<BatchNumber>,
 ) -> BTreeMap<String, u64> {
     let mut times: Vec<_> =
         feed_servers.iter().flat_map(|feed_server| &feed_server.auditors).collect();

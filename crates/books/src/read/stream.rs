@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use memchr::{memchr, memrchr};
 use rootbook_client::submit::{Kind, Row};
+use rootbook_protocol::BatchId;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -16,7 +17,7 @@ use crate::{Cause, Error, RowLines};
 /// A line that is not a row.
 pub enum Mark {
     Open {
-        id: u64,
+        id: BatchId,
     },
     /// Its count of rows was right.
     Close {
@@ -38,7 +39,7 @@ pub struct StreamReader {
 }
 
 struct Open {
-    id: u64,
+    id: BatchId,
     kind: Option<Kind>,
     lines: RowLines,
 }
@@ -59,7 +60,7 @@ impl StreamReader {
     }
 
     /// The batch that has been opened and not closed.
-    pub fn open_id(&self) -> Option<u64> {
+    pub fn open_id(&self) -> Option<BatchId> {
         self.open.as_ref().map(|open| open.id)
     }
 

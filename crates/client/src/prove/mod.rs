@@ -6,8 +6,8 @@ mod server;
 use std::time::Duration;
 
 use rootbook_protocol::{
-    Asset, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError, Statement,
-    Trust, TrustError,
+    Asset, BatchNumber, Credential, JointReceipt, ProofAnswer, ProofRequest, Receipt, ReceiptError,
+    Statement, Trust, TrustError,
 };
 use rootbook_rpc::CallError;
 use tokio::time::{Instant, sleep};
@@ -44,7 +44,7 @@ pub enum ProveError {
     Fetch { url: String, error: FetchError },
     /// The ledger signed the header, but auditors are down, slow or halted.
     #[error("batch {batch} is not yet cosigned: it has {shortfall}")]
-    NotCosigned { batch: u64, shortfall: TrustError },
+    NotCosigned { batch: BatchNumber, shortfall: TrustError },
     /// The server lied or is broken, or the trust file or proof key is for another ledger.
     #[error("the answer from {url} does not verify: {error}")]
     Invalid { url: String, error: ReceiptError },
@@ -114,7 +114,7 @@ impl ProofClient {
         &self,
         credential: &Credential,
         asset: Asset,
-        batch: Option<u64>,
+        batch: Option<BatchNumber>,
     ) -> Result<Proven, ProveError> {
         let ProvenJointly { receipt, mut statements } =
             self.prove_all(credential, &[asset], batch).await?;
@@ -127,7 +127,7 @@ impl ProofClient {
         &self,
         credential: &Credential,
         assets: &[Asset],
-        batch: Option<u64>,
+        batch: Option<BatchNumber>,
     ) -> Result<ProvenJointly, ProveError> {
         let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
         let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::Network;
-use rootbook_protocol::{Attested, Encoded, ProofAnswer, ProofRequest};
+use rootbook_protocol::{Attested, BatchNumber, Encoded, ProofAnswer, ProofRequest};
 use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
 
 use super::require_private;
@@ -127,7 +127,7 @@ impl ProofServer {
     /// the batch and until `cosigners` auditors cover every slice, and then answers with what it has.
     pub async fn root(
         &self,
-        batch: Option<u64>,
+        batch: Option<BatchNumber>,
         cosigners: usize,
         wait: Duration,
     ) -> Result<Attested, FetchError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rootbook_protocol::{PublicKey, Root, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use super::Reason;
@@ -35,7 +35,7 @@ pub fn is_in_future(closed_ms: u64, now_ms: u64) -> bool {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TicketQuery {
-    pub id: u64,
+    pub id: BatchId,
     /// The term in which the caller last saw this node lead. In any other, the node first checks
     /// with a majority that it still does.
     pub term: Option<u64>,
@@ -62,7 +62,7 @@ pub struct Held {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OutcomeQuery {
-    pub id: u64,
+    pub id: BatchId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ pub struct KeyChange {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Answer {
     Saved {
-        batch: u64,
+        batch: BatchNumber,
         root: Root,
         header: Box<SignedHeader>,
     },

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::pending;
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{Body, CallError, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,8 +33,8 @@ const NO_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 pub(super) struct Submit {
     pub shared: Arc<Shared>,
-    pub id: u64,
-    pub after: Option<u64>,
+    pub id: BatchId,
+    pub after: Option<BatchId>,
     pub name: SubmitName,
     pub outbox: Arc<Outbox>,
     pub chunks: Chunks,

@@ -2,15 +2,17 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use rootbook_protocol::BatchId;
+
 use super::Rows;
 
 #[derive(Clone)]
 pub struct Batch {
     /// The exchange's own increasing number.
-    pub id: u64,
+    pub id: BatchId,
     /// Save the batch only if this is the last saved id. Without it, a batch follows the submit
     /// before it if that has a lower id and its outcome has not been taken yet.
-    pub after: Option<u64>,
+    pub after: Option<BatchId>,
     pub rows: Rows,
 }
 

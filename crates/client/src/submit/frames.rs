@@ -1,6 +1,7 @@
 //! The body of `POST /v1/batches`, as `docs/ledger-api.md` gives it: an open, rows, and a close.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use rootbook_protocol::BatchId;
 use serde::{Deserialize, Serialize};
 
 use super::request::After;
@@ -22,7 +23,7 @@ pub struct SubmitName(#[serde(with = "hex")] pub [u8; 16]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Open {
-    pub id: u64,
+    pub id: BatchId,
     /// The term of the leader that the attempt is sent to. It counts in no other.
     pub term: u64,
     pub kind: Kind,

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchId, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Role, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -24,7 +24,7 @@ const ROUND_TRIPS_FOR_ANSWER: u32 = 4;
 /// A new leader is sent a closed batch, the next one, and a call for that one's ticket.
 const WARM_CONNECTIONS: usize = 3;
 /// For a call that only looks for the leader. No fence on it has to be dated.
-pub(super) const NO_ID: u64 = u64::MAX;
+pub(super) const NO_ID: BatchId = BatchId::MAX;
 
 #[derive(Clone)]
 pub(super) struct Leader {
@@ -63,7 +63,7 @@ impl Finder {
     }
 
     /// A leader, with a ticket for `id` that it issued during this call. Tries for ever.
-    pub async fn find(&self, id: u64) -> Leader {
+    pub async fn find(&self, id: BatchId) -> Leader {
         loop {
             let known = self.known.borrow().clone();
             let patiently = async {
@@ -179,7 +179,7 @@ impl Finder {
     }
 
     /// Asks every ledger node, each at its own pace, so that a silent one delays nobody.
-    async fn search(&self, id: u64, least_term: u64, timeout: Duration) -> Leader {
+    async fn search(&self, id: BatchId, least_term: u64, timeout: Duration) -> Leader {
         let began = Instant::now();
         let keep_asking = |peer: Peer| async move {
             loop {
@@ -207,7 +207,7 @@ impl Finder {
         }
     }
 
-    async fn ask(&self, peer: &Peer, id: u64, timeout: Duration) -> Option<Leader> {
+    async fn ask(&self, peer: &Peer, id: BatchId, timeout: Duration) -> Option<Leader> {
         let (asked_at, term) = (Instant::now(), self.known.borrow().as_ref().map(Leader::term));
         match self.showing_header(ticket_call(peer, id, term)).timeout(timeout).json().await {
             Ok(ticket) => Some(self.learn(peer, ticket, asked_at)),
@@ -235,6 +235,6 @@ impl Finder {
     }
 }
 
-fn ticket_call(peer: &Peer, id: u64, term: Option<u64>) -> Call {
+fn ticket_call(peer: &Peer, id: BatchId, term: Option<u64>) -> Call {
     peer.post_json(TICKET_PATH, &TicketQuery { id, term }).repeatable()
 }

@@ -1,13 +1,13 @@
 //! What became of a batch.
 
-use rootbook_protocol::Root;
+use rootbook_protocol::{BatchId, BatchNumber, Root};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum Outcome {
     /// The root is published, and a majority of ledger nodes holds the batch durably.
-    Saved { batch: u64, root: Root },
+    Saved { batch: BatchNumber, root: Root },
     /// Nothing changed, and nothing that this submit sent can ever apply.
     Rejected(Reason),
     /// The batch may be saved yet. Submit the same rows again, or ask for its outcome.
@@ -40,13 +40,13 @@ pub enum Reason {
     Unreadable,
     /// The id stays saved, with the rows that it had.
     #[error("this id is already saved, as batch {batch}, with different rows")]
-    SavedWithOtherRows { batch: u64 },
+    SavedWithOtherRows { batch: BatchNumber },
     #[error("ids must increase, and the last saved id is {last_id}")]
-    IdTooLow { last_id: u64 },
+    IdTooLow { last_id: BatchId },
     #[error("it must follow id {after}, but the last saved id is {last_id}")]
-    NotAfter { after: u64, last_id: u64 },
+    NotAfter { after: BatchId, last_id: BatchId },
     #[error("it must follow id {after}, which was rejected")]
-    AfterRejected { after: u64 },
+    AfterRejected { after: BatchId },
     #[error("not saved, and every attempt under way has been ended; it may be submitted again")]
     Fenced,
     #[error("the ledger's disk is full; submit it again once there is room")]

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use rootbook_protocol::BatchId;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +30,7 @@ pub(super) struct Place {
 /// A submit, as the one behind it sees it.
 #[derive(Clone)]
 struct Running {
-    id: u64,
+    id: BatchId,
     closed: CancellationToken,
     progress: watch::Receiver<Progress>,
     untaken: Weak<()>,
@@ -57,12 +58,17 @@ enum Ending {
 pub(super) enum Turn {
     Now,
     WithLaterLeader,
-    BehindRejected { id: u64 },
+    BehindRejected { id: BatchId },
     BehindUnknown,
 }
 
 impl Pipeline {
-    pub fn join(&self, id: u64, after: Option<u64>, closed: CancellationToken) -> (Place, Untaken) {
+    pub fn join(
+        &self,
+        id: BatchId,
+        after: Option<u64>,
+        closed: CancellationToken,
+    ) -> (Place, Untaken) {
         let mut newest = self.newest.lock();
         // A batch that was given up unclosed must not hide the one before it.
         newest
@@ -96,7 +102,7 @@ impl Place {
     }
 
     /// The id of the submit before this one, and how far that has got.
-    pub fn before(&self) -> Option<(u64, Progress)> {
+    pub fn before(&self) -> Option<(BatchId, Progress)> {
         self.before.as_ref().map(|before| (before.id, *before.progress.borrow()))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use rootbook_protocol::BatchId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -34,7 +35,7 @@ pub struct Attempt {
 /// The batch that a request must come straight after.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct After {
-    pub id: u64,
+    pub id: BatchId,
     /// The ticket of that batch's submit if it is still running, so that its rejection passes to
     /// this one. Otherwise this submit's own.
     pub ticket: u64,
@@ -42,7 +43,7 @@ pub struct After {
 
 #[derive(Clone)]
 pub struct Request {
-    pub id: u64,
+    pub id: BatchId,
     pub attempt: Attempt,
     pub after: Option<After>,
     pub rows: Rows,
@@ -141,7 +142,7 @@ const fn table_end(rows: u32) -> usize {
 /// What a request says before its chunks, in the words of an open and a close.
 #[derive(Clone, Copy)]
 pub struct Head {
-    pub id: u64,
+    pub id: BatchId,
     pub term: u64,
     pub kind: Kind,
     /// Without what HTTP headers say.

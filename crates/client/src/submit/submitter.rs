@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Clock, Entropy, SystemClock, SystemEntropy};
-use rootbook_protocol::{PublicKey, SignedHeader};
+use rootbook_protocol::{BatchId, PublicKey, SignedHeader};
 use rootbook_rpc::{CallError, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -112,7 +112,7 @@ impl Submitter {
 
     /// Opens batch `id`, to be saved only if `after` is then the last saved id. Its rows go to the
     /// ledger as they are pushed. The batch before it need not be decided yet.
-    pub fn open_batch(&self, id: u64, after: Option<u64>, kind: Kind) -> OpenBatch {
+    pub fn open_batch(&self, id: BatchId, after: Option<BatchId>, kind: Kind) -> OpenBatch {
         self.open_batch_since(Instant::now(), id, after, kind)
     }
 
@@ -120,14 +120,20 @@ impl Submitter {
     pub fn open_batch_since(
         &self,
         began: Instant,
-        id: u64,
-        after: Option<u64>,
+        id: BatchId,
+        after: Option<BatchId>,
         kind: Kind,
     ) -> OpenBatch {
         self.start(began, id, after, Outbox::new(kind))
     }
 
-    fn start(&self, began: Instant, id: u64, after: Option<u64>, outbox: Outbox) -> OpenBatch {
+    fn start(
+        &self,
+        began: Instant,
+        id: BatchId,
+        after: Option<BatchId>,
+        outbox: Outbox,
+    ) -> OpenBatch {
         let (shared, outbox) = (self.0.clone(), Arc::new(outbox));
         // A command that is soon done is spared the handshakes.
         self.watch_after(shared.settings.suspicion);
@@ -152,7 +158,7 @@ impl Submitter {
 
     /// Says what became of `id`. Unless it is saved, this ends every submit of it that is under
     /// way, from any process, so "rejected" stays true until somebody submits it afresh.
-    pub async fn outcome(&self, id: u64) -> Outcome {
+    pub async fn outcome(&self, id: BatchId) -> Outcome {
         let outcome = timeout(self.0.settings.patience, self.0.fence(id)).await;
         outcome.unwrap_or_else(|_| Outcome::Unknown { cause: self.trouble() })
     }
@@ -194,7 +200,7 @@ impl Shared {
     }
 
     /// Asks `outcome` until there is an answer.
-    pub async fn fence(&self, id: u64) -> Outcome {
+    pub async fn fence(&self, id: BatchId) -> Outcome {
         loop {
             let leader = self.finder.find(NO_ID).await;
             let (asked_at, call) =

@@ -21,7 +21,9 @@ use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
 use rootbook_history::{Past, Rebuild};
 use rootbook_io::Threads;
-use rootbook_protocol::{Account, Amount, Asset, Header, Path, Root, Secret, Subtree, TopTree};
+use rootbook_protocol::{
+    Account, Amount, Asset, BatchId, BatchNumber, Header, Path, Root, Secret, Subtree, TopTree,
+};
 use rootbook_store::SubtreeHasher;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -35,8 +37,8 @@ use crate::Exchange;
 /// The batch that a dump is of.
 #[derive(Clone, Copy, Debug)]
 pub enum At {
-    Id(u64),
-    Batch(u64),
+    Id(BatchId),
+    Batch(BatchNumber),
     Newest,
 }
 

@@ -12,7 +12,7 @@ use rootbook_books::{BatchReader, Input, RowLines};
 use rootbook_client::status::status;
 use rootbook_client::submit::{Outcome, Reason, SubmitterSettings};
 use rootbook_feed::newest::newest;
-use rootbook_protocol::Root;
+use rootbook_protocol::{BatchId, BatchNumber, Root};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Stamp;
@@ -52,7 +52,7 @@ pub enum Until {
 #[derive(Debug)]
 pub enum Event<'a> {
     /// The ledger has it. After a crash this may be said twice of one batch.
-    Saved { file: &'a Name, batch: u64, root: Root },
+    Saved { file: &'a Name, batch: BatchNumber, root: Root },
     /// It was put away unsent, because the dump that the ledger began with includes it.
     InGenesis { file: &'a Name },
     /// The ledger is out of reach. Nobody need act on the spool.
@@ -147,7 +147,7 @@ enum Break {
 #[derive(Clone, Copy)]
 enum Genesis {
     Unknown,
-    IsNewest { id: u64 },
+    IsNewest { id: BatchId },
     Passed,
 }
 
@@ -176,7 +176,7 @@ struct Run<'a> {
     max_rows: u32,
     genesis: Genesis,
     /// The highest that the ledger was found to have, or has been sent since.
-    highest_id: u64,
+    highest_id: BatchId,
     /// Of the batches behind the one being sent, so that each is read once for a listing.
     later_times: BTreeMap<Name, Times>,
     ignored: BTreeSet<String>,

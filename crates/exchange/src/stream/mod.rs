@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use rootbook_admin::Cluster;
 use rootbook_books::{Mark, RowLines, StreamReader};
 use rootbook_client::submit::{Kind, Outcome, SubmitterSettings};
+use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Exchange, OpenBatch};
@@ -32,14 +33,14 @@ const OUTAGE_PERIOD: Duration = Duration::from_secs(10);
 pub struct Stream {
     pub cluster: Cluster,
     /// The id that the first batch must follow.
-    pub after: u64,
+    pub after: BatchId,
     /// Where input goes while the ledger is behind: the first of these that has room.
     pub spill_folders: Vec<PathBuf>,
 }
 
 pub enum Event<'a> {
     /// In the order of the input. `lines` explains a rejection.
-    Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
+    Decided { id: BatchId, outcome: Outcome, lines: &'a RowLines },
     /// The ledger is out of reach. Nobody need act on the stream.
     Outage { cause: &'a str },
 }
@@ -53,11 +54,11 @@ pub enum End {
     Unknown,
     /// The input ended inside this batch.
     Unclosed {
-        id: u64,
+        id: BatchId,
     },
     /// `id` is the batch that the line is in, if it is in one.
     BadLine {
-        id: Option<u64>,
+        id: Option<BatchId>,
         fault: rootbook_books::Error,
     },
 }
@@ -137,7 +138,7 @@ impl Stream {
 struct Pipeline {
     exchange: Exchange,
     reader: StreamReader,
-    highest_id: u64,
+    highest_id: BatchId,
     filling: Option<Filling>,
     /// A batch is saved only behind the one before, as long as that one's outcome is untaken when it
     /// is opened. So taking outcomes and opening batches must stay in one task.
@@ -148,15 +149,15 @@ struct Pipeline {
 }
 
 struct Filling {
-    id: u64,
-    after: u64,
+    id: BatchId,
+    after: BatchId,
     began: Instant,
     /// Opened by the first row, which shows the kind.
     batch: Option<OpenBatch>,
 }
 
 struct Closed {
-    id: u64,
+    id: BatchId,
     is_out_of_order: bool,
     lines: RowLines,
     outcome: BoxFuture<'static, Outcome>,

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_admin::{Cluster, RealPlatform, Restoring, read_trust, verify_backup};
 use rootbook_books::read_batch;
+use rootbook_protocol::BatchId;
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};
@@ -101,7 +102,7 @@ pub struct Restore {
     /// The last id that the exchange was told is saved. Of the batches that only a surviving disk's
     /// log holds, those up to it are applied, and no others
     #[arg(long, value_name = "N")]
-    last_saved_id: Option<u64>,
+    last_saved_id: Option<BatchId>,
     #[command(flatten)]
     notation: NotationFlag,
     #[command(flatten)]
@@ -139,7 +140,7 @@ impl Restore {
             restored.ledgers.join(", ")
         );
         if !restored.ids_only_in_log.is_empty() {
-            let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(u64::to_string));
+            let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(BatchId::to_string));
             text += &format!(
                 "\nOnly an old disk's log held these ids, which are applied on your word: {}. Start \
                  no node unless the batch and root above are what the exchange was told for id {}.",

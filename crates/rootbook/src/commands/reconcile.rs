@@ -8,6 +8,7 @@ use clap::Args;
 use rootbook_books::{Input, Loading};
 use rootbook_exchange::Exchange;
 use rootbook_exchange::reconcile::{At, Difference, DumpFile};
+use rootbook_protocol::{BatchId, BatchNumber};
 use serde_json::{Value, json};
 
 use super::{ClusterFlag, NotationFlag};
@@ -28,10 +29,10 @@ pub struct Reconcile {
     file: PathBuf,
     /// The exchange's id for the last batch that the dump includes [default: the newest]
     #[arg(long, value_name = "N", conflicts_with = "batch")]
-    id: Option<u64>,
+    id: Option<BatchId>,
     /// The same, as the ledger's batch number
     #[arg(long, value_name = "N")]
-    batch: Option<u64>,
+    batch: Option<BatchNumber>,
     /// More accounts, by which to name entries whose account has no row in the dump
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::time::{Duration, UNIX_EPOCH};
 
 use jiff::{SignedDuration, Timestamp};
-use rootbook_protocol::Digest;
+use rootbook_protocol::{BatchId, BatchNumber, Digest};
 use serde_json::Value;
 
 use crate::shell::{Shell, eventually};
@@ -21,17 +21,17 @@ fn rebuilt(shell: &Shell, which: &str) -> Value {
     shell.run(&format!("rebuild -c c {which} --json")).json(0)
 }
 
-fn time_of(shell: &Shell, id: u64) -> Timestamp {
+fn time_of(shell: &Shell, id: BatchId) -> Timestamp {
     let time_ms = rebuilt(shell, &format!("--id {id}"))["time_ms"].as_i64().unwrap();
     Timestamp::from_millisecond(time_ms).unwrap()
 }
 
-fn add(shell: &Shell, id: u64, flags: &str) {
+fn add(shell: &Shell, id: BatchId, flags: &str) {
     shell.pipe(CREDIT, format!("spool add s - --id {id} {flags}").trim()).succeeds();
 }
 
 /// As a program of the exchange's own would, at the time `written`.
-fn fill(shell: &Shell, id: u64, comment: &str, written: Timestamp) {
+fn fill(shell: &Shell, id: BatchId, comment: &str, written: Timestamp) {
     let checksum = format!("s/{id}.csv.sha256");
     shell.write(&format!("s/{id}.csv"), CREDIT);
     shell.write(&checksum, format!("{comment}{}  -\n", Digest::of(CREDIT.as_bytes())));
@@ -97,7 +97,7 @@ fn a_backlog_of_long_ago_keeps_its_times_and_has_a_pin_for_each_day() {
     assert_eq!(rebuilt(&shell, "--at 2020-03-02T00:00:00Z")["batch"], 2);
 }
 
-fn pinned(shell: &Shell) -> Vec<u64> {
+fn pinned(shell: &Shell) -> Vec<BatchNumber> {
     let listed = shell.run("pins -c c --json").json(0);
     listed["pins"].as_array().unwrap().iter().map(|pin| pin["batch"].as_u64().unwrap()).collect()
 }
@@ -108,7 +108,7 @@ fn no_date_stops_a_batch_or_takes_the_ledger_into_the_future() {
     let shell = Shell::with_cluster(&format!("{SMALL} --closed-at 2020-03-01T00:00:00Z"));
     shell.run(&format!("init d --genesis books.csv {future}")).fails_with("still to come");
     let _up = shell.up();
-    let submit = |id: u64, flag: &str| {
+    let submit = |id: BatchId, flag: &str| {
         let ran = shell.pipe(CREDIT, &format!("submit -c c - --id {id} {flag} --json"));
         assert_eq!(ran.json(0)["batch"], id);
         (time_of(&shell, id), ran.stderr)

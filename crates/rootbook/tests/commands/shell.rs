@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -184,14 +185,14 @@ impl Shell {
         up
     }
 
-    pub fn submit(&self, id: u64, changes: &str) -> Ran {
+    pub fn submit(&self, id: BatchId, changes: &str) -> Ran {
         self.pipe(
             &format!("account,asset,change\n{changes}\n"),
             &format!("submit -c c - --id {id} --json"),
         )
     }
 
-    pub fn wait_for_node(&self, name: &str, state: &str, batch: Option<u64>) {
+    pub fn wait_for_node(&self, name: &str, state: &str, batch: Option<BatchNumber>) {
         eventually(&format!("{name} is {state} at {batch:?}"), || {
             let status = self.run("status -c c --json").json(0);
             let mut nodes = status["nodes"].as_array().unwrap().iter();

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use rootbook_exchange::spool::{Format, Name, Spool};
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -15,7 +16,7 @@ fn changes(rows: &str) -> String {
     format!("account,asset,change\n{rows}\n")
 }
 
-fn add(shell: &Shell, id: u64, after: u64, rows: &str) -> Value {
+fn add(shell: &Shell, id: BatchId, after: BatchId, rows: &str) -> Value {
     shell.pipe(&changes(rows), &format!("spool add s - --id {id} --after {after} --json")).json(0)
 }
 
@@ -23,7 +24,7 @@ fn last_id(shell: &Shell) -> Value {
     shell.run("status -c c --json").json(0)["id"].clone()
 }
 
-fn wait_until_saved(shell: &Shell, id: u64) {
+fn wait_until_saved(shell: &Shell, id: BatchId) {
     eventually(&format!("id {id} is saved"), || last_id(shell) == id);
 }
 

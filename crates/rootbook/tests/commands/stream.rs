@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::ops::RangeInclusive;
 
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -14,7 +15,7 @@ fn change(account: &str, asset: &str, change: &str) -> String {
     format!("{}\n", json!({ "account": account, "asset": asset, "change": change }))
 }
 
-fn batch(id: u64, rows: &str) -> String {
+fn batch(id: BatchId, rows: &str) -> String {
     format!("{{\"open\": {id}}}\n{rows}{{\"close\": {id}, \"rows\": {}}}\n", rows.lines().count())
 }
 
@@ -68,8 +69,9 @@ fn last_id(shell: &Shell) -> Value {
 fn batches_of_either_kind_give_the_roots_of_their_files_and_may_be_sent_again() {
     let shell = Shell::with_cluster(ALONE);
     let _up = shell.up();
-    let stream =
-        |after: u64, input: &str| shell.pipe(input, &format!("stream -c c --after {after} --json"));
+    let stream = |after: BatchId, input: &str| {
+        shell.pipe(input, &format!("stream -c c --after {after} --json"))
+    };
     let untidy = concat!(
         "\u{feff}{\"open\": \"3\"}\r\n\r\n",
         "{ \"asset\": \"btc\", \"account\": \"k\\u00e9\", \"balance\": \"7\", \"close\": 1 }\r\n",
@@ -94,7 +96,7 @@ fn batches_of_either_kind_give_the_roots_of_their_files_and_may_be_sent_again() 
 fn nothing_is_saved_after_a_rejection() {
     let shell = Shell::with_cluster(ALONE);
     let _up = shell.up();
-    let ends = |after: u64, input: &[&str], said: &str, reason: &str| {
+    let ends = |after: BatchId, input: &[&str], said: &str, reason: &str| {
         let ran = shell.pipe(&input.concat(), &format!("stream -c c --after {after} --json"));
         assert_eq!((ran.code, &*outcomes(&ran)), (Some(1), said));
         assert!(lines(&ran).pop().unwrap()["reason"].to_string().contains(reason), "{ran:?}");

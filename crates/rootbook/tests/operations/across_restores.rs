@@ -8,6 +8,7 @@ use std::sync::Barrier;
 use rootbook_admin::{Cluster, SeenKeeper};
 use rootbook_client::submit::{Batch, Kind, Outcome, RowsBuilder};
 use rootbook_exchange::Exchange;
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -183,7 +184,7 @@ fn a_stream_ends_as_unknown_rather_than_carry_a_rejected_batch_across_a_restore(
     let site = Site::running(SMALL);
     let (stream, mut input) = site.shell.start_piped("stream -c c --after 0 --json");
     let row = r#"{"account": "kim", "asset": "BTC", "change": "1"}"#;
-    let close = |id: u64| json!({ "close": id, "rows": 1 });
+    let close = |id: BatchId| json!({ "close": id, "rows": 1 });
     writeln!(input, "{{\"open\": 1}}\n{row}\n{}\n{{\"open\": 2}}\n{row}", close(1)).unwrap();
     assert!(stream.next_line().contains("saved"));
     site.shell.run("backup -c c b").succeeds();

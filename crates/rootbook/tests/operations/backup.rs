@@ -5,13 +5,14 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::Command;
 
+use rootbook_protocol::BatchNumber;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::shell::{Ran, Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
 
-fn back_up(site: &Site) -> u64 {
+fn back_up(site: &Site) -> BatchNumber {
     site.shell.run("backup -c c b --json").json(0)["batch"].as_u64().unwrap()
 }
 

@@ -7,6 +7,7 @@ use rootbook_admin::Cluster;
 use rootbook_client::submit::api::{SUBMIT_PATH, TICKET_PATH, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Kind, RowsBuilder};
+use rootbook_protocol::BatchId;
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -26,7 +27,7 @@ pub fn run_by_the_release(flags: &str) -> Site {
     Site::run_by(released::command(), founded_by_the_release(flags))
 }
 
-fn submit_by_the_release(site: &Site, id: u64, change: i32) -> Ran {
+fn submit_by_the_release(site: &Site, id: BatchId, change: i32) -> Ran {
     site.shell.write("batch.csv", format!("account,asset,change\nkim,BTC,{change}\n"));
     released::run(&site.shell, &format!("submit -c c batch.csv --id {id} --json"))
 }
