@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootbook_protocol::{AssetList, Form, Header, Published, SliceRange};
+use rootbook_protocol::{AssetList, BatchNumber, Form, Header, Published, SliceRange};
 
 use crate::Inserts;
 
@@ -47,7 +47,7 @@ impl Batch {
         self.published.header()
     }
 
-    pub fn number(&self) -> u64 {
+    pub fn number(&self) -> BatchNumber {
         self.published.batch()
     }
 

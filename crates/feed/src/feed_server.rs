@@ -1,7 +1,7 @@
 //! What an auditor tells a feed server, and what a feed server bears witness to. Each call may
 //! safely be repeated.
 
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Root, SignedHeader};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, State, StatusCode};
 use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
@@ -30,7 +30,7 @@ pub(crate) const BACKFILL_PATIENCE: Duration = Duration::from_secs(8);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub state: State,
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     pub root: Option<Root>,
     /// The newest header that it accepted.
     pub header: Option<SignedHeader>,
@@ -70,7 +70,7 @@ pub async fn backfilled(feed_server: &Peer) -> Result<Option<Backfilled>, CallEr
 
 /// The runs of batches whose deltas a feed server has, oldest first. `None` from a feed server of
 /// release 0.3.0.
-pub async fn deltas_of(feed_server: &Peer) -> Result<Option<Vec<Range<u64>>>, CallError> {
+pub async fn deltas_of(feed_server: &Peer) -> Result<Option<Vec<Range<BatchNumber>>>, CallError> {
     match feed_server.get("/v1/deltas").timeout(TIMEOUT).json().await {
         Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
@@ -91,7 +91,7 @@ pub async fn post_cosignatures(
 /// What a feed server keeps for a batch, however old. None of them is checked.
 pub async fn cosignatures_of(
     feed_server: &Peer,
-    batch: u64,
+    batch: BatchNumber,
 ) -> Result<Vec<Cosignature>, CallError> {
     let call = feed_server.get(&format!("/v1/cosignatures/{batch}")).timeout(TIMEOUT);
     Cosignature::decode_joined(&call.bytes(MAX_BATCH_COSIGNATURES_BYTES).await?).map_err(malformed)
@@ -102,8 +102,8 @@ pub async fn cosignatures_of(
 pub async fn uncosigned(
     feed_server: &Peer,
     Cosigner { auditor, form, slices }: Cosigner,
-    batches: RangeInclusive<u64>,
-) -> Result<Vec<RangeInclusive<u64>>, CallError> {
+    batches: RangeInclusive<BatchNumber>,
+) -> Result<Vec<RangeInclusive<BatchNumber>>, CallError> {
     let (from, to) = batches.into_inner();
     let path = format!("/v1/uncosigned/{form}/{auditor}?slices={slices}&from={from}&to={to}");
     let bytes = feed_server.get(&path).timeout(TIMEOUT).bytes(MAX_GAPS * 16).await?;

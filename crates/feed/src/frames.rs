@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use rootbook_protocol::FrameKind;
+use rootbook_protocol::{BatchNumber, FrameKind};
 use rootbook_rpc::{CallError, Reply};
 use tokio::time::Instant;
 
@@ -16,11 +16,11 @@ pub(crate) fn frame(kind: FrameKind, payload: impl Into<Bytes>) -> [Bytes; 2] {
     [Bytes::copy_from_slice(&kind.prefix(payload.len())), payload]
 }
 
-pub(crate) fn head_frame(batch: u64) -> [Bytes; 2] {
+pub(crate) fn head_frame(batch: BatchNumber) -> [Bytes; 2] {
     frame(FrameKind::Head, batch.to_be_bytes().to_vec())
 }
 
-pub(crate) fn head_in(payload: &[u8]) -> Result<u64, CallError> {
+pub(crate) fn head_in(payload: &[u8]) -> Result<BatchNumber, CallError> {
     payload.try_into().map(u64::from_be_bytes).map_err(malformed)
 }
 

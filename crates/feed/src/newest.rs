@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::{Either, select_ok};
 use futures::{StreamExt, stream};
 use rootbook_io::{Knowledge, reached};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, Transport};
 use tokio::time::sleep;
 
@@ -27,13 +28,13 @@ pub struct NotKnown(String);
 #[derive(Clone, Copy, Debug)]
 struct Word {
     /// Its log has no seal for a later batch.
-    sealed: u64,
+    sealed: BatchNumber,
     /// Its newest batch, if it is `ready`. Until then the ledger may be running from old disks.
-    published: Knowledge<u64>,
+    published: Knowledge<BatchNumber>,
 }
 
 /// A published batch that is no older than any published before this call.
-pub async fn newest(transport: &Transport, patience: Duration) -> Result<u64, NotKnown> {
+pub async fn newest(transport: &Transport, patience: Duration) -> Result<BatchNumber, NotKnown> {
     let (roster, relays) = (transport.roster(), transport.peers(Role::Relay));
     let is_auditor = roster.named(transport.name()).is_some_and(|own| own.role.is_auditor());
     if !is_auditor || relays.is_empty() {
@@ -61,7 +62,10 @@ pub fn seal_path<'a>(nodes: impl Iterator<Item = &'a str>) -> String {
     format!("/v1/seal?among={}", Vec::from_iter(BTreeSet::from_iter(nodes)).join(","))
 }
 
-async fn from_ledger_nodes(transport: &Transport, patience: Duration) -> Result<u64, NotKnown> {
+async fn from_ledger_nodes(
+    transport: &Transport,
+    patience: Duration,
+) -> Result<BatchNumber, NotKnown> {
     let nodes = transport.peers(Role::Ledger);
     let path = &seal_path(nodes.iter().map(Peer::name));
     let keep_asking = |(place, node): (usize, Peer)| {
@@ -108,7 +112,7 @@ async fn ask(node: &Peer, seal_path: &str) -> Result<Word, CallError> {
 }
 
 /// `words` has a place for every ledger node.
-fn decide(words: &[Knowledge<Word>]) -> Knowledge<u64> {
+fn decide(words: &[Knowledge<Word>]) -> Knowledge<BatchNumber> {
     let heard = || words.iter().filter_map(|word| has(*word));
     let Some(batch) = heard().filter_map(|word| has(word.published)).max() else {
         return Knowledge::Unknown;

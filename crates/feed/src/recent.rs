@@ -1,7 +1,7 @@
 //! The answer to a feed server's `GET /v1/recent`. Latencies count from when the batch reached the
 //! feed server.
 
-use rootbook_protocol::{PublicKey, Root};
+use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,8 +13,8 @@ pub struct Recent {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentRoot {
-    pub batch: u64,
-    pub id: u64,
+    pub batch: BatchNumber,
+    pub id: BatchId,
     pub root: Root,
     pub time_ms: u64,
     /// How long the feed server has had it, unless that is longer than its process has run.
@@ -30,6 +30,6 @@ pub struct RecentRoot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditorTime {
     pub key: PublicKey,
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub latency_ms: u64,
 }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use rootbook_io::{Host, reached};
-use rootbook_protocol::{Evidence, Form, SignedHeader};
+use rootbook_protocol::{BatchNumber, Evidence, Form, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
 use rootbook_rpc::{Peer, Transport, reply};
 use tokio::time::{sleep, timeout};
@@ -43,7 +43,7 @@ pub async fn run(
     shutdown: CancellationToken,
 ) -> Result<(), RelayError> {
     let archive = Archive::open(&host, settings.archive).await?;
-    archive.set_floor(u64::MAX);
+    archive.set_floor(BatchNumber::MAX);
     reached!("start: the relay's archive is open");
 
     let cosignature_store =

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use rootbook_hash::{Hashable, Lanes};
-use rootbook_protocol::{Encoded, Form, Path, Reader, Record, SliceHead, decode_slice};
+use rootbook_protocol::{
+    BatchNumber, Encoded, Form, Path, Reader, Record, SliceHead, decode_slice,
+};
 
 /// A larger slice goes plain. A follower holds short ones before it can check them, so this bounds
 /// the memory that a lying source can claim.
@@ -60,12 +62,12 @@ impl Inserts {
 /// auditor that has fallen behind gets short slices too.
 #[derive(Default)]
 pub(crate) struct RecentInserts {
-    batches: BTreeMap<u64, Vec<Inserts>>,
+    batches: BTreeMap<BatchNumber, Vec<Inserts>>,
     bytes: usize,
 }
 
 impl RecentInserts {
-    pub(crate) fn add(&mut self, batch: u64, slices: &[Inserts]) {
+    pub(crate) fn add(&mut self, batch: BatchNumber, slices: &[Inserts]) {
         let bytes = |slices: &[Inserts]| {
             size_of_val(slices) + slices.iter().map(|bits| bits.0.len()).sum::<usize>()
         };
@@ -80,7 +82,7 @@ impl RecentInserts {
         }
     }
 
-    pub(crate) fn of(&self, batch: u64) -> Vec<Inserts> {
+    pub(crate) fn of(&self, batch: BatchNumber) -> Vec<Inserts> {
         self.batches.get(&batch).cloned().unwrap_or_default()
     }
 }

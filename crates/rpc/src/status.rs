@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use rootbook_protocol::{BatchId, BatchNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Part, Refusal, Response, Role, reply};
@@ -38,11 +39,11 @@ pub struct NodeStatus {
     pub role: Role,
     pub state: State,
     /// The newest published batch that the node holds.
-    pub batch: Option<u64>,
+    pub batch: Option<BatchNumber>,
     /// That batch's root, in hex.
     pub root: Option<String>,
     /// The exchange's id for that batch.
-    pub id: Option<u64>,
+    pub id: Option<BatchId>,
     /// The time in that batch's header.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_ms: Option<u64>,

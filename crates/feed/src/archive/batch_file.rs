@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rootbook_io::{Disk, File};
-use rootbook_protocol::{AssetList, DecodeError, Digest, Encoded, Published, Reader, SliceRange};
+use rootbook_protocol::{
+    AssetList, BatchNumber, DecodeError, Digest, Encoded, Published, Reader, SliceRange,
+};
 
 use super::FOLDER;
 use crate::batch::slice_count;
@@ -27,16 +29,16 @@ const CHECKSUM_BYTES: usize = 4;
 /// Above the largest table and asset list together.
 const MAX_FRONT_BYTES: usize = 2 << 20;
 
-pub(super) fn name(batch: u64) -> String {
+pub(super) fn name(batch: BatchNumber) -> String {
     format!("{batch:012}.batch")
 }
 
-pub(super) fn draft_name(batch: u64) -> String {
+pub(super) fn draft_name(batch: BatchNumber) -> String {
     format!("{batch:012}.draft")
 }
 
 /// A number so large that counting on from it could overflow is no batch's.
-pub(super) fn number(name: &str) -> Option<u64> {
+pub(super) fn number(name: &str) -> Option<BatchNumber> {
     name.strip_suffix(".batch")?.parse().ok().filter(|&batch| batch < 1 << 63)
 }
 
@@ -78,7 +80,7 @@ pub(crate) enum Wanted {
 /// Reads and checks. A range that runs past the last slice is cut short.
 pub(super) fn read(
     disk: &dyn Disk,
-    batch: u64,
+    batch: BatchNumber,
     wanted: Wanted,
     filed: &AssetList,
 ) -> Result<Batch, Damage> {

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use rootbook_io::Lane;
-use rootbook_protocol::SignedHeader;
+use rootbook_protocol::{BatchNumber, SignedHeader};
 
 use super::retention::{Space, excess};
 use super::state::State;
@@ -34,7 +34,7 @@ impl Archive {
     }
 
     /// The batches that it has and believes sound, in rising order.
-    pub(crate) async fn stretches(&self) -> Vec<Range<u64>> {
+    pub(crate) async fn stretches(&self) -> Vec<Range<BatchNumber>> {
         let shared = self.0.clone();
         let list = move || {
             // First, since a batch leaves this queue only once it is stored.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, File};
-use rootbook_protocol::{Encoded, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, SignedHeader};
 
 use super::FOLDER;
 use crate::Damage;
@@ -34,15 +34,15 @@ impl Slot {
     }
 }
 
-fn name(batch: u64) -> String {
+fn name(batch: BatchNumber) -> String {
     format!("{:012}.headers", batch - batch % SLOTS_PER_FILE)
 }
 
-fn offset(batch: u64) -> u64 {
+fn offset(batch: BatchNumber) -> u64 {
     batch % SLOTS_PER_FILE * SLOT_BYTES as u64
 }
 
-pub(super) fn damage(batch: u64, problem: impl ToString) -> Damage {
+pub(super) fn damage(batch: BatchNumber, problem: impl ToString) -> Damage {
     Damage::new(FOLDER, &name(batch), offset(batch), problem)
 }
 
@@ -51,10 +51,10 @@ pub(super) fn bytes(slots: usize) -> u64 {
 }
 
 /// The batches whose slots lie within some file.
-pub(super) fn extents(disk: &dyn Disk) -> io::Result<Vec<Range<u64>>> {
+pub(super) fn extents(disk: &dyn Disk) -> io::Result<Vec<Range<BatchNumber>>> {
     let mut extents = Vec::new();
     for name in disk.list()? {
-        if let Some(Ok(first)) = name.strip_suffix(".headers").map(str::parse::<u64>) {
+        if let Some(Ok(first)) = name.strip_suffix(".headers").map(str::parse::<BatchNumber>) {
             let slots = disk.open(&name)?.size()?.div_ceil(SLOT_BYTES as u64);
             extents.push(first..first.saturating_add(slots));
         }
@@ -63,7 +63,7 @@ pub(super) fn extents(disk: &dyn Disk) -> io::Result<Vec<Range<u64>>> {
 }
 
 /// One slot for each of `batches`.
-pub(super) fn read(disk: &dyn Disk, batches: Range<u64>) -> Vec<Slot> {
+pub(super) fn read(disk: &dyn Disk, batches: Range<BatchNumber>) -> Vec<Slot> {
     let mut slots = Vec::new();
     let mut first = batches.start;
     while first < batches.end {
@@ -78,7 +78,7 @@ pub(super) fn read(disk: &dyn Disk, batches: Range<u64>) -> Vec<Slot> {
 }
 
 /// Slots in one file, with zeros for those past its end.
-fn read_bytes(disk: &dyn Disk, first: u64, count: usize) -> io::Result<Vec<u8>> {
+fn read_bytes(disk: &dyn Disk, first: BatchNumber, count: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; count * SLOT_BYTES];
     let file = match disk.open(&name(first)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
@@ -91,7 +91,7 @@ fn read_bytes(disk: &dyn Disk, first: u64, count: usize) -> io::Result<Vec<u8>> 
     Ok(bytes)
 }
 
-fn decode((batch, slot): (u64, &[u8])) -> Slot {
+fn decode((batch, slot): (BatchNumber, &[u8])) -> Slot {
     if slot.iter().all(|&byte| byte == 0) {
         return Slot::Empty;
     }

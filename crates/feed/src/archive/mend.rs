@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rootbook_io::{Counter, Lane, Metrics};
-use rootbook_protocol::{Form, SignedHeader};
+use rootbook_protocol::{BatchNumber, Form, SignedHeader};
 use tokio::time::sleep;
 
 use super::header_file::{self, Slot};
@@ -21,7 +21,7 @@ pub(crate) enum MendError {
     #[error(transparent)]
     Write(#[from] super::WriteError),
     #[error("the peers' headers do not join ours at batch {0}")]
-    Unjoined(u64),
+    Unjoined(BatchNumber),
 }
 
 pub(super) struct Meters {
@@ -76,7 +76,7 @@ impl Archive {
     }
 
     /// Tells the mender. `slots` are those that were read with it, and only a gap is no damage.
-    pub(super) fn found_absent_header(&self, batch: u64, slots: &[Slot]) {
+    pub(super) fn found_absent_header(&self, batch: BatchNumber, slots: &[Slot]) {
         if self.0.state.lock().absent_headers.insert(batch)
             && let Some(Slot::Damaged(damage)) =
                 slots.iter().find(|slot| matches!(slot, Slot::Damaged(_)))
@@ -124,7 +124,7 @@ impl Archive {
         }
     }
 
-    fn next_to_scrub(&self, before: u64) -> Option<(u64, u64)> {
+    fn next_to_scrub(&self, before: BatchNumber) -> Option<(BatchNumber, u64)> {
         let state = self.0.state.lock();
         state.stored.range(..before).next_back().map(|(&batch, &size)| (batch, size))
     }
@@ -177,17 +177,17 @@ impl Archive {
     }
 
     /// The batches to fetch, newest first.
-    fn batches_due(&self) -> Vec<u64> {
+    fn batches_due(&self) -> Vec<BatchNumber> {
         let state = self.0.state.lock();
-        let needed = state.floor.unwrap_or(u64::MAX)..state.newest().unwrap_or(0);
+        let needed = state.floor.unwrap_or(BatchNumber::MAX)..state.newest().unwrap_or(0);
         let is_missing =
-            |batch: &u64| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
+            |batch: &BatchNumber| !state.stored.contains_key(batch) && !state.is_unwritten(*batch);
         // A suspect past the head waits for its owner to append it: the head is not ours to move.
         let suspects = state.suspects.iter().rev().filter(|&&batch| Some(batch) <= state.newest());
         suspects.copied().chain(needed.rev().filter(is_missing)).collect()
     }
 
-    async fn repair_batch(&self, peers: &FeedClient, batch: u64) -> Result<(), MendError> {
+    async fn repair_batch(&self, peers: &FeedClient, batch: BatchNumber) -> Result<(), MendError> {
         let leave_it = || {
             self.0.state.lock().suspects.remove(&batch);
             Ok(())
@@ -217,7 +217,11 @@ impl Archive {
     }
 
     /// Fills the absent slots around `batch`, and on downwards for as long as there are any.
-    async fn repair_headers(&self, peers: &FeedClient, batch: u64) -> Result<(), MendError> {
+    async fn repair_headers(
+        &self,
+        peers: &FeedClient,
+        batch: BatchNumber,
+    ) -> Result<(), MendError> {
         let newest = self.until(|state| state.newest()).await;
         for first in (0..=batch / RUN).rev().map(|run| run * RUN) {
             let slots = self.slots(Lane::Background, first..(first + RUN).min(newest + 1)).await;
@@ -237,7 +241,11 @@ impl Archive {
         Ok(())
     }
 
-    async fn fill_headers(&self, peers: &FeedClient, gap: Range<u64>) -> Result<(), MendError> {
+    async fn fill_headers(
+        &self,
+        peers: &FeedClient,
+        gap: Range<BatchNumber>,
+    ) -> Result<(), MendError> {
         let mut run: Vec<SignedHeader> = Vec::new();
         while let Some(next) = gap.clone().nth(run.len()) {
             match self.read_file(Lane::Background, next, Wanted::Front).await {

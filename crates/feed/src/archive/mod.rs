@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane, Turns, Workers};
-use rootbook_protocol::{AssetList, Published, SignedHeader};
+use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use batch_file::Wanted;
@@ -38,15 +38,15 @@ const COLD_READS: usize = 3;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("batch {0} is not here yet")]
-    NotYet(u64),
+    NotYet(BatchNumber),
     /// Pruned, or in a gap. A peer may have it.
     #[error("batch {0} is not kept here")]
-    Gone(u64),
+    Gone(BatchNumber),
     /// [`Archive::mend`] has been told. Meanwhile, ask a peer.
     #[error(transparent)]
     Damaged(#[from] Damage),
     #[error("batch {batch} has no slice {slice} in that form")]
-    NoSuchSlice { batch: u64, slice: usize },
+    NoSuchSlice { batch: BatchNumber, slice: usize },
 }
 
 /// After either, the node must stop.
@@ -77,7 +77,7 @@ struct Shared {
     /// Held while headers are fetched, so that none is fetched twice.
     repairing_headers: tokio::sync::Mutex<()>,
     head: watch::Sender<Option<Arc<Published>>>,
-    durable: watch::Sender<Option<u64>>,
+    durable: watch::Sender<Option<BatchNumber>>,
     cold_reads: Turns,
     mending: mend::Meters,
 }
@@ -173,18 +173,18 @@ impl Archive {
     }
 
     /// The newest batch that a power cut cannot take, nor any that was appended before it.
-    pub fn durable(&self) -> watch::Receiver<Option<u64>> {
+    pub fn durable(&self) -> watch::Receiver<Option<BatchNumber>> {
         self.0.durable.subscribe()
     }
 
     /// The oldest batch that is kept. There may be gaps after it.
-    pub fn oldest(&self) -> Option<u64> {
+    pub fn oldest(&self) -> Option<BatchNumber> {
         self.0.state.lock().oldest()
     }
 
     /// Keeps this batch and all later ones whatever the settings say, and has [`Self::mend`] fetch
-    /// any that are missing. `u64::MAX` leaves it all to the settings.
-    pub fn set_floor(&self, batch: u64) {
+    /// any that are missing. `BatchNumber::MAX` leaves it all to the settings.
+    pub fn set_floor(&self, batch: BatchNumber) {
         if self.0.state.lock().floor.replace(batch) != Some(batch) {
             self.0.changed.notify_waiters();
             self.0.to_write.notify_one();
@@ -218,7 +218,7 @@ impl Archive {
     }
 
     /// Waits until a stream has something to send for this batch, or an error to give.
-    pub(crate) async fn reached(&self, batch: u64) {
+    pub(crate) async fn reached(&self, batch: BatchNumber) {
         let is_reached =
             |state: &State| state.held.contains_key(&batch) || state.newest() >= Some(batch);
         self.until(|state| is_reached(state).then_some(())).await;

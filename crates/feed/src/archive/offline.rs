@@ -3,6 +3,7 @@
 use std::io;
 
 use rootbook_io::Disk;
+use rootbook_protocol::BatchNumber;
 
 use super::batch_file::{self, Wanted};
 use super::header_file::{self, Slot};
@@ -25,7 +26,10 @@ pub(crate) fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
 
 /// The slots before `end`, with long runs that no file holds cut short. So one stray file with a
 /// huge number costs no more time than any other.
-fn slots(disk: &dyn Disk, end: u64) -> io::Result<impl Iterator<Item = (u64, Slot)>> {
+fn slots(
+    disk: &dyn Disk,
+    end: BatchNumber,
+) -> io::Result<impl Iterator<Item = (BatchNumber, Slot)>> {
     let (extents, mut first) = (header_file::extents(disk)?, 0);
     let runs = std::iter::from_fn(move || {
         let batches =
@@ -41,7 +45,7 @@ fn slots(disk: &dyn Disk, end: u64) -> io::Result<impl Iterator<Item = (u64, Slo
     Ok(runs.flatten())
 }
 
-fn check_headers(slots: impl Iterator<Item = (u64, Slot)>, found: &mut Vec<Damage>) {
+fn check_headers(slots: impl Iterator<Item = (BatchNumber, Slot)>, found: &mut Vec<Damage>) {
     let mut before: Option<Slot> = None;
     for (batch, slot) in slots {
         match (&before, &slot) {

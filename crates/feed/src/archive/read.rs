@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use rootbook_io::{Disk, Lane};
-use rootbook_protocol::{AssetList, Form, Published, SignedHeader, SliceRange};
+use rootbook_protocol::{
+    AssetList, BatchId, BatchNumber, Form, Published, SignedHeader, SliceRange,
+};
 
 use super::header_file::{self, Slot};
 use super::{Archive, Held, ReadError, Wanted, batch_file};
@@ -14,11 +16,16 @@ use crate::batch::slice_count;
 use crate::{Batch, MAX_HEADERS};
 
 impl Archive {
-    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, ReadError> {
+    pub async fn published(&self, batch: BatchNumber) -> Result<Arc<Published>, ReadError> {
         Ok(self.held(batch, Wanted::Front).await?.published.clone())
     }
 
-    pub async fn slice(&self, batch: u64, form: Form, slice: usize) -> Result<Bytes, ReadError> {
+    pub async fn slice(
+        &self,
+        batch: BatchNumber,
+        form: Form,
+        slice: usize,
+    ) -> Result<Bytes, ReadError> {
         let range = u8::try_from(slice).ok().and_then(|slice| SliceRange::new(slice, slice).ok());
         let range = range.ok_or(ReadError::NoSuchSlice { batch, slice })?;
         self.held(batch, Wanted::Range(range)).await?.slice(form, slice).await
@@ -27,7 +34,7 @@ impl Archive {
     /// With no `range`, every slice.
     pub async fn batch(
         &self,
-        batch: u64,
+        batch: BatchNumber,
         form: Form,
         range: Option<SliceRange>,
     ) -> Result<Batch, ReadError> {
@@ -45,7 +52,11 @@ impl Archive {
     }
 
     /// The batch, with at least the `wanted` slices.
-    pub(crate) async fn held(&self, batch: u64, wanted: Wanted) -> Result<Arc<Held>, ReadError> {
+    pub(crate) async fn held(
+        &self,
+        batch: BatchNumber,
+        wanted: Wanted,
+    ) -> Result<Arc<Held>, ReadError> {
         {
             let state = self.0.state.lock();
             if let Some(held) = state.held.get(&batch) {
@@ -68,7 +79,7 @@ impl Archive {
     pub(super) async fn read_file(
         &self,
         lane: Lane,
-        batch: u64,
+        batch: BatchNumber,
         wanted: Wanted,
     ) -> Result<Batch, ReadError> {
         let is_stored = || self.0.state.lock().stored.contains_key(&batch);
@@ -90,7 +101,7 @@ impl Archive {
         }
     }
 
-    pub async fn header(&self, batch: u64) -> Result<SignedHeader, ReadError> {
+    pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader, ReadError> {
         {
             let state = self.0.state.lock();
             let head = state.head.as_ref().filter(|head| head.number() >= batch);
@@ -106,7 +117,11 @@ impl Archive {
 
     /// At least one header and at most [`MAX_HEADERS`]. They stop early at the head, and before
     /// any that is missing.
-    pub async fn headers(&self, from: u64, count: usize) -> Result<Vec<SignedHeader>, ReadError> {
+    pub async fn headers(
+        &self,
+        from: BatchNumber,
+        count: usize,
+    ) -> Result<Vec<SignedHeader>, ReadError> {
         let newest = self.0.state.lock().newest().filter(|&newest| newest >= from);
         let end = newest.ok_or(ReadError::NotYet(from))? + 1;
         let end = end.min(from + count.clamp(1, MAX_HEADERS) as u64);
@@ -124,7 +139,7 @@ impl Archive {
 
     /// The header that has the exchange's `id`. `None` is certain as far as the head: if a header
     /// that would settle it is missing, that is an error.
-    pub async fn header_by_id(&self, id: u64) -> Result<Option<SignedHeader>, ReadError> {
+    pub async fn header_by_id(&self, id: BatchId) -> Result<Option<SignedHeader>, ReadError> {
         let head = self.head().ok_or(ReadError::NotYet(0))?;
         let mut high = head.signed;
         // Ids rise by at least one a batch, which bounds the search from below. Where they never
@@ -183,7 +198,7 @@ impl Archive {
         self.0.cold_reads.run(move || read(&*disk)).await
     }
 
-    pub(super) async fn slots(&self, lane: Lane, batches: Range<u64>) -> Vec<Slot> {
+    pub(super) async fn slots(&self, lane: Lane, batches: Range<BatchNumber>) -> Vec<Slot> {
         // Taken first: a header leaves this queue only once the file has it.
         let unwritten: Vec<_> = {
             let state = self.0.state.lock();

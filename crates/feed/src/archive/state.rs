@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Workers};
-use rootbook_protocol::{AssetList, SignedHeader};
+use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 
 use super::batch_file::{self, Wanted};
 use super::retention::{Space, Start};
@@ -18,38 +18,38 @@ pub(super) struct State {
     /// The newest batch, without its slices.
     pub(super) head: Option<Batch>,
     /// The batches in memory: arriving, unwritten or cached.
-    pub(super) held: BTreeMap<u64, Arc<Held>>,
+    pub(super) held: BTreeMap<BatchNumber, Arc<Held>>,
     /// The held batches that are written, with their sizes, in the order that they came.
-    cached: VecDeque<(u64, u64)>,
+    cached: VecDeque<(BatchNumber, u64)>,
     cached_bytes: u64,
     pub(super) inserts: RecentInserts,
 
     /// In the order that they came, and until they are durable.
     pub(super) unwritten: VecDeque<Batch>,
-    pub(super) unwritten_headers: BTreeMap<u64, SignedHeader>,
+    pub(super) unwritten_headers: BTreeMap<BatchNumber, SignedHeader>,
     pub(super) backlog_bytes: u64,
     /// How many batches ever joined `unwritten`.
     pub(super) enqueued: u64,
 
     /// Each batch file's size.
-    pub(super) stored: BTreeMap<u64, u64>,
+    pub(super) stored: BTreeMap<BatchNumber, u64>,
     stored_bytes: u64,
     /// The list that the asset files hold. Empty for as long as batches hold their own.
     pub(super) filed_assets: AssetList,
     /// Whether one of those files is damaged or behind.
     pub(super) must_refile_assets: bool,
-    pub(super) floor: Option<u64>,
+    pub(super) floor: Option<BatchNumber>,
     pub(super) start: Start,
 
     /// Batches whose files failed a read, or are missing above the floor.
-    pub(super) suspects: BTreeSet<u64>,
+    pub(super) suspects: BTreeSet<BatchNumber>,
     /// Damaged batches that no ledger node keeps. Only a backfill may yet find them.
-    pub(super) unmended: BTreeSet<u64>,
+    pub(super) unmended: BTreeSet<BatchNumber>,
     /// For each of these batches, the run of absent headers that ends with it is to be fetched.
-    pub(super) absent_headers: BTreeSet<u64>,
+    pub(super) absent_headers: BTreeSet<BatchNumber>,
 
     /// The changes of key among the headers that have been appended or read since the start.
-    pub(super) handovers: BTreeMap<u64, SignedHeader>,
+    pub(super) handovers: BTreeMap<BatchNumber, SignedHeader>,
 
     pub(super) trouble: Option<String>,
     pub(super) is_out_of_inodes: bool,
@@ -87,7 +87,7 @@ impl State {
         Ok(state)
     }
 
-    pub(super) fn newest(&self) -> Option<u64> {
+    pub(super) fn newest(&self) -> Option<BatchNumber> {
         self.head.as_ref().map(Batch::number)
     }
 
@@ -96,12 +96,12 @@ impl State {
         Space { bytes: self.stored_bytes, files: self.stored.len() as u64 }
     }
 
-    pub(super) fn oldest(&self) -> Option<u64> {
+    pub(super) fn oldest(&self) -> Option<BatchNumber> {
         let unwritten = self.unwritten.iter().map(Batch::number);
         self.stored.keys().copied().take(1).chain(unwritten).min()
     }
 
-    pub(super) fn is_damaged(&self, batch: u64) -> bool {
+    pub(super) fn is_damaged(&self, batch: BatchNumber) -> bool {
         self.suspects.contains(&batch) || self.unmended.contains(&batch)
     }
 
@@ -164,12 +164,12 @@ impl State {
         self.handovers.extend(handovers.map(|signed| (signed.header.batch, *signed)));
     }
 
-    pub(super) fn is_unwritten(&self, batch: u64) -> bool {
+    pub(super) fn is_unwritten(&self, batch: BatchNumber) -> bool {
         self.unwritten.iter().any(|unwritten| unwritten.number() == batch)
     }
 
     /// The first of `unwritten` is durable, in a file of this size.
-    pub(super) fn note_written(&mut self, size: u64) -> u64 {
+    pub(super) fn note_written(&mut self, size: u64) -> BatchNumber {
         let batch = self.unwritten.pop_front().expect("only the writer takes from the queue");
         self.backlog_bytes -= batch.bytes();
         self.note_stored(batch.number(), size);
@@ -177,18 +177,18 @@ impl State {
         batch.number()
     }
 
-    fn note_stored(&mut self, batch: u64, size: u64) {
+    fn note_stored(&mut self, batch: BatchNumber, size: u64) {
         self.stored_bytes += size;
         self.stored_bytes -= self.stored.insert(batch, size).unwrap_or(0);
     }
 
-    pub(super) fn forget(&mut self, batch: u64) {
+    pub(super) fn forget(&mut self, batch: BatchNumber) {
         self.stored_bytes -= self.stored.remove(&batch).unwrap_or(0);
         self.suspects.remove(&batch);
         self.unmended.remove(&batch);
         // A repair that is queued is read from memory until it is written, and is pruned then.
         if !self.is_unwritten(batch) && self.held.remove(&batch).is_some() {
-            let is_it = |&(cached, _): &(u64, u64)| cached == batch;
+            let is_it = |&(cached, _): &(BatchNumber, u64)| cached == batch;
             // The oldest are at the front, so the search is short.
             if let Some(place) = self.cached.iter().position(is_it) {
                 self.cached_bytes -= self.cached.remove(place).map_or(0, |(_, bytes)| bytes);

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
-use rootbook_protocol::{AssetList, SignedHeader};
+use rootbook_protocol::{AssetList, BatchNumber, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -208,7 +208,7 @@ impl Archive {
             let mut excess =
                 excess(stored, Space::free_on(disk).unwrap_or(Space::ENDLESS), &settings);
             excess.bytes = excess.bytes.max(wanted_bytes);
-            let goes = |&(batch, bytes): &(u64, u64)| {
+            let goes = |&(batch, bytes): &(BatchNumber, u64)| {
                 let is_excess = !excess.is_zero();
                 excess = excess.less(Space { bytes, files: 1 });
                 let slot = &header_file::read(disk, batch..batch + 1)[0];

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rootbook_io::Lane;
-use rootbook_protocol::{Encoded, Evidence, KeyId, Keyring, PublicKey, Published};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, KeyId, Keyring, PublicKey, Published};
 use rootbook_protocol::{SignedHeader, TrustError};
 use rootbook_rpc::{CallError, Peer};
 
@@ -17,7 +17,7 @@ const REMEMBERED: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Seen {
-    headers: BTreeMap<u64, SignedHeader>,
+    headers: BTreeMap<BatchNumber, SignedHeader>,
     /// The keys that signed headers have named, each after its header's signer, whom the trust file
     /// may yet retire.
     keys: BTreeSet<(KeyId, PublicKey)>,
@@ -60,7 +60,11 @@ impl FeedClient {
     }
 
     /// From one to `count` headers in a row, each signed and linked to the one before.
-    pub async fn headers(&self, from: u64, count: usize) -> Result<Vec<SignedHeader>, FeedError> {
+    pub async fn headers(
+        &self,
+        from: BatchNumber,
+        count: usize,
+    ) -> Result<Vec<SignedHeader>, FeedError> {
         self.ask(|source| async move {
             let run = self.unchecked_headers(&source, from, count).await?;
             self.check_signed(&source, &run[0]).await?;
@@ -119,7 +123,7 @@ impl FeedClient {
     pub(super) async fn unchecked_header(
         &self,
         source: &Peer,
-        batch: u64,
+        batch: BatchNumber,
     ) -> Result<SignedHeader, CallError> {
         Ok(self.unchecked_headers(source, batch, 1).await?[0])
     }
@@ -127,7 +131,7 @@ impl FeedClient {
     async fn unchecked_headers(
         &self,
         source: &Peer,
-        from: u64,
+        from: BatchNumber,
         count: usize,
     ) -> Result<Vec<SignedHeader>, CallError> {
         let count = count.clamp(1, MAX_HEADERS);

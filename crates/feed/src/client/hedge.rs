@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, pending};
 use rootbook_io::reached;
-use rootbook_protocol::{Evidence, FrameKind};
+use rootbook_protocol::{BatchNumber, Evidence, FrameKind};
 use rootbook_rpc::{CallError, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,7 +29,7 @@ const FIRST_LATENESS: Duration = Duration::from_millis(250);
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 
 /// The next best source, and its newest batch by its own word.
-type News = Option<(Peer, u64)>;
+type News = Option<(Peer, BatchNumber)>;
 
 /// Backs up the stream that `main` measures. Ends only on a contradiction.
 pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
@@ -80,7 +80,7 @@ pub(super) async fn run(subscription: &Subscription, main: &Gauge) -> Evidence {
 async fn judge(
     Subscription { outlet, client, .. }: &Subscription,
     main: &Gauge,
-    batch: u64,
+    batch: BatchNumber,
     patience: Duration,
     hedge: impl FnOnce(),
 ) -> Option<(Duration, bool)> {

@@ -17,7 +17,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_io::{Host, Lane, Workers};
-use rootbook_protocol::{AssetList, Digest, Encoded, Evidence, Form, FrameKind, Header};
+use rootbook_protocol::{
+    AssetList, BatchNumber, Digest, Encoded, Evidence, Form, FrameKind, Header,
+};
 use rootbook_protocol::{DecodeError, Published, SliceRange};
 use rootbook_rpc::{Call, CallError, Member, Peer, Reply, StatusCode, Transport};
 use tokio::time::Instant;
@@ -131,7 +133,7 @@ impl FeedClient {
         self.accept(source, &call.bytes(MAX_LIST_BYTES).await?).await
     }
 
-    pub async fn published(&self, batch: u64) -> Result<Arc<Published>, FeedError> {
+    pub async fn published(&self, batch: BatchNumber) -> Result<Arc<Published>, FeedError> {
         self.ask(|source| async move {
             let bytes = self.get(&source, &format!("/v1/batches/{batch}")).bytes(MAX_LIST_BYTES);
             let published = self.accept(&source, &bytes.await?).await?;
@@ -173,7 +175,7 @@ impl FeedClient {
     /// One batch, checked against its own header. With no `range`, every slice.
     pub async fn batch(
         &self,
-        batch: u64,
+        batch: BatchNumber,
         form: Form,
         range: Option<SliceRange>,
     ) -> Result<Batch, FeedError> {

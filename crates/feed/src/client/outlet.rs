@@ -4,7 +4,7 @@
 //! streams may race each other for the same slices, or share out the slices between them.
 
 use bytes::Bytes;
-use rootbook_protocol::{Evidence, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
 use tokio::sync::{mpsc, watch};
 
 use super::FeedError;
@@ -31,7 +31,7 @@ pub(super) struct Position {
 
 impl Position {
     /// A batch, and 0 for its start or one more than the slice that is wanted next.
-    fn turn(&self) -> (u64, usize) {
+    fn turn(&self) -> (BatchNumber, usize) {
         (self.last.header.batch + 1, self.started.map_or(0, |(_, slice)| slice + 1))
     }
 }
@@ -56,7 +56,7 @@ impl Outlet {
     }
 
     /// Waits until `batch` has been passed on whole.
-    pub(super) async fn passed(&self, batch: u64) {
+    pub(super) async fn passed(&self, batch: BatchNumber) {
         self.turn_of((batch + 1, 0)).await;
     }
 
@@ -128,7 +128,7 @@ impl Outlet {
         Ok(())
     }
 
-    async fn turn_of(&self, turn: (u64, usize)) {
+    async fn turn_of(&self, turn: (BatchNumber, usize)) {
         let mut position = self.position.subscribe();
         position.wait_for(|now| now.turn() >= turn).await.expect("the outlet holds the sender");
     }

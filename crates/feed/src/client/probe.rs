@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rootbook_protocol::Evidence;
+use rootbook_protocol::{BatchNumber, Evidence};
 use rootbook_rpc::Peer;
 use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, interval, timeout};
@@ -51,11 +51,11 @@ pub(super) struct Gauge {
     /// The [hedge](super::hedge), while there is one.
     pub(super) second: Mutex<Weak<Gauge>>,
     /// The newest batch that this very stream has read to its end.
-    finished: watch::Sender<u64>,
+    finished: watch::Sender<BatchNumber>,
 }
 
 impl Gauge {
-    pub(super) fn at(batch: u64) -> Self {
+    pub(super) fn at(batch: BatchNumber) -> Self {
         let (progress, finished) = (Mutex::new(Progress::at(batch)), watch::Sender::new(batch));
         let (advised, connected, second) = Default::default();
         Self { progress, advised, connected, second, finished }
@@ -72,17 +72,17 @@ impl Gauge {
         ahead.and_then(|second| second.source()).or_else(|| self.source())
     }
 
-    pub(super) fn finish(&self, batch: u64, bytes: u64) {
+    pub(super) fn finish(&self, batch: BatchNumber, bytes: u64) {
         let mut progress = self.progress.lock();
         (progress.finished, progress.last_batch_bytes) = (batch, bytes);
         self.finished.send_replace(batch);
     }
 
-    pub(super) fn has_finished(&self, batch: u64) -> bool {
+    pub(super) fn has_finished(&self, batch: BatchNumber) -> bool {
         *self.finished.borrow() >= batch
     }
 
-    pub(super) async fn finished(&self, batch: u64) {
+    pub(super) async fn finished(&self, batch: BatchNumber) {
         let mut finished = self.finished.subscribe();
         finished.wait_for(|&now| now >= batch).await.expect("the gauge holds the sender");
     }
@@ -92,11 +92,11 @@ pub(super) struct Progress {
     pub(super) source: Option<Peer>,
     connections: u64,
     /// The newest batch that has arrived whole.
-    pub(super) finished: u64,
+    pub(super) finished: BatchNumber,
     /// The newest batch that the source has shown or claimed.
-    pub(super) announced: u64,
+    pub(super) announced: BatchNumber,
     /// The source's newest batch, when it last said.
-    pub(super) head: u64,
+    pub(super) head: BatchNumber,
     /// In slices, since the last probe.
     received_bytes: u64,
     pub(super) total_bytes: u64,
@@ -108,7 +108,7 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub(super) fn at(finished: u64) -> Self {
+    pub(super) fn at(finished: BatchNumber) -> Self {
         Self {
             source: None,
             connections: 0,
@@ -125,7 +125,7 @@ impl Progress {
     }
 
     /// A new connection reads on from the batch `finished`.
-    pub(super) fn connect(&mut self, source: &Peer, finished: u64) {
+    pub(super) fn connect(&mut self, source: &Peer, finished: BatchNumber) {
         let Self { total_bytes, last_batch_bytes, .. } = *self;
         let (source, connections) = (Some(source.clone()), self.connections + 1);
         *self = Self { source, connections, total_bytes, last_batch_bytes, ..Self::at(finished) };
@@ -162,7 +162,7 @@ pub(super) enum Lag {
 struct Record {
     connection: u64,
     /// The newest head elsewhere at the last probe, and how far behind it we were.
-    elsewhere: Option<u64>,
+    elsewhere: Option<BatchNumber>,
     gap: u64,
     /// A running mean of what arrived between probes while the source kept up.
     usual_bytes: u64,
@@ -173,7 +173,12 @@ struct Record {
 
 impl Record {
     /// Whether the source has kept us from a batch that others had a whole probe ago.
-    fn find_lag(&mut self, progress: &mut Progress, elsewhere: u64, has_past: bool) -> Option<Lag> {
+    fn find_lag(
+        &mut self,
+        progress: &mut Progress,
+        elsewhere: BatchNumber,
+        has_past: bool,
+    ) -> Option<Lag> {
         if self.connection != progress.connections {
             // Back at a source that has lagged, we expect what the one that we left was giving.
             let usual_bytes = if has_past && self.level_probes > 0 { self.usual_bytes } else { 0 };
@@ -251,7 +256,7 @@ pub(super) async fn run(client: &FeedClient, Gauge { progress, advised, .. }: &G
         } else {
             // Going home keeps the followers spread, and off the ledger nodes.
             let home = order.first().map(Peer::name);
-            let is_ready = |head: u64| head >= reached && head + 1 >= elsewhere;
+            let is_ready = |head: BatchNumber| head >= reached && head + 1 >= elsewhere;
             heads.iter().find(|(source, head)| Some(source.name()) == home && is_ready(*head))
         };
         if let Some((source, _)) = better {
@@ -267,7 +272,7 @@ async fn ask_heads(
     order: &[Peer],
     current: &Peer,
     patience: Duration,
-) -> Result<Vec<(Peer, u64)>, Evidence> {
+) -> Result<Vec<(Peer, BatchNumber)>, Evidence> {
     let last_tier = client.tiers().pop().unwrap_or_default();
     let in_last_tier = |source: &&Peer| last_tier.iter().any(|name| name == source.name());
     let mut others = order.iter().filter(|source| source.name() != current.name());

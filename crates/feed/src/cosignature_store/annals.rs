@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use rootbook_io::Disk;
-use rootbook_protocol::Cosignature;
+use rootbook_protocol::{BatchNumber, Cosignature};
 
 use super::file;
 use super::window::PER_AUDITOR_AND_BATCH;
@@ -14,15 +14,15 @@ const SUFFIX: &str = ".cosignatures";
 /// 300 KB with 30 auditors. A file is read whole, to look one batch up and to add to it.
 pub(super) const BATCHES_PER_FILE: u64 = 64;
 
-pub(super) fn name(batch: u64) -> String {
+pub(super) fn name(batch: BatchNumber) -> String {
     format!("{:012}{SUFFIX}", batch - batch % BATCHES_PER_FILE)
 }
 
-pub(super) fn first_batch_of(name: &str) -> Option<u64> {
+pub(super) fn first_batch_of(name: &str) -> Option<BatchNumber> {
     name.strip_suffix(SUFFIX)?.parse().ok()
 }
 
-fn last_batch_of(name: &str) -> Option<u64> {
+fn last_batch_of(name: &str) -> Option<BatchNumber> {
     first_batch_of(name)?.checked_add(BATCHES_PER_FILE - 1)
 }
 
@@ -30,7 +30,7 @@ fn last_batch_of(name: &str) -> Option<u64> {
 pub(super) fn add(
     disk: &dyn Disk,
     cosignatures: &mut [Cosignature],
-    oldest: u64,
+    oldest: BatchNumber,
 ) -> io::Result<()> {
     cosignatures.sort_by_key(|one| one.batch);
     let file_of = |one: &Cosignature| one.batch / BATCHES_PER_FILE;
@@ -65,7 +65,7 @@ fn distinct<'a>(cosignatures: impl Iterator<Item = &'a Cosignature>) -> Vec<Cosi
     cosignatures.filter(is_new).copied().collect()
 }
 
-pub(super) fn of_batch(disk: &dyn Disk, batch: u64) -> io::Result<Vec<Cosignature>> {
+pub(super) fn of_batch(disk: &dyn Disk, batch: BatchNumber) -> io::Result<Vec<Cosignature>> {
     let sound = file::read(disk, &name(batch))?.into_iter().flatten();
     Ok(sound.filter(|one| one.batch == batch).collect())
 }
@@ -74,7 +74,7 @@ pub(super) fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(disk.list()?.into_iter().filter(|name| last_batch_of(name).is_some()).collect())
 }
 
-fn forget_before(disk: &dyn Disk, batch: u64) -> io::Result<()> {
+fn forget_before(disk: &dyn Disk, batch: BatchNumber) -> io::Result<()> {
     let is_old = |name: &&String| last_batch_of(name) < Some(batch);
     names(disk)?.iter().filter(is_old).try_for_each(|name| disk.remove(name))
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use rootbook_protocol::{Cosignature, Form, PublicKey, SliceRange};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, PublicKey, SliceRange};
 
 /// An auditor has one for each key range and each time that it joined.
 const RUNS_PER_AUDITOR: usize = 4096;
@@ -27,7 +27,7 @@ impl Cosigner {
 }
 
 /// Each run's last batch, by its first.
-type Runs = BTreeMap<(Form, SliceRange, u64), u64>;
+type Runs = BTreeMap<(Form, SliceRange, BatchNumber), BatchNumber>;
 
 #[derive(Default)]
 pub(super) struct Coverage(BTreeMap<PublicKey, Runs>);
@@ -52,17 +52,18 @@ impl Coverage {
         }
     }
 
-    pub(super) fn forget_before(&mut self, batch: u64) {
+    pub(super) fn forget_before(&mut self, batch: BatchNumber) {
         self.forget(0..batch);
     }
 
-    pub(super) fn forget(&mut self, Range { start, end }: Range<u64>) {
-        let outside = |(&(form, slices, first), &last): (&(Form, SliceRange, u64), &u64)| {
-            let before = (first < start).then(|| ((form, slices, first), last.min(start - 1)));
-            before
-                .into_iter()
-                .chain((last >= end).then_some(((form, slices, first.max(end)), last)))
-        };
+    pub(super) fn forget(&mut self, Range { start, end }: Range<BatchNumber>) {
+        let outside =
+            |(&(form, slices, first), &last): (&(Form, SliceRange, BatchNumber), &BatchNumber)| {
+                let before = (first < start).then(|| ((form, slices, first), last.min(start - 1)));
+                before
+                    .into_iter()
+                    .chain((last >= end).then_some(((form, slices, first.max(end)), last)))
+            };
         self.0.values_mut().for_each(|runs| *runs = runs.iter().flat_map(outside).collect());
     }
 
@@ -70,9 +71,9 @@ impl Coverage {
     pub(super) fn gaps(
         &self,
         cosigner: Cosigner,
-        batches: RangeInclusive<u64>,
-        others: impl Iterator<Item = u64>,
-    ) -> Vec<RangeInclusive<u64>> {
+        batches: RangeInclusive<BatchNumber>,
+        others: impl Iterator<Item = BatchNumber>,
+    ) -> Vec<RangeInclusive<BatchNumber>> {
         let (mut next, end) = batches.into_inner();
         let others = others.filter(|&batch| batch <= end).map(|batch| (batch, batch));
         let mut held = Vec::from_iter(self.runs(cosigner, end).chain(others));
@@ -87,7 +88,11 @@ impl Coverage {
     }
 
     /// The first and last batch of each run that starts at or before `batch`.
-    fn runs(&self, cosigner: Cosigner, batch: u64) -> impl DoubleEndedIterator<Item = (u64, u64)> {
+    fn runs(
+        &self,
+        cosigner: Cosigner,
+        batch: BatchNumber,
+    ) -> impl DoubleEndedIterator<Item = (BatchNumber, BatchNumber)> {
         let key = |first| (cosigner.form, cosigner.slices, first);
         let runs = self.0.get(&cosigner.auditor).map(|runs| runs.range(key(0)..=key(batch)));
         runs.into_iter().flatten().map(|(&(.., first), &last)| (first, last))
@@ -112,14 +117,14 @@ mod tests {
             signature: Signature::ZERO,
         };
         for (added, forgotten) in (0..1 << 9).flat_map(|added| (0..4).map(move |to| (added, to))) {
-            let is_added = |batch: &u64| added >> batch & 1 == 1;
+            let is_added = |batch: &BatchNumber| added >> batch & 1 == 1;
             let mut coverage = Coverage::default();
             for batch in [4, 0, 8, 2, 3, 7, 1, 6, 5, 4].into_iter().filter(is_added) {
                 coverage.insert(&of_batch(batch));
                 coverage.insert(&Cosignature { form: Form::Open, ..of_batch(8 - batch) });
             }
             coverage.forget_before(forgotten);
-            let is_kept = |batch: &u64| is_added(batch) && *batch >= forgotten;
+            let is_kept = |batch: &BatchNumber| is_added(batch) && *batch >= forgotten;
             assert!((0..10).all(|batch| coverage.has(&of_batch(batch)) == is_kept(&batch)));
             let gaps = coverage.gaps(Cosigner::of(&of_batch(0)), 1..=7, [5, 9].into_iter());
             let lacking = (1..=7).filter(|batch| !is_kept(batch) && *batch != 5);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use rootbook_io::{Disk, Lane, reached};
-use rootbook_protocol::Cosignature;
+use rootbook_protocol::{BatchNumber, Cosignature};
 
 use super::annals::BATCHES_PER_FILE;
 use super::{CosignatureStore, annals, file};
@@ -22,20 +22,20 @@ const SCRUBBED_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub(super) struct Sums {
     /// For each file of the annals, the size that it had when it was last read, and its sum.
-    files: BTreeMap<u64, (u64, u64)>,
-    scrub_from: u64,
+    files: BTreeMap<BatchNumber, (u64, u64)>,
+    scrub_from: BatchNumber,
 }
 
 impl CosignatureStore {
     /// All that it has for the group of batches that starts at `first`.
-    pub(crate) async fn group(&self, first: u64) -> io::Result<Group> {
+    pub(crate) async fn group(&self, first: BatchNumber) -> io::Result<Group> {
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory().remove(&first));
         self.0.look_ups.run(move || with_filed(&*disk, first, in_memory.unwrap_or_default())).await
     }
 
     /// By each group's first batch, a number that is the same on two feed servers if their groups
     /// are.
-    pub(crate) async fn group_sums(&self) -> io::Result<BTreeMap<u64, u64>> {
+    pub(crate) async fn group_sums(&self) -> io::Result<BTreeMap<BatchNumber, u64>> {
         let mut known = self.0.sums.clone().lock_owned().await;
         let (disk, in_memory) = (self.0.disk.clone(), self.in_memory());
         let cosignature_store = self.clone();
@@ -77,7 +77,7 @@ impl CosignatureStore {
     }
 
     /// Taken before any file is read, since a cosignature leaves memory only once it is on disk.
-    fn in_memory(&self) -> BTreeMap<u64, Group> {
+    fn in_memory(&self) -> BTreeMap<BatchNumber, Group> {
         let all = Vec::from_iter(self.0.window.lock().since(0).map(|(_, one)| *one));
         let mut groups = BTreeMap::<_, Group>::new();
         for one in all {
@@ -88,7 +88,7 @@ impl CosignatureStore {
     }
 }
 
-fn with_filed(disk: &dyn Disk, first: u64, mut group: Group) -> io::Result<Group> {
+fn with_filed(disk: &dyn Disk, first: BatchNumber, mut group: Group) -> io::Result<Group> {
     let sound = file::read(disk, &annals::name(first))?.into_iter().flatten();
     group.extend(sound.map(|one| (one.signature.0, one)));
     Ok(group)

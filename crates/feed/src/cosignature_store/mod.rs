@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Disk, Host, Lane, Turns, Workers};
-use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header, Trust};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, FrameKind, Header, Trust};
 use rootbook_rpc::{CallError, Peer, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -164,7 +164,7 @@ impl CosignatureStore {
     }
 
     /// All that it has for a batch of any age, under whatever header and key.
-    pub(crate) async fn of_batch(&self, batch: u64) -> io::Result<Vec<Cosignature>> {
+    pub(crate) async fn of_batch(&self, batch: BatchNumber) -> io::Result<Vec<Cosignature>> {
         // Memory first, since a cosignature leaves it only once it is on disk.
         let mut found: Vec<_> = {
             let window = self.0.window.lock();
@@ -181,8 +181,8 @@ impl CosignatureStore {
     pub(crate) fn uncosigned(
         &self,
         cosigner: Cosigner,
-        batches: RangeInclusive<u64>,
-    ) -> Vec<RangeInclusive<u64>> {
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Vec<RangeInclusive<BatchNumber>> {
         let kept = self.0.archive.as_ref().and_then(|it| Some((it.oldest()?, it.head()?.batch())));
         let Some((oldest, newest)) = kept else { return Vec::new() };
         let (from, to) = batches.into_inner();
@@ -214,12 +214,12 @@ impl CosignatureStore {
         self.0.added.subscribe()
     }
 
-    async fn grown_past(&self, end: u64) {
+    async fn grown_past(&self, end: BatchNumber) {
         self.changes().wait_for(|&now| now > end).await.expect("the board holds the sender");
     }
 
     /// The next few to arrive after `cursor` for batch `from` or later. Safe to cancel.
-    pub(crate) async fn next(&self, cursor: &mut u64, from: u64) -> Vec<Cosignature> {
+    pub(crate) async fn next(&self, cursor: &mut u64, from: BatchNumber) -> Vec<Cosignature> {
         loop {
             self.grown_past(*cursor).await;
             let window = self.0.window.lock();
@@ -238,7 +238,7 @@ impl CosignatureStore {
         &self,
         transport: &Transport,
         settings: ClientSettings,
-        from: impl Fn() -> u64 + Send + Sync + 'static,
+        from: impl Fn() -> BatchNumber + Send + Sync + 'static,
     ) -> Infallible {
         let (mut roster, from) = (transport.watch_roster(), Arc::new(from));
         let mut tasks = BTreeMap::new();
@@ -265,7 +265,7 @@ impl CosignatureStore {
         &self,
         feed_server: &Peer,
         settings: ClientSettings,
-        from: impl Fn() -> u64 + Sync,
+        from: impl Fn() -> BatchNumber + Sync,
     ) {
         let stall = Duration::from_millis(settings.stall_ms);
         loop {
@@ -287,7 +287,7 @@ impl CosignatureStore {
         &self,
         feed_server: &Peer,
         stall: Duration,
-        from: &(impl Fn() -> u64 + Sync),
+        from: &(impl Fn() -> BatchNumber + Sync),
     ) -> Result<Infallible, CallError> {
         let call = feed_server.get(&format!("/v1/cosignatures?from={}", from())).timeout(stall);
         let mut frames = Frames::new(call.send().await?, stall);
@@ -309,6 +309,6 @@ impl CosignatureStore {
 }
 
 /// A feed server's auditors may be behind it or ahead of it.
-fn oldest_wanted(archive: &Archive, settings: &CosignatureStoreSettings) -> u64 {
+fn oldest_wanted(archive: &Archive, settings: &CosignatureStoreSettings) -> BatchNumber {
     archive.head().map_or(0, |head| head.batch().saturating_sub(settings.keep_batches as u64 / 2))
 }

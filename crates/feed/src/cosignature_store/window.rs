@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
-use rootbook_protocol::{Cosignature, PublicKey};
+use rootbook_protocol::{BatchNumber, Cosignature, PublicKey};
 
 use super::coverage::{Cosigner, Coverage};
 
@@ -18,17 +18,17 @@ pub(super) struct Window {
     keep_batches: usize,
     has_annals: bool,
     /// The `keep_batches` from this one on are never pushed out.
-    pub(super) wanted_from: u64,
+    pub(super) wanted_from: BatchNumber,
     /// By order of arrival, so that a reader needs only a cursor, and no queue of its own.
     arrived: BTreeMap<u64, Cosignature>,
     arrivals: u64,
     /// The arrivals of each auditor's newest batches.
-    by_auditor: BTreeMap<PublicKey, BTreeMap<u64, Vec<u64>>>,
+    by_auditor: BTreeMap<PublicKey, BTreeMap<BatchNumber, Vec<u64>>>,
     /// The other arrivals, which stay until the annals have them.
     unfiled: BTreeSet<u64>,
     pub(super) filed: Coverage,
     /// From which batch on `filed` tells of what earlier runs left in the annals.
-    pub(super) surveyed_from: Option<u64>,
+    pub(super) surveyed_from: Option<BatchNumber>,
 }
 
 impl Window {
@@ -59,7 +59,7 @@ impl Window {
     }
 
     /// The batches that share a bound with `batch`, and how many of them are kept.
-    fn side_of(&self, batch: u64) -> ((Bound<u64>, Bound<u64>), usize) {
+    fn side_of(&self, batch: BatchNumber) -> ((Bound<BatchNumber>, Bound<BatchNumber>), usize) {
         match self.wanted_from.saturating_add(self.keep_batches as u64) {
             far if batch < far => ((Bound::Unbounded, Bound::Excluded(far)), self.keep_batches),
             far => ((Bound::Included(far), Bound::Unbounded), self.keep_batches.div_ceil(2)),
@@ -99,15 +99,15 @@ impl Window {
     pub(super) fn gaps(
         &self,
         cosigner: Cosigner,
-        batches: RangeInclusive<u64>,
-    ) -> Vec<RangeInclusive<u64>> {
+        batches: RangeInclusive<BatchNumber>,
+    ) -> Vec<RangeInclusive<BatchNumber>> {
         let Some(surveyed_from) = self.surveyed_from else { return Vec::new() };
         let here = self.arrived.values().filter(|one| Cosigner::of(one) == cosigner);
         let known = surveyed_from.max(*batches.start())..=*batches.end();
         self.filed.gaps(cosigner, known, here.map(|one| one.batch))
     }
 
-    pub(super) fn of_batch(&self, batch: u64) -> impl Iterator<Item = &Cosignature> {
+    pub(super) fn of_batch(&self, batch: BatchNumber) -> impl Iterator<Item = &Cosignature> {
         let arrivals = self.by_auditor.values().filter_map(move |batches| batches.get(&batch));
         arrivals.flatten().map(|arrival| &self.arrived[arrival])
     }

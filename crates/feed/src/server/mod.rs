@@ -18,7 +18,9 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use rootbook_io::Host;
-use rootbook_protocol::{Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange};
+use rootbook_protocol::{
+    BatchNumber, Cosignature, Encoded, Evidence, Form, SignedHeader, SliceRange,
+};
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
 use tokio::time::timeout;
@@ -217,7 +219,7 @@ impl FeedServer {
                 let (form, auditor) = (parse(text, "the form")?, parse(key, "the key")?);
                 let slices = query(&uri, "slices")?;
                 let slices = slices.ok_or_else(|| Refusal::bad_request("slices is missing"))?;
-                let batches = from()?..=query(&uri, "to")?.unwrap_or(u64::MAX);
+                let batches = from()?..=query(&uri, "to")?.unwrap_or(BatchNumber::MAX);
                 let gaps =
                     cosignature_store.uncosigned(Cosigner { auditor, form, slices }, batches);
                 let newest = gaps[gaps.len().saturating_sub(MAX_GAPS)..].iter();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
 use parking_lot::Mutex;
-use rootbook_protocol::{Form, Published, SignedHeader};
+use rootbook_protocol::{BatchNumber, Form, Published, SignedHeader};
 use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
 
@@ -25,7 +25,7 @@ type Backfill = Shared<BoxFuture<'static, Result<Arc<Held>, Refusal>>>;
 pub(super) struct Shelf {
     pub(super) archive: Archive,
     upstream: Option<FeedClient>,
-    backfills: Arc<Mutex<BTreeMap<u64, Backfill>>>,
+    backfills: Arc<Mutex<BTreeMap<BatchNumber, Backfill>>>,
     /// The last few. The archive may prune one at once, while its slices are still being asked for.
     fetched: Arc<Mutex<VecDeque<Arc<Held>>>>,
     turns: Arc<Semaphore>,
@@ -47,12 +47,16 @@ impl Shelf {
     }
 
     /// A relay finds it out for auditors, who may have no way to the ledger nodes.
-    pub(super) async fn newest(&self) -> Result<u64, Refusal> {
+    pub(super) async fn newest(&self) -> Result<BatchNumber, Refusal> {
         let transport = self.upstream.as_ref().ok_or_else(Refusal::no_route)?.transport();
         newest::newest(transport, newest::PATIENCE).await.map_err(Refusal::unavailable)
     }
 
-    pub(super) async fn batch(&self, batch: u64, wanted: Wanted) -> Result<Arc<Held>, Refusal> {
+    pub(super) async fn batch(
+        &self,
+        batch: BatchNumber,
+        wanted: Wanted,
+    ) -> Result<Arc<Held>, Refusal> {
         match self.archive.held(batch, wanted).await {
             Ok(held) => Ok(held),
             Err(error) => self.backfill(self.upstream_for(error)?, batch)?.await,
@@ -61,7 +65,7 @@ impl Shelf {
 
     pub(super) async fn headers(
         &self,
-        from: u64,
+        from: BatchNumber,
         count: usize,
     ) -> Result<Vec<SignedHeader>, Refusal> {
         match self.archive.headers(from, count).await {
@@ -86,7 +90,7 @@ impl Shelf {
     }
 
     /// Fetches a batch once for all who want it, in a task that outlives any of them.
-    fn backfill(&self, upstream: &FeedClient, batch: u64) -> Result<Backfill, Refusal> {
+    fn backfill(&self, upstream: &FeedClient, batch: BatchNumber) -> Result<Backfill, Refusal> {
         let mut backfills = self.backfills.lock();
         if let Some(backfill) = backfills.get(&batch) {
             return Ok(backfill.clone());

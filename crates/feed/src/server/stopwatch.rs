@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_io::{Histogram, Host, Labelled};
-use rootbook_protocol::{Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust};
+use rootbook_protocol::{
+    BatchNumber, Cosignature, Header, HeaderHash, PROVABLE_ROOTS, PublicKey, Trust,
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -34,7 +36,7 @@ struct Laps {
     is_second_hand: bool,
     by_auditor: Labelled<Histogram>,
     intervals: Histogram,
-    batches: BTreeMap<u64, Lap>,
+    batches: BTreeMap<BatchNumber, Lap>,
     auditors: BTreeMap<PublicKey, AuditorTime>,
 }
 
@@ -98,13 +100,13 @@ impl Stopwatch {
 
 async fn watch(
     archive: Archive,
-    held: u64,
+    held: BatchNumber,
     cosignature_store: CosignatureStore,
     laps: Arc<Mutex<Laps>>,
 ) {
     let mut heads = archive.watch_head();
     heads.mark_changed();
-    let (mut next_batch, mut cursor, mut untimed) = (0_u64, 0, VecDeque::new());
+    let (mut next_batch, mut cursor, mut untimed) = (BatchNumber::default(), 0, VecDeque::new());
     loop {
         tokio::select! {
                    biased;

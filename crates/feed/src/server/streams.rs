@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_protocol::{Digest, Encoded, Form, FrameKind, SliceRange};
+use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRange};
 use rootbook_rpc::Refusal;
 use tokio::time::timeout;
 
@@ -31,7 +31,7 @@ struct Cursor {
     extra: Extra,
     heartbeat: Duration,
     pace_bytes_per_s: u64,
-    next: u64,
+    next: BatchNumber,
     /// The digest of the asset list that the reader has.
     assets: Option<Digest>,
 }
@@ -39,7 +39,7 @@ struct Cursor {
 pub(super) async fn batches(
     shelf: Arc<Shelf>,
     form: Form,
-    from: u64,
+    from: BatchNumber,
     range: Option<SliceRange>,
     extra: Extra,
     heartbeat: Duration,
@@ -123,7 +123,7 @@ pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
 pub(super) fn cosignatures(
     cosignature_store: CosignatureStore,
     shelf: Arc<Shelf>,
-    from: u64,
+    from: BatchNumber,
     heartbeat: Duration,
 ) -> Chunks {
     let head = move || head_frame(shelf.archive.head().map_or(0, |head| head.batch()));

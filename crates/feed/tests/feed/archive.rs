@@ -2,7 +2,7 @@
 
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk};
-use rootbook_protocol::{Form, SliceRange};
+use rootbook_protocol::{BatchNumber, Form, SliceRange};
 
 use crate::support::*;
 
@@ -49,7 +49,7 @@ async fn deltas_go_by_age_or_size_but_never_past_the_floor_and_headers_stay() {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, settings).await.unwrap();
         kept.add(&chain, 0..=20).await;
-        for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(u64::MAX), oldest)] {
+        for (floor, oldest) in [(None, 0), (Some(7), 7), (Some(BatchNumber::MAX), oldest)] {
             floor.inspect(|&floor| kept.archive.set_floor(floor));
             pass_seconds(1).await;
             assert_eq!(kept.archive.oldest(), Some(oldest));
@@ -183,7 +183,7 @@ async fn by_default_deltas_take_as_much_of_the_disk_as_they_leave() {
     disk.set_capacity(Some(100_000));
     let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
-    kept.archive.set_floor(u64::MAX);
+    kept.archive.set_floor(BatchNumber::MAX);
     for batch in 0..=60 {
         kept.add(&chain, batch..=batch).await;
     }

@@ -4,11 +4,11 @@ use std::io::ErrorKind;
 
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{Encoded, Form};
+use rootbook_protocol::{BatchNumber, Encoded, Form};
 
 use crate::support::*;
 
-async fn assert_whole(disk: &MemoryDisk, chain: &Chain, newest: u64) {
+async fn assert_whole(disk: &MemoryDisk, chain: &Chain, newest: BatchNumber) {
     let kept = Kept::uncached(disk).await;
     assert_eq!(kept.archive.head().unwrap().batch(), newest);
     for batch in 0..=newest {

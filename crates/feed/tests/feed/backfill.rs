@@ -9,12 +9,12 @@ use rootbook_feed::feed_server::{Backfilled, backfilled, cosignatures_of};
 use rootbook_feed::feed_server::{post_cosignatures, post_evidence};
 use rootbook_feed::*;
 use rootbook_io::{Disk, Host, Job, Lane, MemoryDisk, Workers};
-use rootbook_protocol::{Cosignature, Digest, Encoded, Evidence, Form};
+use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Evidence, Form};
 use tokio::time::sleep;
 
 use crate::support::*;
 
-fn cosign(chain: &Chain, batch: u64, auditor: u8) -> Cosignature {
+fn cosign(chain: &Chain, batch: BatchNumber, auditor: u8) -> Cosignature {
     let header = chain.signed(batch).header;
     Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(auditor))
 }
@@ -23,7 +23,7 @@ async fn post(
     cluster: &Cluster,
     feed_server: &str,
     chain: &Chain,
-    batches: RangeInclusive<u64>,
+    batches: RangeInclusive<BatchNumber>,
     by: u8,
 ) {
     let signed = Vec::from_iter(batches.map(|batch| cosign(chain, batch, by)));
@@ -39,20 +39,24 @@ async fn stop(relay: Relay) {
     soon(relay.task).await.unwrap().unwrap();
 }
 
-fn deltas(disk: &MemoryDisk) -> Vec<u64> {
+fn deltas(disk: &MemoryDisk) -> Vec<BatchNumber> {
     let names = disk.folder("archive").unwrap().list().unwrap();
     names.iter().filter_map(|name| name.strip_suffix(".batch")?.parse().ok()).collect()
 }
 
 /// A ledger node that keeps only its newest delta, behind a relay that has seen them all.
-async fn with_full_relay(cluster: &mut Cluster, chain: &Chain, newest: u64) -> (TestServer, Relay) {
+async fn with_full_relay(
+    cluster: &mut Cluster,
+    chain: &Chain,
+    newest: BatchNumber,
+) -> (TestServer, Relay) {
     let usual = cluster.settings;
     cluster.settings.archive.keep_bytes = 0;
     let ledger = cluster.feed_server("ledger-1", chain, 0..=newest).await;
     cluster.settings = usual;
     let relay = cluster.relay("relay-1", &MemoryDisk::new());
     pass_seconds(3).await;
-    ledger.kept.archive.set_floor(u64::MAX);
+    ledger.kept.archive.set_floor(BatchNumber::MAX);
     pass_seconds(1).await;
     assert_eq!(ledger.kept.archive.oldest(), Some(newest));
     (ledger, relay)
@@ -149,7 +153,7 @@ async fn a_relay_is_no_copy_while_a_silent_peer_may_have_what_it_lacks() {
     let (mut cluster, chain, disk) = (Cluster::new(2, 1), Chain::new(20), MemoryDisk::new());
     cluster.settings.archive.keep_ms = 2000;
     let forgetful = cluster.feed_server("ledger-1", &chain, 0..=20).await;
-    forgetful.kept.archive.set_floor(u64::MAX);
+    forgetful.kept.archive.set_floor(BatchNumber::MAX);
     cluster.settings = Settings::default();
     let _relay = cluster.relay("relay-1", &disk);
     pass_seconds(3).await;
@@ -262,7 +266,7 @@ async fn a_new_relay_keeps_what_the_others_keep_after_the_time_in_headers_has_le
     let (cluster, disk) = (Cluster::new(1, 1), MemoryDisk::new());
     let chain = Chain::new(5).branch(5, |header| header.time_ms = YEAR_MS);
     let ledger = cluster.feed_server("ledger-1", &chain, 0..=5).await;
-    ledger.kept.archive.set_floor(u64::MAX);
+    ledger.kept.archive.set_floor(BatchNumber::MAX);
     pass_seconds(1).await;
     ledger.kept.add(&chain, 6..=6).await;
     let relay = cluster.relay("relay-1", &disk);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rootbook_feed::feed_server::{cosignatures_of, post_cosignatures};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, MemoryDisk};
-use rootbook_protocol::{Cosignature, Form, Header, PublicKey};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, Header, PublicKey};
 use rootbook_rpc::StatusCode;
 use tokio_util::sync::CancellationToken;
 
@@ -120,7 +120,7 @@ async fn a_relay_keeps_cosignatures_through_a_power_cut_for_as_long_as_their_del
     let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
     cluster.settings.cosignature_store.keep_batches = 4;
     let ledger = cluster.feed_server("ledger-1", &chain, 0..=0).await;
-    let post = async |cluster: &Cluster, batches: RangeInclusive<u64>| {
+    let post = async |cluster: &Cluster, batches: RangeInclusive<BatchNumber>| {
         pass_seconds(3).await;
         ledger.kept.add(&chain, batches.clone()).await;
         pass_seconds(3).await;

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, Disk, DiskFault, Host, MemoryDisk, Metrics};
-use rootbook_protocol::Form;
+use rootbook_protocol::{BatchNumber, Form};
 use tokio::time::timeout;
 
 use crate::support::*;
 
-const NEWEST: u64 = 6;
+const NEWEST: BatchNumber = 6;
 
 /// Appends in groups of one, two and four, and gives what the archive called durable.
-async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<u64> {
+async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<BatchNumber> {
     let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
     let kept = Kept::open(disk, settings).await.ok()?;
     kept.archive.set_floor(2);
@@ -27,7 +27,12 @@ async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<u64> {
 }
 
 /// Nothing durable is lost, nothing is torn, there is no gap, and the archive takes more.
-async fn assert_recovers(disk: &MemoryDisk, chain: &Chain, durable: Option<u64>, case: &str) {
+async fn assert_recovers(
+    disk: &MemoryDisk,
+    chain: &Chain,
+    durable: Option<BatchNumber>,
+    case: &str,
+) {
     assert_eq!(check(disk).unwrap(), [], "{case}");
     let kept = Kept::uncached(disk).await;
     let head = kept.archive.head().map(|head| head.batch());
@@ -135,7 +140,7 @@ async fn a_small_disk_makes_room_by_dropping_what_the_floor_lets_go() {
     disk.set_capacity(Some(25_000));
     let settings = ArchiveSettings { leave_free_bytes: 0, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
-    kept.archive.set_floor(u64::MAX);
+    kept.archive.set_floor(BatchNumber::MAX);
     for batch in 0..=30 {
         kept.add(&chain, batch..=batch).await;
     }

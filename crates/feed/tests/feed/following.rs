@@ -13,7 +13,7 @@ use crate::support::*;
 pub async fn expect_batches(
     follower: &mut Follower,
     chain: &Chain,
-    batches: impl Iterator<Item = u64>,
+    batches: impl Iterator<Item = BatchNumber>,
 ) {
     for batch in batches {
         chain.assert_has(batch, &soon(follower.next()).await.unwrap());
@@ -27,7 +27,7 @@ async fn expect_fault(cluster: &Cluster, follower: &mut Follower) -> Finding {
     evidence.check(&cluster.trust.borrow().keyring()).unwrap()
 }
 
-pub fn follow(cluster: &Cluster, chain: &Chain, after: u64) -> Follower {
+pub fn follow(cluster: &Cluster, chain: &Chain, after: BatchNumber) -> Follower {
     cluster.client("auditor-1", Sources::FeedServers).follow(chain.signed(after), Form::Open, None)
 }
 
@@ -289,10 +289,10 @@ pub async fn worst_delay(
     feed_servers: [&TestServer; 2],
     follower: &mut Follower,
     chain: &Chain,
-    batches: std::ops::RangeInclusive<u64>,
+    batches: std::ops::RangeInclusive<BatchNumber>,
 ) -> Duration {
     let start = Instant::now();
-    let due = |batch: u64| start + Duration::from_millis(500 * (batch - batches.start()));
+    let due = |batch: BatchNumber| start + Duration::from_millis(500 * (batch - batches.start()));
     let publish = async {
         for batch in batches.clone() {
             for feed_server in feed_servers {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use rootbook_feed::feed_server::{Cosigner, cosignatures_of, post_cosignatures, uncosigned};
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{Cosignature, Form, Header};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, Header};
 use rootbook_rpc::{CallError, StatusCode};
 
 use crate::support::*;
@@ -19,7 +19,7 @@ struct Site {
 }
 
 impl Site {
-    async fn new(batches: u64) -> Self {
+    async fn new(batches: BatchNumber) -> Self {
         let (mut cluster, chain, disk) = (Cluster::new(1, 1), Chain::new(200), MemoryDisk::new());
         cluster.settings.cosignature_store.keep_batches = 4;
         let (ledger, relay) =
@@ -30,12 +30,12 @@ impl Site {
         Self { cluster, chain, disk, relay, _ledger: ledger }
     }
 
-    fn cosign(&self, batch: u64) -> Cosignature {
+    fn cosign(&self, batch: BatchNumber) -> Cosignature {
         let header = self.chain.signed(batch).header;
         Cosignature::new(&header, Form::Blind, header.slicing.all(), 0, &auditor_key(1))
     }
 
-    async fn post(&self, batches: RangeInclusive<u64>) -> Result<(), CallError> {
+    async fn post(&self, batches: RangeInclusive<BatchNumber>) -> Result<(), CallError> {
         let signed = Vec::from_iter(batches.map(|batch| self.cosign(batch)));
         post_cosignatures(&self.cluster.peer("auditor-1", "relay-1"), &signed).await
     }
@@ -53,14 +53,14 @@ impl Site {
         pass_seconds(3).await;
     }
 
-    async fn assert_keeps(&self, batches: RangeInclusive<u64>) {
+    async fn assert_keeps(&self, batches: RangeInclusive<BatchNumber>) {
         let relay = self.cluster.peer("prover-1", "relay-1");
         for batch in batches {
             assert_eq!(cosignatures_of(&relay, batch).await.unwrap(), [self.cosign(batch)]);
         }
     }
 
-    async fn gaps(&self) -> Vec<RangeInclusive<u64>> {
+    async fn gaps(&self) -> Vec<RangeInclusive<BatchNumber>> {
         let relay = self.cluster.peer("auditor-1", "relay-1");
         uncosigned(&relay, Cosigner::of(&self.cosign(0)), 0..=u64::MAX).await.unwrap()
     }

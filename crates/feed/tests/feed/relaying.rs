@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use rootbook_feed::*;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{BlindRecord, Evidence, Form, Root};
+use rootbook_protocol::{BatchNumber, BlindRecord, Evidence, Form, Root};
 use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
 
-async fn standing(cluster: &Cluster) -> (State, Option<u64>) {
+async fn standing(cluster: &Cluster) -> (State, Option<BatchNumber>) {
     pass_seconds(5).await;
     let call = cluster.peer("exchange-1", "relay-1").get("/v1/status");
     let status: NodeStatus = call.json().await.unwrap();

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use rootbook_io::{Lane, Workers};
-use rootbook_protocol::{AssetList, Digest, Encoded, Form, FrameKind, Published, SignedHeader};
+use rootbook_protocol::{
+    AssetList, BatchNumber, Digest, Encoded, Form, FrameKind, Published, SignedHeader,
+};
 use rootbook_rpc::{CallError, Peer, Refusal, Response, reply};
 
 use crate::batch::slice_count;
@@ -13,7 +15,10 @@ use crate::frames::{Frames, frame, malformed};
 use crate::{Archive, Batch};
 
 /// From the feed server's own archive only, and without the asset list, which the caller has.
-pub(in crate::server) async fn serve(archive: &Archive, batch: u64) -> Result<Response, Refusal> {
+pub(in crate::server) async fn serve(
+    archive: &Archive,
+    batch: BatchNumber,
+) -> Result<Response, Refusal> {
     let Batch { published, slices, .. } = archive.batch(batch, Form::Open, None).await?;
     let front = frame(FrameKind::Published, published.encode());
     let slices = slices.into_iter().flat_map(|slice| frame(FrameKind::Slice, slice));

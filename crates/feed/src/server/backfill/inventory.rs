@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rootbook_io::Knowledge;
+use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 
 /// The answer to `GET /v1/inventory`.
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::server) struct Inventory {
-    pub(super) deltas: Vec<Range<u64>>,
+    pub(super) deltas: Vec<Range<BatchNumber>>,
     /// By the first batch of each group, a number that changes with the group's cosignatures.
-    pub(super) cosignatures: BTreeMap<u64, u64>,
+    pub(super) cosignatures: BTreeMap<BatchNumber, u64>,
     pub(super) evidence: Vec<String>,
     /// The time from which it counts the ages of its deltas.
     pub(super) retention_ms: Option<u64>,
@@ -23,17 +24,21 @@ pub(in crate::server) struct Inventory {
 }
 
 /// Batches that we lack, and the peers that have them all, by their places among the answers.
-pub(super) type Gap = (Range<u64>, Knowledge<Vec<usize>>);
+pub(super) type Gap = (Range<BatchNumber>, Knowledge<Vec<usize>>);
 
 /// The gaps before `head`, newest first. A peer that did not answer may have any of them.
-pub(super) fn gaps(own: &[Range<u64>], head: u64, peers: &[Knowledge<&[Range<u64>]>]) -> Vec<Gap> {
+pub(super) fn gaps(
+    own: &[Range<BatchNumber>],
+    head: BatchNumber,
+    peers: &[Knowledge<&[Range<BatchNumber>]>],
+) -> Vec<Gap> {
     let listed = peers.iter().flat_map(|peer| match peer {
         Knowledge::Has(stretches) => *stretches,
         Knowledge::HasNone | Knowledge::Unknown => &[],
     });
     let edges = own.iter().chain(listed).flat_map(|stretch| [stretch.start, stretch.end]);
     let edges: BTreeSet<_> = edges.filter(|&edge| edge < head).chain([0, head]).collect();
-    let has = |stretches: &[Range<u64>], batch: u64| {
+    let has = |stretches: &[Range<BatchNumber>], batch: BatchNumber| {
         let next = stretches.partition_point(|stretch| stretch.end <= batch);
         stretches.get(next).is_some_and(|stretch| stretch.contains(&batch))
     };
@@ -54,9 +59,9 @@ pub(super) fn gaps(own: &[Range<u64>], head: u64, peers: &[Knowledge<&[Range<u64
 mod tests {
     use super::*;
 
-    const HEAD: u64 = 4;
+    const HEAD: BatchNumber = 4;
 
-    fn stretches(bits: u64) -> Vec<Range<u64>> {
+    fn stretches(bits: u64) -> Vec<Range<BatchNumber>> {
         let batches = Vec::from_iter((0..=HEAD).filter(|batch| bits >> batch & 1 == 1));
         let runs = batches.chunk_by(|one, next| one + 1 == *next);
         runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rootbook_io::{Host, reached};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Refusal, Transport};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -36,7 +37,7 @@ pub(super) struct Rounds {
     ended: watch::Sender<(u64, Backfilled)>,
     wanted: Notify,
     /// The batch whose delta is being copied.
-    copying: Mutex<Option<u64>>,
+    copying: Mutex<Option<BatchNumber>>,
 }
 
 impl FeedServer {

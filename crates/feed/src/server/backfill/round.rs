@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_io::{Host, Knowledge, Workers, reached};
-use rootbook_protocol::{Cosignature, Encoded, SignedHeader, Trust};
+use rootbook_protocol::{BatchNumber, Cosignature, Encoded, SignedHeader, Trust};
 use rootbook_rpc::{CallError, Peer, Role, StatusCode, Transport};
 use tokio::time::{Instant, sleep_until};
 
@@ -33,7 +33,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 type Lack = String;
 
 /// A group of cosignatures with some sum, and the part of it that the archive covered.
-type Merged = (u64, u64, u64);
+type Merged = (BatchNumber, BatchNumber, u64);
 
 pub(super) struct Copier<'a> {
     feed_server: &'a Shared,
@@ -172,14 +172,14 @@ impl<'a> Copier<'a> {
     }
 
     /// The batch's header, if the archive would keep its delta.
-    async fn wanted(&self, batch: u64) -> Result<Option<SignedHeader>, Lack> {
+    async fn wanted(&self, batch: BatchNumber) -> Result<Option<SignedHeader>, Lack> {
         let signed = self.archive.header(batch).await;
         let signed = signed.map_err(|_| format!("lacks the header of batch {batch}"))?;
         Ok(self.archive.would_keep(&signed, None).await.map_err(unusable)?.then_some(signed))
     }
 
     /// Says whether the archive would keep older ones too.
-    async fn copy_gap(&self, gap: Range<u64>, holders: &[&Peer]) -> Result<bool, Lack> {
+    async fn copy_gap(&self, gap: Range<BatchNumber>, holders: &[&Peer]) -> Result<bool, Lack> {
         let holders = Mutex::new(holders.to_vec());
         let fetch = async |batch| match self.wanted(batch).await? {
             Some(signed) => self.fetch_delta(signed, &holders).await.map(Some),
@@ -263,7 +263,12 @@ impl<'a> Copier<'a> {
         outcome.and(cosignature_store.stored().await.map_err(unusable))
     }
 
-    async fn copy_group(&self, peer: &Peer, first: u64, kept: Range<u64>) -> Result<(), Lack> {
+    async fn copy_group(
+        &self,
+        peer: &Peer,
+        first: BatchNumber,
+        kept: Range<BatchNumber>,
+    ) -> Result<(), Lack> {
         let call = peer.get(&format!("/v1/cosignature-groups/{first}")).timeout(TRANSFER_TIMEOUT);
         let theirs = call.bytes(MAX_GROUP_BYTES).await;
         let theirs = theirs.and_then(|bytes| Cosignature::decode_joined(&bytes).map_err(malformed));

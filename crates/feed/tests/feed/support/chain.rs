@@ -26,21 +26,21 @@ pub struct Chain {
 
 impl Chain {
     /// Genesis and `newest` more batches, of four small slices.
-    pub fn new(newest: u64) -> Self {
+    pub fn new(newest: BatchNumber) -> Self {
         Self::sized(newest, 2, 3)
     }
 
-    pub fn sized(newest: u64, slice_bits: u8, records_per_slice: u64) -> Self {
+    pub fn sized(newest: BatchNumber, slice_bits: u8, records_per_slice: u64) -> Self {
         let slicing = Slicing::new(slice_bits).unwrap();
         let batches = Vec::new();
         Self { batches, slicing, records_per_slice, more_assets: 0, signer: 0 }.grown_to(newest)
     }
 
-    pub fn with_assets(newest: u64, more_assets: u64) -> Self {
+    pub fn with_assets(newest: BatchNumber, more_assets: u64) -> Self {
         Self { batches: Vec::new(), more_assets, ..Self::new(0) }.grown_to(newest)
     }
 
-    pub fn grown_to(mut self, newest: u64) -> Self {
+    pub fn grown_to(mut self, newest: BatchNumber) -> Self {
         while self.batches.len() as u64 <= newest {
             self.push(|_| {});
         }
@@ -48,7 +48,7 @@ impl Chain {
     }
 
     /// The same batches up to `last`, then one that `edit` alters before it is signed.
-    pub fn branch(&self, last: u64, edit: impl FnOnce(&mut Header)) -> Self {
+    pub fn branch(&self, last: BatchNumber, edit: impl FnOnce(&mut Header)) -> Self {
         let mut branch = Self { batches: self.batches[..=last as usize].to_vec(), ..*self };
         branch.push(edit);
         branch
@@ -103,17 +103,17 @@ impl Chain {
         self.batches.push(Batch::whole(Arc::new(published), Arc::new(assets), slices));
     }
 
-    pub fn batch(&self, batch: u64) -> Batch {
+    pub fn batch(&self, batch: BatchNumber) -> Batch {
         self.batches[batch as usize].clone()
     }
 
-    pub fn signed(&self, batch: u64) -> SignedHeader {
+    pub fn signed(&self, batch: BatchNumber) -> SignedHeader {
         self.batches[batch as usize].published.signed
     }
 
     /// Fails unless `got` is this chain's batch, in its form and range.
     #[track_caller]
-    pub fn assert_has(&self, batch: u64, got: &Batch) {
+    pub fn assert_has(&self, batch: BatchNumber, got: &Batch) {
         let wanted = self.batch(batch);
         assert_eq!(got.published, wanted.published);
         let digests = got.range.slices().filter(|_| batch > 0);

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk, Pipes};
-use rootbook_protocol::{Auditor, Form, SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{Auditor, BatchNumber, Form, SignedHeader, SigningKey, Trust};
 use rootbook_rpc::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -56,7 +56,7 @@ impl Kept {
         Self::open(disk, ArchiveSettings { cache_bytes: 0, ..Default::default() }).await.unwrap()
     }
 
-    pub async fn add(&self, chain: &Chain, batches: RangeInclusive<u64>) {
+    pub async fn add(&self, chain: &Chain, batches: RangeInclusive<BatchNumber>) {
         for batch in batches {
             self.archive.append(chain.batch(batch)).await.unwrap();
         }
@@ -143,7 +143,7 @@ impl Cluster {
         &self,
         name: &str,
         chain: &Chain,
-        batches: RangeInclusive<u64>,
+        batches: RangeInclusive<BatchNumber>,
     ) -> TestServer {
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, self.settings.archive).await.unwrap();
