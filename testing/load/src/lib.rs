@@ -21,6 +21,7 @@ mod bench;
 mod demo;
 mod floor;
 mod local;
+mod product;
 mod stages;
 mod usage;
 
@@ -31,6 +32,7 @@ pub use bench::Bench;
 pub use demo::Demo;
 pub use local::found;
 pub use naming::OpeningDump;
+pub use product::product;
 pub use report::{Backlog, Latency, Percentiles, Report, Second};
 pub use rootbook_workload::{Accounts, Books, Books as Exchange, Spread, Traffic};
 pub use run::{Form, Load, Run};

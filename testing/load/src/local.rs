@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::naming::OpeningDump;
+use crate::product::product;
 use crate::recipe::Recipe;
 use rootbook_workload::Books;
 
@@ -147,6 +148,7 @@ impl Local {
             plan.hosts.is_empty() && !plan.no_data,
             "for a cluster on other machines, use `bench init`, then `bench cluster -c DIR`"
         );
+        let program = product()?;
         let folder = scratch.new_folder(&scratch.scratch.clone().unwrap_or_else(env::temp_dir))?;
         let path = folder.path().join("cluster");
         let founded =
@@ -159,7 +161,7 @@ impl Local {
                 .context("cannot move the followers' data")?;
             folders.push(elsewhere);
         }
-        let supervisor = Supervisor::start(&env::current_exe()?, &cluster)?;
+        let supervisor = Supervisor::start(&program, &cluster)?;
         Ok(Self { supervisor, cluster, founded, _folders: folders })
     }
 

@@ -26,6 +26,7 @@ mod status;
 mod stream;
 mod submit;
 mod table;
+mod threads;
 mod verify;
 
 use std::path::{Path, PathBuf};
@@ -35,7 +36,9 @@ use clap::{Args, ValueEnum};
 use rootbook_admin::Cluster;
 use rootbook_books::{DecimalMark, Input};
 
+pub use self::run::Node;
 pub use self::table::Command;
+pub use self::threads::on_every_core;
 use crate::input::name_of;
 use crate::output::note;
 

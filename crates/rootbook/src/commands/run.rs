@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_admin::{Cluster, Supervisor, stop_signal};
+use rootbook_admin::{Cluster, Platform, Supervisor, stop_signal};
 use rootbook_rpc::Role;
 use serde_json::json;
 
@@ -89,9 +90,9 @@ impl Node {
         self.play(rootbook_admin::Node::open(&self.path)?, output)
     }
 
-    pub fn run_tortured(self, output: Output) -> Result<ExitCode> {
-        let node = rootbook_admin::Node::open(&self.path)?;
-        self.play(node.on(std::sync::Arc::new(rootbook_torture::Sabotaged)), output)
+    /// With another disk and clock than the machine's own. Only `rootbook-tools` has one to give.
+    pub fn run_on(self, platform: Arc<dyn Platform>, output: Output) -> Result<ExitCode> {
+        self.play(rootbook_admin::Node::open(&self.path)?.on(platform), output)
     }
 
     fn play(&self, node: rootbook_admin::Node, output: Output) -> Result<ExitCode> {

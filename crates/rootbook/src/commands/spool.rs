@@ -15,7 +15,7 @@ use tracing::Level;
 
 use super::past::ClosedAtFlag;
 use super::submit::UNKNOWN;
-use super::table::on_this_thread;
+use super::threads::on_this_thread;
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_whole_rows};
 use crate::output::{Output, counted, harmless, note_at, note_exchange_warnings};

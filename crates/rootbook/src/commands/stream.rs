@@ -12,7 +12,7 @@ use tracing::Level;
 
 use super::ClusterFlag;
 use super::submit::{PATIENCE_FOR_FAULTY_FILE, UNKNOWN, Verdict};
-use super::table::on_few_threads;
+use super::threads::on_few_threads;
 use crate::output::{Output, note_at, note_exchange_warnings};
 
 #[derive(Args)]

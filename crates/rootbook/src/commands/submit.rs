@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::past::ClosedAtFlag;
-use super::table::{on_few_threads, on_this_thread};
+use super::threads::{on_few_threads, on_this_thread};
 use super::{ClusterFlag, NotationFlag};
 use crate::input::name_of;
 use crate::output::{Output, note, note_exchange_warnings, with_causes};

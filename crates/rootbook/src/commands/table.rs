@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use tokio::runtime::Builder;
 
+use super::threads::{on_every_core, on_this_thread};
 use super::{
     auditor, backup, books, can_stop, certificates, check, dismiss, explain, feed_servers, issue,
     ledger, monitor, past,
@@ -17,6 +17,7 @@ use super::{
 };
 use crate::help::Group;
 use crate::output::Output;
+use crate::tools;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -53,7 +54,7 @@ impl Command {
             Self::User(command) => command.run(output),
             Self::Audit(command) => command.run(output),
             Self::Operate(command) => command.run(output),
-            Self::Test(command) => command.run(output),
+            Self::Test(_) => tools::hand_over(),
         }
     }
 }
@@ -62,7 +63,7 @@ impl Command {
 #[derive(Subcommand)]
 pub enum Start {
     /// Run the main job on made-up data, with a live view
-    Demo(rootbook_load::Demo),
+    Demo,
     /// Write a new cluster's folder, from a dump of the books
     Init(Box<books::Init>),
     /// Start every node of a cluster, and stop them on Ctrl-C
@@ -74,7 +75,7 @@ pub enum Start {
 impl Start {
     fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Demo(demo) => on_every_core(demo.run()),
+            Self::Demo => tools::hand_over(),
             Self::Init(init) => on_this_thread(init.run(output)),
             Self::Up(up) => on_this_thread(up.run(output)),
             Self::Status(status) => on_this_thread(status.run(output)),
@@ -238,52 +239,9 @@ impl Operate {
 #[derive(Subcommand)]
 pub enum Test {
     /// Measure a cluster under load
-    #[command(subcommand)]
-    Bench(rootbook_load::Bench),
+    Bench,
     /// Cause faults in real processes, and check every promise
-    Torture(rootbook_torture::Torture),
-    /// How `torture` starts its nodes: on a disk and a clock that misbehave to order
-    #[command(hide = true)]
-    TorturedNode(run::Node),
+    Torture,
     /// Run any verifier or auditor through the conformance suite
-    Conform(rootbook_conformance::Conform),
-    /// Put this program's own verifier and auditor behind the conformance line protocol
-    #[command(hide = true)]
-    Subject(rootbook_conformance::Production),
-}
-
-impl Test {
-    fn run(self, output: Output) -> Result<ExitCode> {
-        match self {
-            Self::Bench(bench) => on_every_core(bench.run(output.json)),
-            Self::Torture(torture) => on_every_core(torture.run(output.json)),
-            Self::TorturedNode(node) => node.run_tortured(output),
-            Self::Conform(conform) => conform.run(output.json),
-            Self::Subject(production) => production.run(),
-        }
-    }
-}
-
-pub(super) fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    block_on(Builder::new_current_thread(), command)
-}
-
-/// For a command that parses rows on this thread, while others pack and send them.
-pub(super) fn on_few_threads<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut builder = Builder::new_multi_thread();
-    // Packing a chunk is a long task, and a handshake must not wait behind dozens.
-    builder.worker_threads(4).event_interval(4);
-    block_on(builder, command)
-}
-
-fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
-    block_on(Builder::new_multi_thread(), command)
-}
-
-fn block_on<T>(mut builder: Builder, command: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = builder.enable_all().build()?;
-    let ended = runtime.block_on(command);
-    // A name lookup that timed out may still be running, and must not hold up the exit.
-    runtime.shutdown_background();
-    ended
+    Conform,
 }

@@ -19,6 +19,7 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::process::Command;
 
 use crate::naming::{NamedBatch, NamedRow};
+use crate::product::product;
 
 pub enum Way {
     Whole,
@@ -33,7 +34,7 @@ pub type Submitted = BoxFuture<'static, Outcome>;
 pub struct Entrance {
     pub exchange: Exchange,
     pub folder: PathBuf,
-    /// Whose `submit` to run, if not this program's.
+    /// Whose `submit` to run, if not that of the `rootbook` beside this program.
     pub program: Option<PathBuf>,
 }
 
@@ -88,7 +89,7 @@ impl Entrance {
         }
         let (folder, program) = (self.folder.clone(), self.program.clone());
         Box::pin(async move {
-            let mut submit = Command::new(program.map_or_else(std::env::current_exe, Ok)?);
+            let mut submit = Command::new(program.map_or_else(product, Ok)?);
             submit.args(["submit", "--json", "-c"]).arg(folder).arg(&file);
             submit.args(["--id", &id.to_string(), "--after", &(id - 1).to_string()]);
             let output = submit.kill_on_drop(true).output().await.context("cannot run `submit`")?;

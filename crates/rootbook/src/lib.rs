@@ -1,0 +1,78 @@
+//! The `rootbook` command, and what `rootbook-tools` shares with it. This is not a public API.
+
+mod allocator;
+mod commands;
+mod help;
+mod input;
+mod listing;
+mod logging;
+mod output;
+mod paths;
+mod privacy;
+mod tools;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+use commands::Command;
+pub use commands::{Node, on_every_core};
+pub use output::Output;
+
+/// Not the customary 2, which from `submit` means that the outcome is unknown.
+const USAGE_ERROR: u8 = 64;
+
+/// A verifiable ledger store: each batch of changes becomes one root that auditors reproduce and
+/// users check their balances against.
+#[derive(Parser)]
+#[command(name = "rootbook", bin_name = "rootbook", version, max_term_width = 100)]
+struct Arguments<C: Subcommand> {
+    /// Print JSON, and nothing else, on standard output
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: C,
+}
+
+/// The whole of the `rootbook` program.
+pub fn main() -> ExitCode {
+    if tools::is_asked_for() {
+        return finish(Output { json: mentions_json() }, tools::hand_over());
+    }
+    run_program(|parser| help::grouped(parser, &Command::groups()), Command::run)
+}
+
+/// Reads the command line with the parser that `adjust` returns, and runs the command.
+pub fn run_program<C: Subcommand>(
+    adjust: impl FnOnce(clap::Command) -> clap::Command,
+    run: impl FnOnce(C, Output) -> Result<ExitCode>,
+) -> ExitCode {
+    let matches = adjust(paths::local_only(Arguments::<C>::command())).try_get_matches();
+    let arguments = matches.and_then(|mut it| Arguments::from_arg_matches_mut(&mut it));
+    let Arguments { json, command } = match arguments {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => {
+            Output { json: mentions_json() }.error_in_json(error.to_string().trim());
+            let _nowhere_to_complain = error.print();
+            return ExitCode::from(USAGE_ERROR);
+        }
+        Err(help) => help.exit(),
+    };
+    privacy::forbid_core_dumps();
+    rootbook_admin::raise_file_limit();
+    let output = Output { json };
+    finish(output, run(command, output))
+}
+
+/// For a command line that has not been parsed.
+fn mentions_json() -> bool {
+    std::env::args_os().any(|argument| argument == "--json")
+}
+
+fn finish(output: Output, ended: Result<ExitCode>) -> ExitCode {
+    output.finish(ended.unwrap_or_else(|error| {
+        output.fail(&error);
+        ExitCode::FAILURE
+    }))
+}
