@@ -6,7 +6,7 @@ info:
   description: |
     Two kinds of server share this file, and each path names its own.
 
-    `docs/ledger-api.md` gives the order of calls that makes retries safe, and the binary forms. The simplest
+    `clients/README.md` gives the order of calls that makes retries safe, and the binary forms. The simplest
     way to submit is `PUT /v1/batches/{id}`, with a file.
     `docs/spec.md` gives every other encoding, and the checks without which no answer of a proof
     server should be believed.
@@ -114,7 +114,7 @@ paths:
         - $ref: "#/components/parameters/Time"
       requestBody:
         required: true
-        description: A batch file of `docs/files.md`. Its first bytes tell which format it is in.
+        description: A batch file of `docs/exchange.md`. Its first bytes tell which format it is in.
         content:
           text/csv:
             schema: {type: string}
@@ -163,7 +163,7 @@ paths:
       parameters: [$ref: "#/components/parameters/Seen"]
       requestBody:
         required: true
-        description: The frames of `docs/ledger-api.md`.
+        description: The frames of `clients/README.md`.
         content:
           application/octet-stream: {}
       responses:
@@ -193,12 +193,12 @@ paths:
         The status line comes once the request is in the log, and the body once it is decided. So 200
         does not mean saved: only the body does. A refusal says that this attempt is in no log, and
         nothing about earlier ones. With 200 comes the header `rootbook-next-ticket`, which lets the next
-        upload start before its ticket is known, as `docs/ledger-api.md` says.
+        upload start before its ticket is known, as `clients/README.md` says.
       security: [exchange: []]
       parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/AfterRows"]
       requestBody:
         required: true
-        description: The request of `docs/ledger-api.md`.
+        description: The request of `clients/README.md`.
         content:
           application/octet-stream: {}
       responses:
@@ -336,7 +336,7 @@ paths:
       operationId: getMetrics
       tags: [operating]
       summary: This node's metrics
-      description: Relays and proof servers answer this too, on their members' ports. `docs/monitoring.md` lists the metrics.
+      description: Relays and proof servers answer this too, on their members' ports. `docs/reference.md` lists the metrics.
       security: [exchange: []]
       responses:
         "200":
@@ -580,7 +580,7 @@ components:
         fenced_ms_ago:
           type: [integer, "null"]
           minimum: 0
-          description: At least this long has passed since `outcome` last called the id rejected. If your submit may have begun before that, see step 3 in ledger-api.md.
+          description: At least this long has passed since `outcome` last called the id rejected. If your submit may have begun before that, see step 3 in clients/README.md.
         held:
           type: [object, "null"]
           description: The newest batch in the leader's log. If it is yours, those rows need not be sent again.
@@ -633,19 +633,21 @@ components:
         outcome: {type: string, const: retry}
     Reason:
       type: object
-      description: "`docs/ledger-api.md` gives the rule behind each code, and its fields."
+      description: "`clients/README.md` gives the rule behind each code, and its fields."
       required: [code]
       properties:
         code:
           type: string
           enum: [overdraft, overflow, duplicate, bad_account, bad_asset, negative_balance, too_many_assets,
-            too_many_rows, unreadable, saved_with_other_rows, id_too_low, not_after, after_rejected, fenced]
+            too_many_rows, unreadable, saved_with_other_rows, id_too_low, id_too_high, not_after,
+            after_rejected, fenced]
         row: {$ref: "#/components/schemas/Count", description: "The row at fault, from 0."}
         first_row: {$ref: "#/components/schemas/Count", description: The row that `row` repeats.}
         limit: {$ref: "#/components/schemas/Count"}
         batch: {$ref: "#/components/schemas/BatchNumber", description: What the id is saved as.}
         after: {$ref: "#/components/schemas/Id", description: The id that the request had to follow.}
         last_id: {$ref: "#/components/schemas/Id", description: The last saved id.}
+        highest_id: {$ref: "#/components/schemas/Id", description: The highest id that may come next.}
 
     Status:
       type: object

@@ -85,7 +85,7 @@ the second needs one more file in the exchange's folder.
 
 ## The last runs, and what they leave open
 
-[The manual](../docs/performance.md#close-to-published-root) has them. On the first table's machines, streamed medians went from 13.9, 16.0 and 12.1 to 13.3, 14.4 and 13.2, and whole ones from 46, 53 and 43
+[The manual](runs/cluster.md#close-to-published-root) has them. On the first table's machines, streamed medians went from 13.9, 16.0 and 12.1 to 13.3, 14.4 and 13.2, and whole ones from 46, 53 and 43
 to 42, 51 and 42. The engine changed in between too, and the drift is as large, so only the turns above say what a change gained.
 
 - **Against 0.3.0, whole batches gained least**: 70 to 88% of its time. Those runs began at genesis on other machines, where today's took 52 to 59. A first run of today's, beside one in which 0.3.0 refused a setting, gave 56.

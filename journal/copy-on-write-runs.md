@@ -1,6 +1,6 @@
 # Runs of the copy-on-write engine
 
-The manual's figures up to 0.3.0, for the engine alone. [The manual](../docs/engine-performance.md) has today's. The commands, `runs.txt`
+The manual's figures up to 0.3.0, for the engine alone. [The manual](runs/engine.md) has today's. The commands, `runs.txt`
 and `results.jsonl` named here are those of commit `6940935`.
 
 Unless it says otherwise, everything here ran on 8 cores of a virtual AMD EPYC (Zen 5, AVX-512) with a virtual ext4

@@ -84,7 +84,7 @@ The faster disks outrun the cores. The two blind auditors' disks also filled dur
 
 ## A hundred auditors
 
-Only four relays read the ledger, and they spare its leader. The others form a tree below them. [The figures](../docs/performance.md#a-hundred-auditors) show the ledger's bytes flat from 4 relays to 8, and a third of 0.3.0's at 17.
+Only four relays read the ledger, and they spare its leader. The others form a tree below them. [The figures](runs/cluster.md#a-hundred-auditors) show the ledger's bytes flat from 4 relays to 8, and a third of 0.3.0's at 17.
 
 The first run with 17 relays was far worse than the last: 572 at the median. Every fifth batch, the root itself was 200 ms late, and proofs, which need no relay, took 820 ms.
 It began a minute after twelve of the relays' machines were started, and the hosts were shared. I did not find the cause, and did not get to run those keys again.

@@ -14,7 +14,7 @@ its own: AMD EPYC (Zen 5), 4 GiB a core, one virtual disk. The hosts were shared
 |---|---|---|
 | 3 ledger nodes, 2 proof servers | 8 | Pins off, and 3.5 GB of deltas kept, to fit the disks. |
 | A generator of batches, and one of proofs | 8 | |
-| 5 relays | 4 | CUBIC and [the settings for distant auditors](../docs/feed.md#distant-auditors), as on every machine. |
+| 5 relays | 4 | CUBIC and [the settings for distant auditors](../crates/feed/src/lib.rs), as on every machine. |
 | 30 auditors, 7 of them open, of which 20 must cosign | 4 | 100 ms away. Their data does not fit their memory. |
 
 Traffic crossed tunnels, with round trips of 2 to 3.4 ms. Sending a batch took 6 to 27 ms, by the pair of machines. **The ledger had three of the
@@ -175,7 +175,7 @@ p99 of roots is the worst or second worst, and folding is not yet steady.
 | Proofs a second on that server, three runs | 200,000 | 150,000, 164,000 and 171,000, at 46 to 52 µs each | no | A third of each is the kernel's | `6c53f6a` |
 | More than it can answer, from 12,000 connections | delays no root | 115,000 to 131,000 a second. Root p50 55 to 59, from 52 to 54. Cosigned p50 240, from 100 | nearly | | `1efd710` |
 | Each on a new TLS connection, three runs | | 21,500 to 23,300 a second at most. At 5,000, p50 2.8 to 7.5 and p99 46 to 122 | | Most of its 330 µs is the handshake | `6c53f6a` |
-| Close to cosigned, two auditors [100 ms away](../docs/feed.md#distant-auditors) at 500 Mbit/s, with Linux's usual TCP | p99 500 | 304 / 924 / 924 | no | 195: a root, a round trip and the bytes | `24c207e` |
+| Close to cosigned, two auditors [100 ms away](../crates/feed/src/lib.rs) at 500 Mbit/s, with Linux's usual TCP | p99 500 | 304 / 924 / 924 | no | 195: a root, a round trip and the bytes | `24c207e` |
 | The same with `tcp_slow_start_after_idle = 0` on the relay | p99 500 | 236 / 244 / 244 | yes | | `24c207e` |
 
 ```sh
@@ -221,7 +221,7 @@ Ledger nodes and proof servers use more CPU than `baseline`'s, because [freshnes
 rootbook bench cluster --entries 100000 --changes 1000 --auditors 1 --relays 1 --provers 50 --seconds 20
 ```
 
-One run each at `cbe37a5`, on 32 Zen 5 cores. All proof servers share 10,000 [rounds](../docs/proof-api.md#what-stale-means) a second, so
+One run each at `cbe37a5`, on 32 Zen 5 cores. All proof servers share 10,000 [rounds](../clients/README.md#the-proof-api) a second, so
 more of them make a proof wait longer, and cost the ledger no more.
 
 | Proof servers | A proof | Cores that a ledger node uses | Root, p50 |

@@ -6,7 +6,7 @@
 took 606 ms at the median and 788 at worst. With ledger nodes 340 ms apart nothing was saved, because a leader refuses writes once its lease of
 320 ms has lapsed, and every acknowledgement was older than that when it came. A cold call also takes three round trips, and heartbeats had 640 ms.
 
-All figures here are from one 32-core machine with much else running, unless they say otherwise. [The manual](../docs/consensus.md#faults) has the result.
+All figures here are from one 32-core machine with much else running, unless they say otherwise. [The manual](../crates/raft/src/lib.rs) has the result.
 
 ## Who decides to campaign
 

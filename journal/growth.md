@@ -1,6 +1,6 @@
 # Two billion entries, and beyond
 
-Two billion entries have been run, on three ledger nodes of a head and eight workers each. [The figures](../docs/performance.md#a-split-ledger) are in the docs, and
+Two billion entries have been run, on three ledger nodes of a head and eight workers each. [The figures](runs/cluster.md#a-split-ledger) are in the docs, and
 [the design](split-ledger.md) has its own entry. Everything here about larger sizes is arithmetic.
 
 ## What the runs showed

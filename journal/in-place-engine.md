@@ -1,6 +1,6 @@
 # The in-place engine
 
-How it works is in [the manual](../docs/engine.md), and the figures that count are in [engine-performance.md](../docs/engine-performance.md).
+How it works is in [the manual](../crates/store/src/lib.rs), and the figures that count are in [engine-performance.md](runs/engine.md).
 Those here were for steering. Unless it says otherwise they are from a shared, heavily loaded Zen 5 virtual machine.
 
 ## The problem
@@ -137,7 +137,7 @@ Such a proof is about seven rounds of cache misses that each wait for the last, 
 
 In 16 GiB the segments do not fit in the page cache, and a leap touches most pages of its slice. The leaps were short and came after all the slices had been opened,
 so each read the whole ledger again. Restoring took 75 s open and 280 s blind. Now the deltas of the whole cycle are gathered first, and each slice leaps just after it is read.
-[It now takes](../docs/engine-performance.md#restarts) 51 to 63 s, on other machines and with other traffic, so the gain is not measured by itself.
+[It now takes](runs/engine.md#restarts) 51 to 63 s, on other machines and with other traffic, so the gain is not measured by itself.
 
 ## A level too many for 32 GiB
 

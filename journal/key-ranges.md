@@ -104,7 +104,7 @@ tags, 39% for 100 and 53% for 1,000, since random paths part near the top.
 
 ## Every interface
 
-[The table](../docs/interface-times.md) showed two costs that had nothing to do with the job.
+[The table](runs/interface-times.md) showed two costs that had nothing to do with the job.
 
 | | Before | After |
 |---|---|---|

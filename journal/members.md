@@ -17,7 +17,7 @@ voters. But Rootbook counts "most ledger nodes" in nine places, from three diffe
 | Freshness, and the newest batch | The asker's roster | With five voters, two founders call an old root fresh. |
 | `can-stop` | The roster | Counted a learner, unless that is never `ready`. |
 
-[The rule](../docs/members.md#why-majorities-always-meet) is that the log is the only list, and that anybody who holds another must say which.
+[The rule](../docs/operator.md#change-the-members) is that the log is the only list, and that anybody who holds another must say which.
 
 ## Choices
 

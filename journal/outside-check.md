@@ -53,7 +53,7 @@ day's pin was of a batch from the afternoon. The list of promises had missed thi
 
 **A new leader misdates fences.** In a small trial a submit was `fenced` by a rejection that had come before it began.
 `fenced_ms_ago` was too low after each of six kills: 40 where the truth was 548, and 344 for 3,394. That errs on the safe
-side, and a new submit works, so [the manual](../docs/ledger-api.md#outcomes) was corrected and the ledger was not.
+side, and a new submit works, so [the manual](../clients/README.md#outcomes) was corrected and the ledger was not.
 Both runs were judged by the rule that forbids it, and passed. `FalseReason` now allows just that case: ticket 0, an
 earlier rejection of the id, and a term later than any that the client knew when it began. That also admits an
 election which ended before the submit began, since a client cannot see when one ends.
@@ -310,7 +310,7 @@ and means that the last 345 s of faults met no writes.
 
 **Two slow answers can fence a submit.** The recorder went on to send one id over and over, each time about 60 ms after the last rejection. Twice its own machine or link stalled for 300 ms:
 the quickest proofs of that moment took 39 to 163 ms, where they had taken 2 to 4. Both tickets of that submit then seem to have come back too late to tell whether the fence or the submit was first.
-So it used ticket 0, as [the manual](../docs/ledger-api.md#outcomes) says, and was `fenced`, with no change of leader. The record does not hold the tickets, so the cause is inferred from those times.
+So it used ticket 0, as [the manual](../clients/README.md#outcomes) says, and was `fenced`, with no change of leader. The record does not hold the tickets, so the cause is inferred from those times.
 Nothing was applied, and the next submit was not fenced. `FalseReason` objects to it. [It was fixed later](submitting.md#a-slow-ticket-is-not-a-fence), in the step that every client has.
 
 ### The run of `e58a3d3`
@@ -376,7 +376,7 @@ Users offered 7.2 or 8.4 million requests, and the recorder sends none while no 
 
 **The second run's violations were the fault of its set-up.** All were on `relay-5`, for batches 1 to 63, and seven minutes later it still lacked some. The first suspect was its backfill,
 since its disk had been wiped and it was then killed while copying. But it shared 8 GiB with three auditors, and its archive had 2,246 MiB beside 2,245 free. So it had
-pruned batches 1 to 91, [as it should](../docs/feed.md#retention), and with them the first file of cosignatures. The check demands room for every batch, and that run did not give it. No rule was changed.
+pruned batches 1 to 91, [as it should](../docs/operator.md#retention), and with them the first file of cosignatures. The check demands room for every batch, and that run did not give it. No rule was changed.
 
 It did show a hole. The relay fetched each pruned delta from a ledger node when asked, so the checker took it for kept, and `HistoryLost` said nothing. That rule cannot tell a relay that
 has copied the history from one that passes it on. Only the missing cosignatures show the difference, in files of 64 batches. What a hub holds is told only to other hubs, so the README lists this as not checked.

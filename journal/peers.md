@@ -3,7 +3,7 @@
 ## The problem
 
 Three targets are ratios to the fastest peer at 30M entries. The first sitting could not settle two of them, because NOMT, the
-likeliest to be fastest, never finished. Today's figures are in [engine performance](../docs/engine-performance.md#peers).
+likeliest to be fastest, never finished. Today's figures are in [engine performance](runs/engine.md#peers).
 
 ## The first sitting
 

@@ -1,6 +1,6 @@
 # Proofs a second
 
-[The manual](../docs/performance.md#proof-servers) has today's figures and the machines. This page has two rounds of work, the later first.
+[The manual](runs/cluster.md#proof-servers) has today's figures and the machines. This page has two rounds of work, the later first.
 
 ## One path, overlapping rounds and a stream of shares
 

@@ -54,4 +54,4 @@ kept the contents was misread. What they showed:
 - A title above a list with one column was refused, since it could be an account. An empty row below it now settles that.
 - An account in another Unicode normal form, or with a no-break space, is another account. That is the rule, and stays.
 
-[The times](../docs/interface-times.md#the-exchanges-commands) are in the manual.
+[The times](runs/interface-times.md#the-exchanges-commands) are in the manual.

@@ -1,7 +1,7 @@
 # Splitting a ledger node
 
 Every ledger node had to hold the whole tree, so 2 billion entries could only be estimated. [growth.md](growth.md) has the runs at that size. This entry is about the design, which
-[docs/split.md](../docs/split.md) describes.
+[docs/split.md](../crates/ledger/src/split/mod.rs) describes.
 
 ## What a head does without a worker
 

@@ -61,4 +61,4 @@ three ledger nodes, together and in turn. The last root must be that of the expe
 The first message for a missing file suggested renaming the next one to close the gap, even when its name said
 outright which id it followed. That invited the very skip that the chain prevents, and is now said only of plain names.
 
-[The times](../docs/interface-times.md#the-exchanges-commands) are in the manual.
+[The times](runs/interface-times.md#the-exchanges-commands) are in the manual.

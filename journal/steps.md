@@ -1,7 +1,7 @@
 # Doing a batch's work before its close
 
 0.3.0 tagged, netted and hashed a batch after its last row. With open batches the rows come all through the interval, so the aim was 2 ms from the last
-row to the header, for under twice the processor time of a whole batch. [The manual](../docs/steps.md) says what was built.
+row to the header, for under twice the processor time of a whole batch. [The manual](../crates/replica/src/stage/mod.rs) says what was built.
 
 ## How it was measured
 

@@ -46,7 +46,7 @@ three runs of 100 bursts, on a busy machine.
 
 Restarting slowly costs one round trip, not the several that I feared, because a pause this short only halves the
 window. A process without privileges may usually not choose BBR, and chatter wins back only half. So the code is
-unchanged, and [the package](../docs/installing.md) makes the setting. The whole path to a cosignature over such a
+unchanged, and [the package](../docs/operator.md#install) makes the setting. The whole path to a cosignature over such a
 link, which `FAR="100 500" bench/cluster/pinned.sh` runs, has not been timed on a quiet machine.
 
 ## Not solved

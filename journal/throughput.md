@@ -3,7 +3,7 @@
 ## The problem
 
 The target is 3 million changes a second through a cluster on one machine for ten minutes, with proofs and an auditor
-keeping up. **It is missed.** [The manual](../docs/performance.md#throughput) has what was sustained.
+keeping up. **It is missed.** [The manual](runs/cluster.md#throughput) has what was sustained.
 
 All runs are of `bench/cluster/throughput.sh`: three ledger nodes, a proof server, an auditor and the generator share the 32 virtual cores and
 one disk of an otherwise idle AMD EPYC without AVX-512. There are 20 million entries and uniform keys, and 20,000 proofs a second are offered.
@@ -61,7 +61,7 @@ Microseconds of processor time for a change, at 500,000 rows:
 | All | | About 15 | 19.2 |
 | So 32 cores allow, in millions a second | | 2.1 | 1.7 |
 
-The target leaves 10.7 for all six. Five of them keep a tree, and [the hashes that any engine must compute](../docs/engine-performance.md#a-whole-batch)
+The target leaves 10.7 for all six. Five of them keep a tree, and [the hashes that any engine must compute](runs/engine.md#a-whole-batch)
 take 0.8 to 0.9 for each on such cores. That figure is for 50,000 changes in 300 million entries, and these batches share more of their paths.
 So hashing alone allows over 7 million a second, and does not rule the target out.
 

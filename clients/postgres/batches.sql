@@ -1,4 +1,4 @@
--- Cuts the changes to `balances` into batches, with no lock on trading. See docs/postgres.md.
+-- Cuts the changes to `balances` into batches, with no lock on trading. See clients/postgres/README.md.
 --
 -- A batch is a snapshot of the database, and holds the transactions that it sees and the one before did
 -- not. A time or a sequence number would not do: transactions do not commit in their order.
@@ -58,7 +58,7 @@ begin
     if not found then
         raise 'batch % is not closed yet, or has been forgotten', batch;
     elsif is_copied then
-        raise 'batch % was closed in another database: see "Moving the database" in docs/postgres.md', batch;
+        raise 'batch % was closed in another database: see "Moving the database" in clients/postgres/README.md', batch;
     end if;
     return found_snapshot;
 end $$;

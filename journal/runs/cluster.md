@@ -17,7 +17,7 @@ alone. Times are in milliseconds, as p50 / p99 / worst.
 
 Unless a section says otherwise, these are at `39ac52f`, with 300 million entries, 50,000 changes every 500 ms, uniform keys, numbers for account names and TLS on every port. Ledger nodes
 had AMD EPYC virtual machines of their own with 8 cores and 32 GiB, on busy shared hosts. None was picked or swapped. Traffic crossed tunnels, with BBR and round trips of about 2.3 ms.
-At that commit, 32 GiB gave the tree a depth of 27. It now gives [26](../../docs/engine.md#memory), which makes the engine about a sixth slower on a whole batch.
+At that commit, 32 GiB gave the tree a depth of 27. It now gives [26](../../crates/store/src/lib.rs), which makes the engine about a sixth slower on a whole batch.
 
 ### Streamed and whole
 
@@ -44,7 +44,7 @@ The last run on each cluster compared the final root with the model's. All other
 
 The floor ran between the two forms. Its streamed p99 was 39 to 139, far above the ledger's own, for no known cause. So it is no bound on the tail.
 
-A streamed root is 2 to 2.6 times that floor, which has four trips and one sync. The [commit](../../docs/commit.md) has six trips, and `seen` is another sync: about 8.4 ms in all. Finishing the
+A streamed root is 2 to 2.6 times that floor, which has four trips and one sync. The [commit](../../docs/design.md#the-commit) has six trips, and `seen` is another sync: about 8.4 ms in all. Finishing the
 header takes 3. A whole batch waits mostly for the engine. [The journal](../commit-latency.md) has each stage, and what was tried.
 
 ### Uneven traffic
@@ -201,7 +201,7 @@ rootbook bench cluster -c c --proofs-only --traffic skewed --whole-checks --old-
 
 ## A split ledger
 
-Three ledger nodes, each [a head and its workers](../../docs/ranges.md#ledger-nodes), with 50,000 changes every 500 ms, uniform keys and 20,000 proofs a second over plain HTTP. Every process had an AMD EPYC (Zen 5) virtual machine
+Three ledger nodes, each [a head and its workers](../../docs/operator.md#key-ranges), with 50,000 changes every 500 ms, uniform keys and 20,000 proofs a second over plain HTTP. Every process had an AMD EPYC (Zen 5) virtual machine
 of its own, on shared hosts about 3 ms apart. Heads and unsplit nodes had 8 cores and 32 GiB, and workers 6 and 24. The proof servers and one auditor were split by range too, behind one relay. Daily pins were off.
 
 ```sh
@@ -266,8 +266,8 @@ Throughput on separate machines was not measured, for want of machines.
 
 ## Sizing
 
-For 300 million entries and 50,000 changes every 500 ms, as run above. [The engine's page](../../docs/engine.md#memory) has other amounts of memory.
-[Key ranges](../../docs/ranges.md) divide memory and disk, and
+For 300 million entries and 50,000 changes every 500 ms, as run above. [The engine's page](../../crates/store/src/lib.rs) has other amounts of memory.
+[Key ranges](../../docs/operator.md#key-ranges) divide memory and disk, and
 [the journal](../growth.md) says what gives way past 2 billion.
 
 | Role | Cores | Memory | Disk | Network |

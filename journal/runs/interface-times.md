@@ -217,10 +217,10 @@ From the same run, as medians of 11 calls on one connection, or of 3 for a strea
 | Proof server | One slice of that pin | 0.29 | 5.4 |
 | Public | `/`, `/v1/roots/latest`, `/v1/roots/1`, `/v1/pins`, `/v1/trust`, `/healthz`, `/readyz`: the slowest | 0.45 | 0.15 |
 
-The ledger nodes' calls to each other, a proof server's to another [range](../../docs/ranges.md), and the order that `pin` posts are
+The ledger nodes' calls to each other, a proof server's to another [range](../../docs/operator.md#key-ranges), and the order that `pin` posts are
 timed only as part of those jobs.
 
-Some of the [monitor](../../docs/monitoring.md)'s answers grow with the number of nodes. The 39 are the first table's cluster.
+Some of the [monitor](../../docs/operator.md#watch)'s answers grow with the number of nodes. The 39 are the first table's cluster.
 
 | `GET`, in wall ms | Small | Large | 39 nodes |
 |---|--:|--:|--:|

@@ -12,6 +12,7 @@ import yaml
 from jsonschema import Draft202012Validator
 
 DOCS = Path(__file__).parents[2] / "docs"
+CLIENT_GUIDE = Path(__file__).parents[2] / "clients/README.md"
 JSON = "application/json"
 BINARY = "application/octet-stream"
 

@@ -1,4 +1,4 @@
-"""The bytes of `docs/ledger-api.md`, made as it says to make them."""
+"""The bytes of `clients/README.md`, made as it says to make them."""
 
 import hmac
 import struct

@@ -7,7 +7,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from contract import BINARY, DOCS, JSON, Server, call
+from contract import BINARY, CLIENT_GUIDE, JSON, Server, call
 from manual import BALANCES, ONE, Row, credential, request
 from servers import LEDGERS, MAX_ROWS, SECRET, Cluster, eventually, rootbook
 
@@ -169,7 +169,7 @@ def test_a_key_issued_by_the_manual_is_the_commands(unstarted: Cluster) -> None:
 
 
 def test_the_manuals_worked_examples_are_right() -> None:
-    manual = re.sub(r"\s", "", (DOCS / "ledger-api.md").read_text())
+    manual = re.sub(r"\s", "", CLIENT_GUIDE.read_text())
     rows: list[Row] = [("1001", "BTC", -ONE // 4), ("1002", "BTC", ONE // 4)]
     assert request(42, 977, 3, rows, (41, 977)).hex() in manual
     key = Ed25519PrivateKey.from_private_bytes(b"\x22" * 32)

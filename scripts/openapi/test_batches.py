@@ -5,7 +5,7 @@ import uuid
 from collections.abc import Iterator
 from typing import Any
 
-from contract import DOCS, Server, call
+from contract import CLIENT_GUIDE, Server, call
 from manual import ONE, PACKED, PLAIN, Row, checked, chunk_frame, closing, opening, packed, plain
 from servers import MAX_ROWS, Cluster, eventually
 
@@ -53,7 +53,7 @@ def test_what_is_not_a_whole_batch_is_not_saved(cluster: Cluster, leader: Server
 
 
 def test_the_manuals_worked_examples_are_right() -> None:
-    manual = re.sub(r"\s", "", (DOCS / "ledger-api.md").read_text())
+    manual = re.sub(r"\s", "", CLIENT_GUIDE.read_text())
     rows: list[Row] = [("1001", "BTC", -ONE // 4), ("1002", "BTC", ONE // 4)]
     sent = opening(42, 3, b"\x07" * 16) + chunk_frame(0, 2, PLAIN, plain(rows))
     assert sent.hex() in manual

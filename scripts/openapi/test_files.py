@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from contract import DOCS, Call, Server, call
+from contract import CLIENT_GUIDE, Call, Server, call
 from servers import LEDGERS, MAX_ROWS, Cluster, eventually, rootbook
 
 HEADER = b"account,asset,change\n"
@@ -42,7 +42,7 @@ def follower_name(cluster: Cluster) -> str:
 def test_the_manuals_command_works_on_any_node(
     cluster: Cluster, leader: Server, tmp_path: Path, file: bytes
 ) -> None:
-    [example] = re.findall(r"```sh\n(curl .*?)```", (DOCS / "ledger-api.md").read_text(), re.DOTALL)
+    [example] = re.findall(r"```sh\n(curl .*?)```", CLIENT_GUIDE.read_text(), re.DOTALL)
     after, address = last_id(leader), cluster.members[follower_name(cluster)]["address"]
     id = max(after + 1, 300)
     call_here = f"{address}/v1/batches/{id}?after={after}"

@@ -20,7 +20,7 @@ const KIM = [
   ["ETH", "No balance"],
 ];
 
-const MANUAL = readFileSync(new URL("../../../../docs/users.md", import.meta.url), "utf8");
+const MANUAL = readFileSync(new URL("../../../../docs/exchange.md", import.meta.url), "utf8");
 const HAND_OVER = /```js\n(.*?)```/s.exec(MANUAL)?.[1] ?? "";
 
 const browser = await launchChromium();

@@ -11,6 +11,7 @@ mod idle_connections;
 mod inputs;
 mod issuing;
 mod lost_folders;
+mod manual;
 mod members;
 mod monitoring;
 mod offline;

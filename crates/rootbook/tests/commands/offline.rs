@@ -216,7 +216,7 @@ fn a_port_that_is_taken_is_named_once() {
 
 #[test]
 fn the_help_page_fits_a_terminal_and_lists_only_documented_commands() {
-    let (shell, manual) = (Shell::new(), include_str!("../../../../docs/commands.md"));
+    let (shell, manual) = (Shell::new(), include_str!("../../../../docs/reference.md"));
     let page = shell.run("--help").succeeds();
     let (_, groups) = page.split_once("To start:\n").unwrap();
     let (groups, _) = groups.split_once("\nOptions:").unwrap();

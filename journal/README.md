@@ -1,0 +1,129 @@
+# The journal
+
+These notes record each design decision: the problem, what was tried, and what failed. They describe the code as it was when they were written.
+[The manual](../docs/design.md) describes it as it is.
+
+## The commitment
+
+- [The commitment and its encodings](commitment-and-encoding.md)
+- [Statements of totals](totals.md)
+- [Letting a stranger write an auditor](conformance.md)
+- [The time in a header](header-time.md)
+- [A stolen retired key](stolen-keys.md)
+- [Naming the disputed entry](explain.md)
+
+## The ledger
+
+- [The commit protocol](commit-protocol.md)
+- [Open batches](open-batches.md)
+- [Doing a batch's work before its close](steps.md)
+- [The Raft log, and fitting openraft to it](raft-log.md)
+- [Failover, and the log under open batches](failover.md)
+- [Old and empty disks](old-disks.md)
+- [One rule for a cold start](cold-start.md)
+- [Changing the members](members.md)
+- [Splitting a ledger node](split-ledger.md)
+- [Files that a restart would not find](lost-files.md)
+- [A slow leader's disk, and a slow source](slow-disks-and-sources.md)
+- [Which batch is the newest](newest-batch.md)
+
+## The engine
+
+- [Node storage](node-storage.md)
+- [The in-place engine](in-place-engine.md)
+- [Hashing at the processor's limit](hashing.md)
+- [Rehashing](rehashing.md)
+- [Folding without freeing, and auditors short of memory](folding.md)
+- [Large batches without a coarse tree](outlines.md)
+- [The whole window at any memory size](roots-on-disk.md)
+- [One way to restore, and never crying wolf](restore.md)
+- [Two billion entries, and beyond](growth.md)
+
+## The feed and proofs
+
+- [One transport for everything](transport.md)
+- [Fan-out: from one batch to thirty auditors](fan-out.md)
+- [Distant auditors: one flight for each batch](distant-auditors.md)
+- [Backfill: what a replaced hub copies](backfill.md)
+- [What the archive takes: asset lists and inodes](archive-space.md)
+- [Cosignatures that a hub lacks](owed-cosignatures.md)
+- [Knowing that an answer is fresh](freshness.md)
+- [Key ranges, joint proofs, and every interface](key-ranges.md)
+- [Proofs a second](proof-speed.md)
+- [Pinned batches and the archive](pinned-batches.md)
+- [The user's page](user-page.md)
+
+## The exchange
+
+- [Submitting: one path for every way in](submitting.md)
+- [The spool](spool.md)
+- [Faulty and unfinished input](inputs.md)
+- [Reading files, and the bulk load](bulk-load.md)
+- [A file over HTTP, in one call](files-over-http.md)
+- [Fewer bytes for a row](row-bytes.md)
+- [Overlapping the upload with the rest](upload-overlap.md)
+- [Reconciling](reconcile.md)
+- [The exchange's client in Python](python-client.md)
+
+## Operating
+
+- [A restore that cannot fork](backup.md)
+- [Changing keys under a running cluster](rotation.md)
+- [A key for each job, and one name for each auditor](separate-keys.md)
+- [Monitoring](monitoring.md)
+- [The units under systemd](systemd.md)
+- [Overload and bad input](overload.md)
+- [What a process must not run out of](starved-processes.md)
+- [The defaults](defaults.md)
+- [Assumptions and defaults](assumptions.md)
+
+## Testing
+
+- [Seeded simulation](simulation.md)
+- [Torture](torture.md)
+- [The check from outside](outside-check.md)
+- [Testing against the release](released-programs.md)
+- [A first run from the manual alone](first-run.md)
+- [What a reading of the code found](review-findings.md)
+- [Readings since 0.3.0](readings/README.md)
+
+## Measuring
+
+- [Performance](runs/cluster.md)
+- [Engine performance](runs/engine.md)
+- [Interface times](runs/interface-times.md)
+- [Runs under faults](runs/faults.md)
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [Running the full load on separate machines](full-load.md)
+- [From close to published root](commit-latency.md)
+- [Tails](tails.md)
+- [Throughput on one machine](throughput.md)
+- [Comparing with peers](peers.md)
+- [Runs before open batches](earlier-runs.md)
+- [Runs of the copy-on-write engine](copy-on-write-runs.md)
+
+## The code and the manual
+
+- [The shape of the code](layout.md)
+- [A manual of nine pages](manual.md)
+
+## Old names
+
+Older notes use names that the code has since dropped. They also cite pages of the old manual, which `git show 7193b1c:docs/NAME.md` prints.
+
+| Then | Now |
+|---|---|
+| hub | feed server |
+| crown | top tree |
+| board | cosignature store |
+| courier | uploader |
+| canvass, witnesses; testimony | rollback check; rollback answer |
+| roll call | recovery |
+| fold; leap | compaction; merged replay |
+| motion, docket, judge, enact | command, pending entries, execute, apply |
+| verdict, tally | result, quorum |
+| reign, throne; heir | leader; transfer target |
+| the crates `lanes`, `host`, `wire`, `consensus` | `hash`, `io`, `rpc`, `raft` |
+| the crates `cluster` and `monitor` | `admin` |
+| the crates `auditor` and `prover` | `follower` |
