@@ -13,7 +13,6 @@ mod client;
 mod cosignature_store;
 pub mod feed_server;
 mod frames;
-pub mod newest;
 pub mod recent;
 pub mod relay;
 mod retention_clock;
@@ -35,6 +34,7 @@ pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
 pub use cosignature_store::{CosignatureStore, Unaccepted};
 pub use retention_clock::RetentionClock;
 pub use rootbook_io::Damage;
+pub use rootbook_rpc::newest;
 pub use server::{Chunks, FeedServer, Pieces, SEEN, seen_header};
 pub use settings::{
     ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,

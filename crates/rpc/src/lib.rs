@@ -24,6 +24,7 @@ mod certificates;
 mod connection;
 mod guarded;
 mod metered;
+pub mod newest;
 mod peer;
 mod public;
 mod refusal;

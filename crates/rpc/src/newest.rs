@@ -12,8 +12,9 @@ use futures::future::{Either, select_ok};
 use futures::{StreamExt, stream};
 use rootbook_io::{Knowledge, reached};
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{CallError, NodeStatus, Peer, Role, State, Transport};
 use tokio::time::sleep;
+
+use crate::{CallError, NodeStatus, Peer, Role, Route, State, Transport};
 
 /// Time enough for a change of leader.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -26,7 +27,7 @@ pub struct NotKnown(String);
 
 /// What one ledger node has said since the question was put.
 #[derive(Clone, Copy, Debug)]
-struct Word {
+struct SealAnswer {
     /// Its log has no seal for a later batch.
     sealed: BatchNumber,
     /// Its newest batch, if it is `ready`. Until then the ledger may be running from old disks.
@@ -42,7 +43,7 @@ pub async fn newest(transport: &Transport, patience: Duration) -> Result<BatchNu
     }
     // An outside auditor may have no way to the ledger nodes.
     let through = relays.into_iter().map(|relay| {
-        let call = relay.get("/v1/newest").timeout(PATIENCE + ANSWER_TIMEOUT).json();
+        let call = relay.get(Route::Newest.path()).timeout(PATIENCE + ANSWER_TIMEOUT).json();
         Either::Left(async move {
             call.await.map_err(|error| NotKnown(format!("{}: {error}", relay.name())))
         })
@@ -59,7 +60,7 @@ pub const VOTERS_HEADER: &str = "rootbook-voters";
 ///
 /// The asker's roster may be old. A node whose own voters are others first has a leader confirm its log.
 pub fn seal_path<'a>(nodes: impl Iterator<Item = &'a str>) -> String {
-    format!("/v1/seal?among={}", Vec::from_iter(BTreeSet::from_iter(nodes)).join(","))
+    format!("{}?among={}", Route::Seal.path(), Vec::from_iter(BTreeSet::from_iter(nodes)).join(","))
 }
 
 async fn from_ledger_nodes(
@@ -76,20 +77,20 @@ async fn from_ledger_nodes(
     };
     let answers = stream::select_all(nodes.iter().cloned().enumerate().map(keep_asking));
     let mut answers = pin!(answers.take_until(sleep(patience)));
-    let mut words = vec![Knowledge::<Word>::Unknown; nodes.len()];
+    let mut known = vec![Knowledge::<SealAnswer>::Unknown; nodes.len()];
     while let Some((place, answer)) = answers.next().await {
-        let Ok(mut word) = answer else { continue };
+        let Ok(mut said) = answer else { continue };
         // An earlier bound still holds. Under load, a fresh one would always be a batch ahead.
-        if let Knowledge::Has(earlier) = words[place] {
-            word.sealed = word.sealed.min(earlier.sealed);
+        if let Knowledge::Has(earlier) = known[place] {
+            said.sealed = said.sealed.min(earlier.sealed);
         }
-        words[place] = Knowledge::Has(word);
-        if let Knowledge::Has(batch) = decide(&words) {
+        known[place] = Knowledge::Has(said);
+        if let Knowledge::Has(batch) = decide(&known) {
             return Ok(batch);
         }
     }
     reached!("newest: no majority of ledger nodes confirms it");
-    let silent = nodes.iter().zip(&words).filter(|(_, word)| !matches!(word, Knowledge::Has(_)));
+    let silent = nodes.iter().zip(&known).filter(|(_, said)| !matches!(said, Knowledge::Has(_)));
     let silent = Vec::from_iter(silent.map(|(node, _)| node.name()));
     Err(NotKnown(if silent.len() == nodes.len() {
         "no ledger node answers, or each is joining or has halted".into()
@@ -100,25 +101,26 @@ async fn from_ledger_nodes(
     }))
 }
 
-async fn ask(node: &Peer, seal_path: &str) -> Result<Word, CallError> {
+async fn ask(node: &Peer, seal_path: &str) -> Result<SealAnswer, CallError> {
     let get = |path| node.get(path).timeout(ANSWER_TIMEOUT);
     let seal = get(seal_path).bytes(size_of::<u64>()).await?;
-    let sealed = u64::from_be_bytes(seal[..].try_into().map_err(crate::frames::malformed)?);
-    let published = match get("/v1/status").json().await? {
+    let seal = seal[..].try_into().map_err(|_| CallError::Malformed("a seal is 8 bytes".into()))?;
+    let sealed = BatchNumber::from_be_bytes(seal);
+    let published = match get(Route::Status.path()).json().await? {
         NodeStatus { state: State::Ready, batch: Some(batch), .. } => Knowledge::Has(batch),
         _ => Knowledge::Unknown,
     };
-    Ok(Word { sealed, published })
+    Ok(SealAnswer { sealed, published })
 }
 
-/// `words` has a place for every ledger node.
-fn decide(words: &[Knowledge<Word>]) -> Knowledge<BatchNumber> {
-    let heard = || words.iter().filter_map(|word| has(*word));
-    let Some(batch) = heard().filter_map(|word| has(word.published)).max() else {
+/// `known` has a place for every ledger node.
+fn decide(known: &[Knowledge<SealAnswer>]) -> Knowledge<BatchNumber> {
+    let heard = || known.iter().filter_map(|said| has(*said));
+    let Some(batch) = heard().filter_map(|said| has(said.published)).max() else {
         return Knowledge::Unknown;
     };
-    let agreeing = heard().filter(|word| word.sealed <= batch).count();
-    if 2 * agreeing > words.len() { Knowledge::Has(batch) } else { Knowledge::Unknown }
+    let agreeing = heard().filter(|said| said.sealed <= batch).count();
+    if 2 * agreeing > known.len() { Knowledge::Has(batch) } else { Knowledge::Unknown }
 }
 
 /// Only for counting towards a majority, where an unknown answer counts against.
@@ -135,17 +137,18 @@ mod tests {
 
     /// Every way in which `count` nodes can answer while batch 1 is the newest, and 2 is not sealed
     /// or is sealed too few times.
-    fn worlds(count: u32) -> impl Iterator<Item = Vec<Knowledge<Word>>> {
+    fn worlds(count: u32) -> impl Iterator<Item = Vec<Knowledge<SealAnswer>>> {
         let published = [Knowledge::Unknown, Knowledge::Has(0), Knowledge::Has(1)];
-        let words =
-            (0..=2).flat_map(|sealed| published.map(|published| Word { sealed, published }));
-        let words = Vec::from_iter(words);
+        let known =
+            (0..=2).flat_map(|sealed| published.map(|published| SealAnswer { sealed, published }));
+        let known = Vec::from_iter(known);
         let world = move |number: usize| {
-            let word = |place| words[number / words.len().pow(place) % words.len()];
-            Vec::from_iter((0..count).map(word))
+            let said = |place| known[number / known.len().pow(place) % known.len()];
+            Vec::from_iter((0..count).map(said))
         };
-        let is_published =
-            |world: &Vec<Word>| 2 * world.iter().filter(|it| it.sealed >= 1).count() > world.len();
+        let is_published = |world: &Vec<SealAnswer>| {
+            2 * world.iter().filter(|it| it.sealed >= 1).count() > world.len()
+        };
         let worlds = (0..9_usize.pow(count)).map(world).filter(is_published);
         worlds.map(|world| world.into_iter().map(Knowledge::Has).collect())
     }
@@ -173,8 +176,8 @@ mod tests {
 
     #[test]
     fn a_deposed_leaders_seal_holds_nothing_up() {
-        let word =
-            |sealed, batch| Knowledge::Has(Word { sealed, published: Knowledge::Has(batch) });
-        assert_eq!(decide(&[word(9, 6), word(7, 7), word(7, 6)]), Knowledge::Has(7));
+        let said =
+            |sealed, batch| Knowledge::Has(SealAnswer { sealed, published: Knowledge::Has(batch) });
+        assert_eq!(decide(&[said(9, 6), said(7, 7), said(7, 6)]), Knowledge::Has(7));
     }
 }
