@@ -1,4 +1,4 @@
-//! A replica driven as a ledger node drives it, with its archive, folding and scrub running.
+//! A replica driven as a ledger node drives it, with its archive, compaction and scrub running.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -184,7 +184,7 @@ impl Subject for Ledger {
         self.runtime.block_on(async {
             self.archive.flush().await?;
             let workers = Arc::downgrade(&self.node.take().expect("the node is up").workers);
-            // A step of folding runs on to its end, and no slice may be opened beside it.
+            // A step of compaction runs on to its end, and no slice may be opened beside it.
             while workers.strong_count() > 0 {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
@@ -210,7 +210,7 @@ impl Node {
         let mut replica = Replica::new(own_host, settings.clone());
         let shutdown = CancellationToken::new();
         // A segment must not pass the deltas that are durable.
-        let (limit, fold_limit) = watch::channel(0);
+        let (limit, compaction_limit) = watch::channel(0);
         let mut durable = archive.durable();
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(async move {
             loop {
@@ -220,7 +220,7 @@ impl Node {
                 }
             }
         }));
-        tokio::spawn(replica.upkeep(Some(fold_limit), shutdown.clone()));
+        tokio::spawn(replica.upkeep(Some(compaction_limit), shutdown.clone()));
         let newest = replica.restore(&lone_feed(host)?, Some(archive), batch).await?;
         let (reader, replica) = (replica.reader(), Arc::new(Mutex::new(replica)));
         Ok((

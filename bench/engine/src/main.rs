@@ -33,7 +33,7 @@ struct Args {
     /// streamed: rows come all through the interval, and the time is from the last.
     /// rush: as streamed, but a fifth of the rows come with the close.
     /// sustained: as back-to-back, with the upkeep running beside the batches.
-    /// idle: empty batches, which let folding catch up.
+    /// idle: empty batches, which let compaction catch up.
     /// proofs: as sustained, while a thread proves entries at all the retained roots.
     /// restart: from the files on disk to the newest root.
     #[arg(long, value_delimiter = ',', default_value = "back-to-back:600", verbatim_doc_comment)]
@@ -43,7 +43,7 @@ struct Args {
     changes: u64,
     #[arg(long, value_enum, default_value_t = Mix::Uniform)]
     mix: Mix,
-    /// Untimed batches: by default a full window and then a whole cycle of folding.
+    /// Untimed batches: by default a full window and then a whole cycle of compaction.
     #[arg(long, default_value_t = 700)]
     warm_up: u64,
     #[arg(long, default_value_t = 500)]

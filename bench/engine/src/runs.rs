@@ -29,7 +29,7 @@ pub trait Subject {
     fn finish_step(&mut self) -> Result<()> {
         Ok(())
     }
-    /// Waits until no folding is due, and says when the last of it ended.
+    /// Waits until no compaction is due, and says when the last of it ended.
     fn finish_upkeep(&mut self) -> Result<Instant> {
         self.finish_step().map(|()| Instant::now())
     }
@@ -112,7 +112,7 @@ struct Sample {
     /// Drawing the traffic is left out of both.
     cost: Cost,
     elapsed: Duration,
-    /// Until the last batch was done, with folding perhaps still due.
+    /// Until the last batch was done, with compaction perhaps still due.
     burst: Option<Duration>,
     blocks: Option<u64>,
     replay_batches: u64,
@@ -264,7 +264,7 @@ fn cut(changes: u64, parts: u32, rush: u64) -> Vec<Range<u64>> {
     (0..parts).map(|part| start(part)..start(part + 1)).collect()
 }
 
-/// The time runs until folding has caught up. A store owes at most one cycle of folding, so on the
+/// The time runs until compaction has caught up. A store owes at most one cycle of compaction, so on the
 /// ledger layer, where batches do not wait for it, a longer run than that would flatter the rate.
 fn sustain<S: Subject>(batches: Vec<S::Batch>, subject: &mut S, out: &mut Sample) -> Result<()> {
     let start = Instant::now();

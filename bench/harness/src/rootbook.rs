@@ -12,7 +12,7 @@ use rootbook_protocol::{
     Amount, AssetList, BatchNumber, BlindRecord, OpenRecord, Path, PathProof, TopTree,
 };
 use rootbook_protocol::{Slicing, Tag, ValueHash};
-use rootbook_store::{Folder, Reader, Scrubber, Settings, Slice, Store};
+use rootbook_store::{Compactor, Reader, Scrubber, Settings, Slice, Store};
 
 use crate::measure::Timing;
 use crate::traffic::{Key, Update, genesis};
@@ -56,7 +56,7 @@ pub struct Rootbook<R> {
     /// How long the last batch took to hash its keys and deal them out to slices.
     pub dealt: Duration,
     log: Arc<Mutex<Log>>,
-    upkeep: Arc<Mutex<(Folder<R>, Scrubber)>>,
+    upkeep: Arc<Mutex<(Compactor<R>, Scrubber)>>,
     /// The outcome of the step of upkeep under way.
     step: Option<mpsc::Receiver<Result<()>>>,
 }
@@ -167,7 +167,8 @@ impl<R: FromUpdate> Rootbook<R> {
         Ok(Timing { root: Some(root), durable })
     }
 
-    /// Starts a step of folding and scrubbing in the background, unless the last is still running.
+    /// Starts a step of compaction and scrubbing in the background, unless the last is still
+    /// running.
     pub fn start_upkeep(&mut self) -> Result<()> {
         match self.step.as_ref().map(mpsc::Receiver::try_recv) {
             Some(Err(_)) => return Ok(()),
@@ -177,8 +178,8 @@ impl<R: FromUpdate> Rootbook<R> {
         let (upkeep, readers) = (self.upkeep.clone(), self.readers.clone());
         let assets = self.assets.clone();
         self.step = Some(self.spawn(Lane::Background, move || {
-            let (folder, scrubber) = &mut *upkeep.lock().unwrap();
-            folder.step(&readers, BatchNumber::MAX).map_err(|(_, error)| error)?;
+            let (compactor, scrubber) = &mut *upkeep.lock().unwrap();
+            compactor.step(&readers, BatchNumber::MAX).map_err(|(_, error)| error)?;
             Ok(scrubber.step(&readers, &assets, SCRUBBED_A_BATCH).map_err(|(_, error)| error)?)
         }));
         Ok(())

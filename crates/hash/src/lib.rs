@@ -15,6 +15,7 @@ mod avx512;
 #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 mod constants;
 mod entries;
+mod kernels;
 mod messages;
 mod portable;
 #[cfg(target_arch = "x86_64")]
@@ -25,29 +26,9 @@ mod tags;
 mod wide;
 
 pub use entries::{Hashable, UnknownAsset};
+pub use kernels::Digest;
+use kernels::{Block, Kernels, START};
 use portable::Portable;
-
-pub type Digest = [u8; 32];
-type Block = [u8; 64];
-
-/// The state before the first block. States are kept as digests are, in big-endian words.
-const START: Digest = {
-    let (mut bytes, mut at) = ([0; 32], 0);
-    while at < 32 {
-        bytes[at] = constants::INITIAL[at / 4].to_be_bytes()[at % 4];
-        at += 1;
-    }
-    bytes
-};
-
-/// What a back end provides. Both slices of a call have the same length.
-trait Kernels: Copy {
-    /// See [`Lanes::nodes`].
-    fn nodes(self, prefix: u8, pairs: &[[Digest; 2]], digests: &mut [Digest]);
-
-    /// Takes each state through its message. All the messages have as many blocks.
-    fn compress(self, states: &mut [Digest], messages: &[&[Block]]);
-}
 
 /// A way of hashing that this processor is known to support.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

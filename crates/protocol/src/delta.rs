@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{bytes_type, preamble, require};
+use crate::codec::{preamble, require};
 use crate::numbers::BatchNumber;
 use crate::{Amount, AssetIndex, AssetList, DecodeError, Encoded, Leaf, Path, Reader};
-use crate::{Tag, ValueHash, value_hash};
+use crate::{Blinder, Tag, ValueHash, value_hash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -63,11 +63,6 @@ impl FromStr for Form {
         }
     }
 }
-
-bytes_type!(
-    /// Hides one slice's totals at one batch.
-    private Blinder, 32
-);
 
 /// An entry's new state in one of the two forms.
 pub trait Record: Copy + Eq + fmt::Debug + Send + Sync + 'static {

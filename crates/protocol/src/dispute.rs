@@ -2,7 +2,7 @@
 
 use crate::codec::write_sized;
 use crate::{AssetList, BlindRecord, Blinder, DecodeError, Digest, Encoded, Form, OpenRecord};
-use crate::{Proof, Published, Reader, Record, Subtree, Totals, Unfounded, ValueHash, Witness};
+use crate::{Proof, Published, Reader, Record, Subtree, Totals, TrustError, ValueHash, Witness};
 use crate::{decode_slice, encode_slice};
 
 /// The first rule that a slice breaks, in the order in which they are checked.
@@ -220,4 +220,19 @@ impl Encoded for SliceDispute {
             books: if reader.flag()? { Some(read_books(reader)?) } else { None },
         })
     }
+}
+
+/// Why some evidence shows nothing against the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfounded {
+    #[error(transparent)]
+    Untrusted(#[from] TrustError),
+    #[error("a certificate is not signed by a trusted ledger key")]
+    Uncertified,
+    #[error("its parts do not belong together")]
+    Unrelated,
+    #[error("the accuser's earlier state is not the one that the ledger signed")]
+    Witness,
+    #[error("everything in it keeps the rules")]
+    NoFault,
 }

@@ -16,7 +16,7 @@ use sha2::Sha256;
 
 use crate::codec::{bytes_type, serde_as_text, sha256};
 use crate::numbers::{BatchId, BatchNumber};
-use crate::{Amount, Blinder, Digest, LedgerId, Path, ValueHash};
+use crate::{Amount, Digest, LedgerId, Path, ValueHash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
@@ -198,3 +198,8 @@ impl Tag {
 pub fn value_hash(tag: &Tag, amount: Amount, asset: &Asset) -> ValueHash {
     ValueHash(sha256(&[&tag.0[..16], &amount.0.to_be_bytes(), asset.as_bytes()]))
 }
+
+bytes_type!(
+    /// Hides one slice's totals at one batch.
+    private Blinder, 32
+);

@@ -3,7 +3,7 @@
 use crate::codec::{preamble, write_sized};
 use crate::numbers::BatchNumber;
 use crate::{AssetList, Certificate, DecodeError, Digest, Encoded, Keyring, LinkError, Published};
-use crate::{Reader, SignedHeader, SliceDispute, SliceFault, TrustError};
+use crate::{Reader, SignedHeader, SliceDispute, SliceFault, Unfounded};
 
 const KIND: u8 = b'E';
 
@@ -47,21 +47,6 @@ pub enum Fault {
     BadSlice { slice: usize, fault: SliceFault },
     #[error("the ledger certified two proof keys for one account")]
     TwoKeys,
-}
-
-/// Why some evidence shows nothing against the ledger.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unfounded {
-    #[error(transparent)]
-    Untrusted(#[from] TrustError),
-    #[error("a certificate is not signed by a trusted ledger key")]
-    Uncertified,
-    #[error("its parts do not belong together")]
-    Unrelated,
-    #[error("the accuser's earlier state is not the one that the ledger signed")]
-    Witness,
-    #[error("everything in it keeps the rules")]
-    NoFault,
 }
 
 impl Evidence {

@@ -181,3 +181,16 @@ impl From<Receipt> for JointReceipt {
         }
     }
 }
+
+/// A single receipt is made and checked as a joint one of one asset.
+impl Receipt {
+    /// Puts together the answer for one asset and what vouches for its root. It checks nothing.
+    pub fn new(credential: &Credential, asset: Asset, answer: ProofAnswer, root: Attested) -> Self {
+        let joint = JointReceipt::new(credential, &[asset], answer, root);
+        joint.single(joint.entries[0], joint.proof.clone())
+    }
+
+    pub fn verify(&self, trust: &Trust) -> Result<Statement, ReceiptError> {
+        Ok(JointReceipt::from(self.clone()).verify(trust)?.remove(0))
+    }
+}

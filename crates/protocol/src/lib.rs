@@ -7,7 +7,7 @@
 //! |---|---|
 //! | From a balance to the root | `codec`, `amount`, `entry`, `tree`, `proof` |
 //! | What the ledger signs | `numbers`, `keys`, `slicing`, `header` |
-//! | Whose signatures count | `keyring`, `cosignature`, `trust` |
+//! | Whose signatures count | `keyring`, `cosignature`, `requirement`, `trust` |
 //! | What a user checks | `answer`, `certificate`, `receipt`, `joint_receipt` |
 //! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
 //! | What it shows when the ledger is wrong | `witness`, `dispute`, `evidence` |
@@ -34,11 +34,13 @@ mod numbers;
 mod proof;
 mod published;
 mod receipt;
+mod requirement;
 mod slicing;
 mod strict;
 mod totals;
 mod tree;
 mod trust;
+mod trust_error;
 mod witness;
 
 pub use amount::{Amount, AmountError};
@@ -47,11 +49,11 @@ pub use assets::{AssetIndex, AssetList, AssetListError};
 pub use certificate::{Certificate, Credential};
 pub use codec::{DecodeError, Digest, Encoded, Reader, sha256};
 pub use cosignature::Cosignature;
-pub use delta::{BlindRecord, Blinder, Form, OpenRecord, Record, SliceHead};
+pub use delta::{BlindRecord, Form, OpenRecord, Record, SliceHead};
 pub use delta::{decode_slice, encode_slice};
-pub use dispute::{OpenBooks, SliceDispute, SliceFault};
-pub use entry::{Account, Asset, NameError, Nonce, ProofKey, Secret, Tag, value_hash};
-pub use evidence::{Evidence, Fault, Finding, Unfounded};
+pub use dispute::{OpenBooks, SliceDispute, SliceFault, Unfounded};
+pub use entry::{Account, Asset, Blinder, NameError, Nonce, ProofKey, Secret, Tag, value_hash};
+pub use evidence::{Evidence, Fault, Finding};
 pub use frame::FrameKind;
 pub use header::{Header, HeaderHash, LedgerId, LinkError, SignedHeader};
 pub use joint_receipt::{Claim, JointReceipt};
@@ -63,11 +65,13 @@ pub use numbers::{BatchId, BatchNumber};
 pub use proof::{PathProof, Proof, ProofError};
 pub use published::{Published, SliceSummary, TopTree};
 pub use receipt::{Receipt, ReceiptError, Statement};
+pub use requirement::{Auditor, Requirement};
 pub use slicing::{SliceRange, Slicing};
 pub use strict::Strict;
 pub use totals::{Total, Totals};
 pub use tree::{Hash, Leaf, Path, Root, Subtree, ValueHash};
-pub use trust::{Attested, Auditor, Requirement, Trust, TrustError, Trusted};
+pub use trust::{Attested, Trust, Trusted};
+pub use trust_error::TrustError;
 pub use witness::Witness;
 
 /// How many of the latest roots are always provable.

@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::numbers::BatchNumber;
-use crate::{Account, Amount, AnswerError, Asset, Attested, Certificate, Cosignature, Credential};
-use crate::{Header, Holding, Nonce, Proof, ProofAnswer, ProofKey, Root, SignedHeader};
-use crate::{JointReceipt, Trust, TrustError};
+use crate::{Account, Amount, AnswerError, Asset, Certificate, Cosignature};
+use crate::{Header, Holding, Nonce, Proof, ProofKey, Root, SignedHeader, TrustError};
 
 /// Claims, as they are saved in JSON. Only [`Self::verify`] turns them into facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,14 +62,4 @@ pub enum ReceiptError {
 
 impl Receipt {
     pub const VERSION: u32 = 1;
-
-    /// Puts together the answer for one asset and what vouches for its root. It checks nothing.
-    pub fn new(credential: &Credential, asset: Asset, answer: ProofAnswer, root: Attested) -> Self {
-        let joint = JointReceipt::new(credential, &[asset], answer, root);
-        joint.single(joint.entries[0], joint.proof.clone())
-    }
-
-    pub fn verify(&self, trust: &Trust) -> Result<Statement, ReceiptError> {
-        Ok(JointReceipt::from(self.clone()).verify(trust)?.remove(0))
-    }
 }

@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::preamble;
-use crate::numbers::BatchNumber;
+use crate::{Auditor, PublicKey, Reader, Requirement, SignedHeader, TrustError};
 use crate::{Cosignature, DecodeError, Encoded, Form, Header, Keyring, LedgerId, LedgerKey};
-use crate::{PublicKey, Reader, SignedHeader};
 
 /// The keys that somebody believes, and how many auditors they ask for.
 ///
@@ -21,73 +20,6 @@ pub struct Trust {
     pub auditors: Vec<Auditor>,
     /// Each must be met for every slice.
     pub require: Vec<Requirement>,
-}
-
-/// One key of an auditor. Keys that share a name count once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Auditor {
-    pub name: String,
-    pub key: PublicKey,
-    pub form: Form,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub groups: Vec<String>,
-    /// Set once the key is retired, so that older receipts still hold.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_batch: Option<BatchNumber>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Requirement {
-    pub at_least: usize,
-    /// Count only open auditors' open cosignatures.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub open: bool,
-    /// Count only this group's auditors.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub group: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TrustError {
-    #[error("the trust file has version {0}, which this release does not read")]
-    Version(u32),
-    #[error("the trust file lists the auditor's key {0} twice")]
-    RepeatedKey(PublicKey),
-    #[error("the trust file lists the ledger's key {0} twice")]
-    RepeatedLedgerKey(PublicKey),
-    #[error("the trust file withdraws the certificates of the key {0}, and has not retired it")]
-    NotRetired(PublicKey),
-    #[error("the header belongs to another ledger than the trust file")]
-    OtherLedger,
-    #[error("the header of batch {batch} is not signed by a trusted ledger key")]
-    Unsigned { batch: BatchNumber },
-    #[error("the header of batch {batch} is given as a change of key, and is not the next one")]
-    BadHandover { batch: BatchNumber },
-    #[error("a cosignature is forged, or is for another header")]
-    BadCosignature,
-    /// More may still arrive.
-    #[error("{found} of the {} that the trust file demands", needed.describe())]
-    TooFewCosigners { needed: Requirement, found: usize },
-}
-
-impl Requirement {
-    fn describe(&self) -> String {
-        let open = if self.open { "open " } else { "" };
-        let group = self.group.as_ref().map_or(String::new(), |group| format!(" from {group:?}"));
-        format!("{} {open}cosignatures{group}", self.at_least)
-    }
-
-    /// Whether this auditor's cosignatures can count towards it.
-    pub fn admits(&self, auditor: &Auditor) -> bool {
-        (auditor.form == Form::Open || !self.open)
-            && self.group.iter().all(|group| auditor.groups.contains(group))
-    }
-
-    fn counts(&self, auditor: &Auditor, cosignature: &Cosignature) -> bool {
-        self.admits(auditor) && (cosignature.form == Form::Open || !self.open)
-    }
 }
 
 /// A header with all that vouches for it.

@@ -1,13 +1,13 @@
-//! Holding a header from elsewhere against those that a follower has accepted.
+//! Comparing a header from elsewhere with those that a follower has accepted.
 
 use std::collections::BTreeMap;
 
 use rootbook_feed::{FeedClient, FeedError};
 use rootbook_protocol::{BatchNumber, Evidence, Form, Keyring, SignedHeader, TrustError};
 
-use crate::edition::require_same;
-use crate::follower::read_logbook;
-use crate::restore::History;
+use crate::batch_info::require_same;
+use crate::follower::read_accepted_log;
+use crate::restore::Sources;
 
 /// The headers in a follower's [`ACCEPTED_FILE`](crate::ACCEPTED_FILE), which may be read while
 /// it runs.
@@ -29,8 +29,8 @@ pub enum Comparison {
 
 impl Held {
     pub fn read(file: &[u8]) -> Self {
-        let [recent, milestones] =
-            read_logbook(file).map(|ring| Vec::from_iter(ring.iter().map(|entry| entry.signed)));
+        let [recent, milestones] = read_accepted_log(file)
+            .map(|ring| Vec::from_iter(ring.iter().map(|entry| entry.signed)));
         let all = milestones.iter().chain(&recent);
         Self { by_batch: all.map(|signed| (signed.header.batch, *signed)).collect(), recent }
     }
@@ -73,7 +73,7 @@ impl Held {
         let Some((_, ours)) = self.by_batch.range(shown.header.batch..).next() else {
             return Ok(Comparison::Ahead);
         };
-        match History::new(feed, None, Form::Blind).join(*shown, *ours).await {
+        match Sources::new(feed, None, Form::Blind).join(*shown, *ours).await {
             Ok(()) => Ok(Comparison::Same),
             Err(FeedError::Contradiction(evidence)) => {
                 Ok(Comparison::Contradicted(evidence.into()))

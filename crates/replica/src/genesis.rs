@@ -9,7 +9,7 @@ use rootbook_protocol::{SliceSummary, Slicing, Totals};
 use rootbook_store::{Error, Hashable, Loader, Store};
 
 use crate::SEGMENTS_FOLDER;
-use crate::books::count_in;
+use crate::totals::count_in;
 
 /// Writes one slice of batch 0. Blocking; slices may be written in parallel.
 pub struct GenesisSlice {

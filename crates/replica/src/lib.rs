@@ -1,14 +1,30 @@
-//! A copy of the ledger's tree, held to its signed headers.
+//! A copy of the ledger's tree, checked against its signed headers.
 //!
-//! A [`Replica`] holds a range of slices in one form. It starts, catches up and repairs itself by
-//! one procedure, [`Replica::restore`]. From there a ledger node [opens](Replica::open), closes and
-//! publishes batches of its own making, while an auditor or proof server runs a [`Follower`], which
-//! stages the ledger's deltas and compares. Other threads prove through a [`Reader`].
+//! A [`Replica`] holds a range of slices in one form, and is their one writer. Other threads prove
+//! through a [`Reader`].
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | Starting, catching up and repairing, all by [`Replica::restore`] | `restore` |
+//! | A ledger node's batches: [open](Replica::open), apply, close, publish | `stage` |
+//! | An auditor's or proof server's [`Follower`], which replays deltas | `follower`, `replay` |
+//! | Telling a wrong batch from damage of our own | `dispute`, `comparison` |
+//! | Proofs and snapshot pieces | `reader`, `pieces` |
+//! | Compaction and scrubbing | `upkeep` |
+//!
+//! # Invariants
+//!
+//! - Every slice that is published matches the signed slice table of its batch.
+//! - Outside a restore, all slices are at the same published batch.
+//! - A follower shows and cosigns a batch only once its header is durable, so no crash lets it accept
+//!   a fork of that batch.
+//! - A node accuses the ledger only with evidence that a third party's check confirms. Any other
+//!   mismatch is its own damage, and the slice is restored.
 
-mod books;
+mod batch_info;
 mod check;
 mod comparison;
-mod edition;
+mod dispute;
 mod follower;
 mod genesis;
 mod pieces;
@@ -20,13 +36,12 @@ mod segments;
 mod settings;
 mod slice;
 mod stage;
+mod totals;
 mod upkeep;
-mod verdict;
 
-pub use books::Kept;
 pub use check::check;
 pub use comparison::{Comparison, Held};
-pub use follower::logbook::ended_stretches;
+pub use follower::accepted_log::ended_stretches;
 pub use follower::{
     ACCEPTED_FILE, Accepted, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
 };
@@ -38,6 +53,7 @@ pub use restore::{PieceReader, RestoreError, Stuck};
 pub use segments::{genesis_segments, keep_genesis, oldest_segment, release_genesis, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{Dealer, Dealt, Hurry, Part, RowKeys, RowsDigest, StageError, Staged, Tagger};
+pub use totals::Kept;
 
 /// The folder under a node's `data/` that holds its segments.
 pub const SEGMENTS_FOLDER: &str = "segments";
@@ -45,5 +61,5 @@ pub const SEGMENTS_FOLDER: &str = "segments";
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
-    pub use crate::follower::logbook::{Logbook, check};
+    pub use crate::follower::accepted_log::{AcceptedLog, AcceptedLog as Logbook, check};
 }

@@ -43,7 +43,7 @@ impl Blinders for Secret {
 }
 
 /// A ledger node's pieces, or a worker's. They trail the newest batch by a whole window, because
-/// folding does.
+/// compaction does.
 pub struct Pieces {
     workers: Arc<dyn Workers>,
     reader: Reader,

@@ -10,20 +10,20 @@ use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, PathProof, Pub
 use rootbook_store::Error;
 use tokio::sync::watch;
 
-use crate::books::Kept;
-use crate::edition::Edition;
+use crate::batch_info::BatchInfo;
+use crate::totals::Kept;
 
 /// What readers see. The writer swaps in a new one for each batch.
 pub(crate) struct View<R> {
     /// Consecutive slices, never none.
     pub slices: Vec<rootbook_store::Reader<R>>,
     /// Consecutive batches, never none.
-    pub editions: Vec<Arc<Edition>>,
+    pub infos: Vec<Arc<BatchInfo>>,
 }
 
 impl<R: Kept> View<R> {
     fn window(&self) -> RangeInclusive<BatchNumber> {
-        self.editions[0].batch()..=self.editions[self.editions.len() - 1].batch()
+        self.infos[0].batch()..=self.infos[self.infos.len() - 1].batch()
     }
 
     fn slice(&self, slice: usize) -> Option<&rootbook_store::Reader<R>> {
@@ -69,7 +69,7 @@ impl<R: Kept> Reader<R> {
 
     pub fn newest(&self) -> Option<Pinned<R>> {
         let view = self.0.view.load_full()?;
-        Some(Pinned { reader: self.clone(), place: view.editions.len() - 1, view })
+        Some(Pinned { reader: self.clone(), place: view.infos.len() - 1, view })
     }
 
     pub fn pin(&self, batch: BatchNumber) -> Result<Pinned<R>, PinError> {
@@ -89,7 +89,7 @@ impl<R: Kept> Reader<R> {
     /// Whether it holds as many versions as the settings ask for, or all since genesis.
     pub fn holds_full_window(&self) -> bool {
         self.0.view.load().as_ref().is_some_and(|view| {
-            view.editions.len() >= self.0.retained_versions || view.editions[0].batch() == 0
+            view.infos.len() >= self.0.retained_versions || view.infos[0].batch() == 0
         })
     }
 
@@ -105,7 +105,7 @@ impl<R: Kept> Reader<R> {
 
     /// For fault tests: see [`rootbook_store::Reader::flip_bit`].
     pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
-        let slice = self.newest().map(|newest| newest.edition().header().slicing.slice_of(path));
+        let slice = self.newest().map(|newest| newest.info().header().slicing.slice_of(path));
         if let Some(tree) = slice.and_then(|slice| self.slice(slice)) {
             tree.flip_bit(path, levels, bit);
         }
@@ -194,18 +194,18 @@ struct Begun<R> {
 
 impl<R: Kept> Pinned<R> {
     pub fn published(&self) -> &Arc<Published> {
-        &self.edition().published
+        &self.info().published
     }
 
     pub fn assets(&self) -> &Arc<AssetList> {
-        &self.edition().assets
+        &self.info().assets
     }
 
     /// The slice that [`Self::prove`] reads: the path's own, unless its walk ends on a leaf that
     /// was lifted out of another.
     pub fn slice_to_prove(&self, path: &Path) -> usize {
-        let edition = self.edition();
-        edition.header().slicing.slice_of(&edition.top_tree.path_to_prove(path))
+        let info = self.info();
+        info.header().slicing.slice_of(&info.top_tree.path_to_prove(path))
     }
 
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
@@ -222,7 +222,7 @@ impl<R: Kept> Pinned<R> {
             let begun = paths.iter().map(|path| self.begin_if_quick(path));
             let begun = begun.collect::<Result<Vec<_>, _>>()?;
             if begun.len() > 1 {
-                rootbook_store::Pinned::scout(begun.iter().map(|it| (&it.tree, &it.walked)));
+                rootbook_store::Pinned::prefetch(begun.iter().map(|it| (&it.tree, &it.walked)));
             }
             for (path, begun) in paths.iter().zip(&begun) {
                 walks.push(self.finish(path, begun)?);
@@ -248,23 +248,23 @@ impl<R: Kept> Pinned<R> {
     }
 
     fn begin(&self, path: &Path) -> Result<Begun<R>, ProveError> {
-        let edition = self.edition();
-        let walked = edition.top_tree.path_to_prove(path);
-        let slice = edition.header().slicing.slice_of(&walked);
+        let info = self.info();
+        let walked = info.top_tree.path_to_prove(path);
+        let slice = info.header().slicing.slice_of(&walked);
         let tree = self.view.slice(slice).ok_or(ProveError::NotHeld { slice })?;
-        let tree = tree.pin(edition.batch()).map_err(|error| self.explain(slice, error))?;
+        let tree = tree.pin(info.batch()).map_err(|error| self.explain(slice, error))?;
         Ok(Begun { tree, slice, walked })
     }
 
     fn finish(&self, path: &Path, begun: &Begun<R>) -> Result<Walk<R>, ProveError> {
-        let (edition, Begun { tree, slice, walked }) = (self.edition(), begun);
-        let walk = tree.prove(walked, &edition.assets);
+        let (info, Begun { tree, slice, walked }) = (self.info(), begun);
+        let walk = tree.prove(walked, &info.assets);
         Ok(self.extend(path, walked, walk.map_err(|error| self.explain(*slice, error))?))
     }
 
     /// From the walk to `walked` within its slice, to that of `path` from the root.
     fn extend(&self, path: &Path, walked: &Path, (walk, entry): Walk<R>) -> Walk<R> {
-        (self.edition().top_tree.extend(path, walk), entry.filter(|_| walked == path))
+        (self.info().top_tree.extend(path, walk), entry.filter(|_| walked == path))
     }
 
     fn explain(&self, slice: usize, error: Error) -> ProveError {
@@ -275,7 +275,7 @@ impl<R: Kept> Pinned<R> {
         ProveError::Damaged { slice }
     }
 
-    fn edition(&self) -> &Edition {
-        &self.view.editions[self.place]
+    fn info(&self) -> &BatchInfo {
+        &self.view.infos[self.place]
     }
 }

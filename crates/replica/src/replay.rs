@@ -1,6 +1,6 @@
 //! Replaying a published delta at full speed, and comparing.
 //!
-//! This only says *that* a slice differs. Whose fault that is, is for [`crate::verdict`].
+//! This only says *that* a slice differs. Whose fault that is, is for [`crate::dispute`].
 
 use std::mem;
 
@@ -11,8 +11,8 @@ use rootbook_protocol::{Blinder, Digest, Form, Path, SliceHead, decode_slice, en
 use rootbook_store::{Change, Damage, Error};
 
 use crate::Replica;
-use crate::books::Kept;
 use crate::slice::Slice;
+use crate::totals::Kept;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Mismatch {
@@ -102,13 +102,13 @@ fn stage<R: Kept>(
     batch: &Batch,
     head: SliceHead,
     paths: &[Path],
-    abridged: &[bool],
+    truncated: &[bool],
     mut record: impl FnMut(usize, Option<&R>) -> Option<R>,
 ) -> Result<Vec<Change<R>>, Mismatch> {
     require((head.batch, head.slice) == (batch.number(), slice.number()))?;
     // A delete's asset is in no hash, so only comparing it with the entry's holds it to account.
     let mut keeps_assets = true;
-    let changes = slice.stage(&batch.assets, head.blinder, paths, abridged, |index, old| {
+    let changes = slice.stage(&batch.assets, head.blinder, paths, truncated, |index, old| {
         let new = record(index, old)?;
         keeps_assets &= old.is_none_or(|old| asset_of(old) == asset_of(&new));
         Some(new)

@@ -11,11 +11,11 @@ use rootbook_store::Store;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::books::Kept;
-use crate::edition::Edition;
+use crate::batch_info::BatchInfo;
 use crate::reader::View;
 use crate::slice::Slice;
 use crate::stage::{Hurry, Open};
+use crate::totals::Kept;
 use crate::upkeep::Upkeep;
 use crate::{Pinned, Reader, Settings};
 
@@ -30,13 +30,13 @@ pub struct Replica<R = OpenRecord> {
     /// During a restore some are missing, and the rest are at different batches.
     pub(crate) slices: BTreeMap<usize, Slice<R>>,
     /// The newest published batches, as many as are retained.
-    editions: BTreeMap<BatchNumber, Arc<Edition>>,
+    infos: BTreeMap<BatchNumber, Arc<BatchInfo>>,
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
     /// The batch that is taking rows, on top of those.
     pub(crate) open: Option<Open>,
     pub(crate) hurry: Hurry,
-    /// After each, pieces are asked of another source first. It outlasts a restore, which may end
+    /// Rotates the source that is asked for pieces first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
 }
@@ -57,7 +57,7 @@ impl<R: Kept> Replica<R> {
     pub fn new(host: Host, settings: Settings) -> Self {
         let reader = Reader::new(settings.retained_versions(), &host.metrics);
         let upkeep = Upkeep::new(&host, reader.clone(), &settings);
-        let (slices, editions, unpublished, failed_fetches) = Default::default();
+        let (slices, infos, unpublished, failed_fetches) = Default::default();
         Self {
             host,
             settings,
@@ -65,7 +65,7 @@ impl<R: Kept> Replica<R> {
             upkeep,
             layout: None,
             slices,
-            editions,
+            infos,
             unpublished,
             open: None,
             hurry: Hurry::default(),
@@ -76,10 +76,10 @@ impl<R: Kept> Replica<R> {
     /// Whether the ledger signed this tree under `secret`, whose blinders then open its totals.
     pub fn is_made_with(&self, secret: &Secret) -> bool {
         self.slices.values().all(|slice| {
-            let published = &slice.edition().published;
+            let published = &slice.info().published;
             let blinder = secret.blinder(&published.header().ledger, slice.batch(), slice.number());
             !slice
-                .books()
+                .slice_totals()
                 .after::<R>([].into_iter(), Some(blinder))
                 .contradict(published.table[slice.number()].totals)
         })
@@ -89,14 +89,14 @@ impl<R: Kept> Replica<R> {
         self.reader.clone()
     }
 
-    /// Folds and scrubs until `shutdown`. Spawn it once. It never folds past the oldest retained
-    /// batch, nor past `fold_limit`.
+    /// Compacts and scrubs until `shutdown`. Spawn it once. It never compacts past the oldest
+    /// retained batch, nor past `compaction_limit`.
     pub fn upkeep(
         &self,
-        fold_limit: Option<watch::Receiver<BatchNumber>>,
+        compaction_limit: Option<watch::Receiver<BatchNumber>>,
         shutdown: CancellationToken,
     ) -> impl Future<Output = ()> + Send + 'static + use<R> {
-        self.upkeep.clone().run(fold_limit, shutdown)
+        self.upkeep.clone().run(compaction_limit, shutdown)
     }
 
     /// Drops the staged batches after `batch`, and the open one.
@@ -120,41 +120,40 @@ impl<R: Kept> Replica<R> {
         let (staged, first) = (self.unpublished.front()?, *self.slices.keys().next()?);
         let is_staged = staged.batch == published.batch()
             && published.table.get(first..)?.starts_with(&staged.table);
-        let edition = Edition::new(published, staged.assets.clone()).ok().filter(|_| is_staged)?;
+        let info = BatchInfo::new(published, staged.assets.clone()).ok().filter(|_| is_staged)?;
         self.unpublished.pop_front();
-        self.advance(&edition);
+        self.advance(&info);
         Some(self.show())
     }
 
-    /// Publishes `edition` in every slice that is before it, and so has staged it.
-    pub(crate) fn advance(&mut self, edition: &Arc<Edition>) {
-        self.remember(edition);
-        let staged = self.slices.values_mut().filter(|slice| slice.batch() < edition.batch());
-        staged.for_each(|slice| slice.publish(edition));
+    /// Publishes `info` in every slice that is before it, and so has staged it.
+    pub(crate) fn advance(&mut self, info: &Arc<BatchInfo>) {
+        self.remember(info);
+        let staged = self.slices.values_mut().filter(|slice| slice.batch() < info.batch());
+        staged.for_each(|slice| slice.publish(info));
     }
 
-    pub(crate) fn remember(&mut self, edition: &Arc<Edition>) {
-        self.upkeep.learn_assets(&edition.assets);
-        self.editions.insert(edition.batch(), edition.clone());
-        if self.editions.len() > self.settings.retained_versions() {
-            self.editions.pop_first();
+    pub(crate) fn remember(&mut self, info: &Arc<BatchInfo>) {
+        self.upkeep.learn_assets(&info.assets);
+        self.infos.insert(info.batch(), info.clone());
+        if self.infos.len() > self.settings.retained_versions() {
+            self.infos.pop_first();
         }
     }
 
     /// The newest published batch. Outside a restore, every slice is at it.
-    pub(crate) fn edition(&self) -> &Arc<Edition> {
-        self.slices.values().next().expect("the replica has been restored").edition()
+    pub(crate) fn info(&self) -> &Arc<BatchInfo> {
+        self.slices.values().next().expect("the replica has been restored").info()
     }
 
     /// Lets readers see the batches that every slice retains.
     pub(crate) fn show(&mut self) -> Pinned<R> {
         let slices: Vec<_> = self.slices.values().map(Slice::reader).collect();
         let oldest = slices.iter().map(|slice| *slice.retained().start()).max().unwrap_or(0);
-        let window = (oldest..=self.edition().batch()).rev();
-        let mut editions: Vec<_> =
-            window.map_while(|batch| self.editions.get(&batch).cloned()).collect();
-        editions.reverse();
-        self.reader.show(Some(View { slices, editions }));
+        let window = (oldest..=self.info().batch()).rev();
+        let mut infos: Vec<_> = window.map_while(|batch| self.infos.get(&batch).cloned()).collect();
+        infos.reverse();
+        self.reader.show(Some(View { slices, infos }));
         self.reader.newest().expect("a view has just been shown")
     }
 }

@@ -22,8 +22,8 @@ pub fn oldest_segment(data: &dyn Disk, slicing: Slicing) -> Result<BatchNumber, 
     slicing.all().slices().try_fold(BatchNumber::MAX, older)
 }
 
-/// Keeps the segments that are still at batch 0 on disk, through folding and restarts, until
-/// [`release_genesis`]. It copies nothing. Call it before folding starts. Blocks.
+/// Keeps the segments that are still at batch 0 on disk, through compaction and restarts, until
+/// [`release_genesis`]. It copies nothing. Call it before compaction starts. Blocks.
 pub fn keep_genesis(data: &dyn Disk, slicing: Slicing, range: SliceRange) -> Result<(), Error> {
     let store = store(data, slicing)?;
     let kept = range.slices().map(|slice| store.keep_genesis::<OpenRecord>(slice));

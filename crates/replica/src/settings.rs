@@ -21,7 +21,7 @@ pub struct Settings {
     pub stride_bytes: u64,
     /// The pause after the sources or the disk have failed.
     pub retry_ms: u64,
-    /// The pause between two steps of folding and scrubbing, and between two looks for evidence.
+    /// The pause between two steps of compaction and scrubbing, and between two looks for evidence.
     pub upkeep_ms: u64,
     /// A round of the scrub takes each record twice: on disk, then in the tree. 0 turns it off.
     pub scrub_records_per_s: u64,
@@ -58,14 +58,14 @@ impl Settings {
         self.store.retained_versions.max(1)
     }
 
-    /// A stride's deltas turn into changes that are not yet folded, so the two share their memory.
-    /// Each thread also works in several times one slice's part.
-    pub(crate) fn stride_bytes(&self, unfolded_bytes: u64, threads: usize) -> u64 {
+    /// A stride's deltas turn into changes that are not yet compacted, so the two share their
+    /// memory. Each thread also works in several times one slice's part.
+    pub(crate) fn stride_bytes(&self, uncompacted_bytes: u64, threads: usize) -> u64 {
         let memory = match self.store.memory_mib {
             0 => return self.stride_bytes,
             mib => mib.saturating_mul(1 << 20),
         };
-        let room = (memory / 3).saturating_sub(unfolded_bytes) / (threads.max(4) as u64 + 4) * 8;
+        let room = (memory / 3).saturating_sub(uncompacted_bytes) / (threads.max(4) as u64 + 4) * 8;
         self.stride_bytes.min(room.max(memory / 64))
     }
 

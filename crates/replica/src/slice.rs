@@ -8,35 +8,39 @@ use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, T
 use rootbook_protocol::{BatchNumber, encode_slice};
 use rootbook_store::{ApplyError, Change, Error};
 
-use crate::books::{Books, Kept, count_changes};
-use crate::edition::Edition;
+use crate::batch_info::BatchInfo;
+use crate::totals::{Kept, SliceTotals, count_changes};
 
 pub struct Slice<R> {
     number: usize,
     tree: rootbook_store::Slice<R>,
     /// The newest published batch, against which the slice has been checked.
-    edition: Arc<Edition>,
+    info: Arc<BatchInfo>,
     /// At that batch, then at each staged one.
-    books: VecDeque<Books>,
+    slice_totals: VecDeque<SliceTotals>,
 }
 
 impl<R: Kept> Slice<R> {
-    pub fn new(tree: rootbook_store::Slice<R>, books: Books, edition: Arc<Edition>) -> Self {
-        assert_eq!(tree.batch(), edition.batch());
-        Self { number: tree.reader().slice(), tree, edition, books: [books].into() }
+    pub fn new(
+        tree: rootbook_store::Slice<R>,
+        slice_totals: SliceTotals,
+        info: Arc<BatchInfo>,
+    ) -> Self {
+        assert_eq!(tree.batch(), info.batch());
+        Self { number: tree.reader().slice(), tree, info, slice_totals: [slice_totals].into() }
     }
 
     pub fn number(&self) -> usize {
         self.number
     }
 
-    pub fn edition(&self) -> &Arc<Edition> {
-        &self.edition
+    pub fn info(&self) -> &Arc<BatchInfo> {
+        &self.info
     }
 
     /// The newest published batch.
     pub fn batch(&self) -> BatchNumber {
-        self.edition.batch()
+        self.info.batch()
     }
 
     /// The newest batch, staged or published.
@@ -54,35 +58,35 @@ impl<R: Kept> Slice<R> {
     }
 
     /// At the newest batch, staged or published.
-    pub fn books(&self) -> &Books {
-        self.books.back().expect("the published batch has books")
+    pub fn slice_totals(&self) -> &SliceTotals {
+        self.slice_totals.back().expect("the published batch has totals")
     }
 
     /// The totals at the newest published batch, if their blinder is known.
     pub fn published_totals(&self) -> Option<(Blinder, Arc<Totals>)> {
-        Some((self.books[0].blinder?, self.books[0].totals.clone()))
+        Some((self.slice_totals[0].blinder?, self.slice_totals[0].totals.clone()))
     }
 
     /// Stages the next batch, in which `resolve` gives each path's new record from its place in
-    /// `paths` and its old record. Some paths may be [`abridged`](rootbook_store::Slice::apply_abridged).
-    /// Returns what changed.
+    /// `paths` and its old record. Some paths may be
+    /// [`truncated`](rootbook_store::Slice::apply_truncated). Returns what changed.
     pub fn stage(
         &mut self,
         assets: &AssetList,
         blinder: Option<Blinder>,
         paths: &[Path],
-        abridged: &[bool],
+        truncated: &[bool],
         mut resolve: impl FnMut(usize, Option<&R>) -> Option<R>,
     ) -> Result<Vec<Change<R>>, Error> {
         let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(resolve(index, old));
         let batch = self.tree.batch() + 1;
-        let applied = self.tree.apply_abridged(batch, assets, paths, abridged, resolver);
+        let applied = self.tree.apply_truncated(batch, assets, paths, truncated, resolver);
         let changes = applied.map_err(|ApplyError::Store(error)| error)?.changes;
         self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
         Ok(changes)
     }
 
-    /// Starts the next batch with no changes. Its books follow at [`Self::close`].
+    /// Starts the next batch with no changes. Its totals follow at [`Self::close`].
     pub fn open(&mut self, assets: &AssetList) -> Result<(), Error> {
         self.tree.apply_records(self.tree.batch() + 1, assets, &[]).map(drop)
     }
@@ -104,42 +108,42 @@ impl<R: Kept> Slice<R> {
         Ok(applied.map_err(|ApplyError::Store(error)| error)?.changes)
     }
 
-    /// Makes the newest batch's books, from the old and new record of each entry that it changed.
+    /// Makes the newest batch's totals, from the old and new record of each entry that it changed.
     pub fn close(
         &mut self,
         changes: impl ExactSizeIterator<Item = (Option<R>, R)>,
         blinder: Option<Blinder>,
     ) {
-        self.books.push_back(self.books().after(changes, blinder));
+        self.slice_totals.push_back(self.slice_totals().after(changes, blinder));
     }
 
     /// Stages a later `batch` from the records of every delta up to it, oldest first.
-    pub fn leap(
+    pub fn apply_merged(
         &mut self,
         batch: BatchNumber,
         assets: &AssetList,
         blinder: Option<Blinder>,
         records: &[R],
     ) -> Result<(), Error> {
-        let mut totals = Totals::clone(&self.books().totals);
-        self.tree.leap(batch, assets, records, |changes| {
+        let mut totals = Totals::clone(&self.slice_totals().totals);
+        self.tree.apply_merged(batch, assets, records, |changes| {
             count_changes(&mut totals, changes.iter().map(|change| (change.old, change.new)));
         })?;
-        self.books.push_back(Books::new(totals, blinder));
+        self.slice_totals.push_back(SliceTotals::new(totals, blinder));
         Ok(())
     }
 
     /// Whether the newest batch, staged or published, is as the ledger signed it.
     pub fn matches(&self, signed: &SliceSummary) -> bool {
-        self.subtree() == signed.subtree && !self.books().contradict(signed.totals)
+        self.subtree() == signed.subtree && !self.slice_totals().contradict(signed.totals)
     }
 
     /// Takes `blinder` for the published batch's, if that opens the signed totals.
     pub fn try_blinder(&mut self, blinder: Blinder) {
-        let mut books = self.books[0].clone();
-        books.blinder = Some(blinder);
-        if !books.contradict(self.edition.published.table[self.number].totals) {
-            self.books[0] = books;
+        let mut slice_totals = self.slice_totals[0].clone();
+        slice_totals.blinder = Some(blinder);
+        if !slice_totals.contradict(self.info.published.table[self.number].totals) {
+            self.slice_totals[0] = slice_totals;
         }
     }
 
@@ -151,14 +155,14 @@ impl<R: Kept> Slice<R> {
 
     pub fn discard_after(&mut self, batch: BatchNumber) {
         self.tree.discard_after(batch);
-        self.books.truncate(batch.saturating_sub(self.batch()).saturating_add(1) as usize);
+        self.slice_totals.truncate(batch.saturating_sub(self.batch()).saturating_add(1) as usize);
     }
 
-    /// Publishes the oldest staged batch, which `edition` describes.
-    pub fn publish(&mut self, edition: &Arc<Edition>) {
-        assert!(edition.batch() > self.batch(), "batches are published in order");
-        self.tree.publish(edition.batch()).expect("the batch was staged");
-        self.books.pop_front();
-        self.edition = edition.clone();
+    /// Publishes the oldest staged batch, which `info` describes.
+    pub fn publish(&mut self, info: &Arc<BatchInfo>) {
+        assert!(info.batch() > self.batch(), "batches are published in order");
+        self.tree.publish(info.batch()).expect("the batch was staged");
+        self.slice_totals.pop_front();
+        self.info = info.clone();
     }
 }

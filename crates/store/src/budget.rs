@@ -1,11 +1,18 @@
 //! How a store shares out its memory.
 //!
-//! The changes of the window come first. What gives way is first the depth of the tree, then the
-//! page cache, then the old hashes, and last the thrift of folding.
+//! The changes of the window come first. The tree, the window and the uncompacted changes stay
+//! within three quarters of the memory, and the rest is for the work under way and the page cache.
+//! As memory gets tighter:
+//!
+//! 1. The tree gets shallower, up to 32 records a bucket, if that keeps the segments cached.
+//! 2. Segments are read from the disk, and few old hashes are kept. The tree gets shallower still
+//!    only if it would take a third of the memory.
+//! 3. Compaction speeds up, until uncompacted changes take an eighth of the memory.
+//! 4. Past seven eighths of the memory, the oldest changes [spill](crate::spill) to the disk.
 
 use crate::tree::{CELL_BYTES, FEWEST_LEVELS, MOST_LEVELS};
 use crate::undo::Undo;
-use crate::{Settings, shelf};
+use crate::{Settings, shared_queue};
 
 /// A proof that must hash more entries than this is slow.
 pub const SLOW_ENTRIES: u64 = 2048;
@@ -14,8 +21,8 @@ const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
 const LARGE_BUCKET: u64 = 32;
 const LARGEST_BUCKET: u64 = 512;
 const INDEX_CELL_BYTES: u64 = 8;
-/// No cell with this few entries is a crowd.
-const SMALLEST_CROWD: u64 = 256;
+/// No cell with this few entries is an overflow cell.
+const LEAST_MAX_BUCKET: u64 = 256;
 
 /// What a store holds, over all its slices.
 #[derive(Clone, Copy)]
@@ -35,11 +42,11 @@ pub struct Budget {
     pub entries: u64,
     /// Of a slice's tree.
     pub levels: u32,
-    /// A cell with more entries than this is a crowd.
-    pub crowd: usize,
+    /// A cell with more entries than this moves to the [overflow trie](crate::overflow).
+    pub max_bucket: usize,
     /// The old hashes that one version of one slice may keep.
     pub undo_bytes: u64,
-    /// How many changes one cycle of folding may let pile up.
+    /// How many changes one cycle of compaction may let pile up.
     pub changes_in_a_cycle: u64,
     /// Past this, the store's changes spill to the disk. Only a window that needs more gets there.
     pub overlay_bytes: u64,
@@ -49,7 +56,8 @@ pub struct Budget {
     pub needed_mib: Option<u64>,
 }
 
-/// How much of a `cycle` of folding is waiting at an even pace: half, and the turns that one fold spans.
+/// How much of a `cycle` of compaction is waiting at an even pace: half, and the turns that one
+/// compaction spans.
 pub fn waiting(cycle: u64, slices: u64) -> u64 {
     cycle.saturating_mul(slices + 4) / (2 * slices)
 }
@@ -78,7 +86,7 @@ impl Budget {
             0 => u64::MAX,
             mib => mib.saturating_mul(1 << 20),
         };
-        // The rest is for the batch and the fold under way, the role, and some page cache.
+        // The rest is for the batch and the compaction under way, the role, and some page cache.
         let (heap, with_cache) = (memory / 4 * 3, memory / 8 * 7);
         let segment_bytes = load.entries * load.record_bytes;
         let versions = settings.retained_versions.clamp(1, 1 << 20) as u64;
@@ -86,7 +94,7 @@ impl Budget {
         let change_bytes = load.change_bytes * 9 / 8;
         let window_bytes = (versions + 1) * load.largest_batch.min(load.entries) * change_bytes;
 
-        // This keeps the bytes written below the bytes changed.
+        // A cycle of this many changes keeps the bytes that compaction writes below those changed.
         let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
         let bytes_a_change = waiting(change_bytes, load.slices);
@@ -97,7 +105,7 @@ impl Budget {
         let least_bytes = wanted_bytes.min(memory / 8);
 
         let has_undos = settings.serves_proofs && versions > 1;
-        let undos = if has_undos { versions + shelf::BLOCK as u64 } else { 0 };
+        let undos = if has_undos { versions + shared_queue::BLOCK as u64 } else { 0 };
         let finest =
             load.levels_for((settings.bucket_capacity as u64).clamp(2, 2 * LARGEST_BUCKET));
         let [coarse, coarsest] =
@@ -114,8 +122,9 @@ impl Budget {
         let is_warm = |levels: u32| total(levels).saturating_add(segment_bytes) <= with_cache;
         // Versions that may never come are no reason to read a small ledger the slow way.
         let is_large = segment_bytes > memory / 8;
-        // A flood of changes takes as much memory again, for folds side by side and for the caller's
-        // deltas. Segments that it pushed out of the page cache would come back a fault at a time.
+        // A flood of changes takes as much memory again, for compactions side by side and for the
+        // caller's deltas. Segments that it pushed out of the page cache would come back a fault at
+        // a time.
         let slack = if is_large { least_bytes } else { 0 };
         let stays_warm = |levels| total(levels).saturating_add(segment_bytes + slack) <= with_cache;
         // Once the disk sets the pace, a finer tree only takes page cache, and so costs reads.
@@ -128,7 +137,7 @@ impl Budget {
 
         let is_cold = !is_warm(levels);
         let room = if is_cold { heap } else { heap.min(with_cache - segment_bytes) };
-        // What is left spares large batches first a hurried fold, and then slow proofs.
+        // What is left spares large batches first a hurried compaction, and then slow proofs.
         let left = room.saturating_sub(fixed(levels));
         // Small steps replace the same upper nodes again and again.
         let all_undo_bytes =
@@ -145,7 +154,7 @@ impl Budget {
         Self {
             entries,
             levels,
-            crowd: (SMALLEST_CROWD + 4 * (entries >> levels)) as usize,
+            max_bucket: (LEAST_MAX_BUCKET + 4 * (entries >> levels)) as usize,
             undo_bytes: undo_bytes / undos.max(1) / load.slices,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
             overlay_bytes: with_cache
@@ -156,7 +165,7 @@ impl Budget {
         }
     }
 
-    /// Whether it is still good for a slice of so many `entries`.
+    /// Whether this budget still fits a slice of so many `entries`.
     pub fn suits(self, entries: u64) -> bool {
         self.entries.abs_diff(entries) <= self.entries / 16
     }
@@ -187,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn the_full_ledger_fits_small_machines_without_folding_faster() {
+    fn the_full_ledger_fits_small_machines_without_compaction_faster() {
         for budget in [budget(8192, 100, OPEN), budget(4096, 1, BLIND)] {
             assert_eq!((budget.levels, budget.is_cold, budget.needed_mib), (18, true, None));
             assert!(budget.changes_in_a_cycle >= 700 * 50_000, "{budget:?}");
@@ -212,7 +221,8 @@ mod tests {
         assert_eq!(self::budget(35 << 10, 100, OPEN).levels, 20);
     }
 
-    /// With a level more, batches sent back to back pushed the segments out, and took up to seconds.
+    /// With a level more, batches sent back to back pushed the segments out, and took up to
+    /// seconds.
     #[test]
     fn the_tree_leaves_room_for_a_flood_of_changes() {
         let budget = without_proofs(MIB_OF_32_GIB);

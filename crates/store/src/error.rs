@@ -50,7 +50,7 @@ pub enum Damage {
 
 impl Damage {
     #[cold]
-    pub(crate) fn in_memory(prefix: crate::prefix::Prefix, cause: &'static str) -> Self {
+    pub(crate) fn in_memory(prefix: impl std::fmt::Display, cause: &'static str) -> Self {
         Self::Memory { prefix: prefix.to_string(), cause }
     }
 }

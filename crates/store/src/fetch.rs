@@ -9,8 +9,8 @@ use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::Path;
 
 use crate::Damage;
-use crate::ahead::Ahead;
-use crate::crowd::Crowds;
+use crate::overflow::OverflowTrie;
+use crate::prefetch::Prefetcher;
 use crate::prefix::compare;
 use crate::segment::Span;
 use crate::state::State;
@@ -52,8 +52,8 @@ impl<R: Copy> Entries<R> {
 
 /// One cell's bucket.
 pub struct Found {
-    /// If so, its entries are among the version's crowds, and none is fetched.
-    pub is_crowded: bool,
+    /// If so, its entries are among the version's overflow cells, and none is fetched.
+    pub is_overflowed: bool,
     pub chain_length: usize,
     /// Its share of all the buckets' entries, taken in order.
     pub entries: Range<usize>,
@@ -92,12 +92,12 @@ struct Chain {
     oldest: u32,
 }
 
-/// Reads the buckets of `cells` in the version that has these `changes` and `crowds`. The `state`
-/// must have been loaded after the `heads`, and [`State::want_buckets`] should have been asked.
+/// Reads the buckets of `cells` in the version that has these `changes` and `overflow`. The `state`
+/// must have been loaded after the `heads`, and [`State::prefetch_buckets`] should have been asked.
 pub fn fetch<R: Hashable>(
     lanes: Lanes,
     state: &State<R>,
-    (changes, crowds): (u64, &Crowds<R>),
+    (changes, overflow): (u64, &OverflowTrie<R>),
     cells: &[u32],
     heads: &[Head],
 ) -> Result<Fetched<R>, Damage> {
@@ -106,12 +106,14 @@ pub fn fetch<R: Hashable>(
     let mut chains = Vec::with_capacity(cells.len());
     let mut spans = Vec::with_capacity(cells.len());
     for (&cell, head) in cells.iter().zip(heads) {
-        let is_crowded = crowds.in_cell(grid, cell).is_some();
-        let span = if is_crowded { Span::default() } else { segment.index.span(cell) };
+        let is_overflowed = overflow.in_cell(grid, cell).is_some();
+        let span = if is_overflowed { Span::default() } else { segment.index.span(cell) };
         spans.push(span);
-        chains
-            .push(Chain { next: if is_crowded { 0 } else { head.newest_change() }, oldest: NONE });
-        buckets.push(Found { is_crowded, chain_length: 0, entries: 0..0 });
+        chains.push(Chain {
+            next: if is_overflowed { 0 } else { head.newest_change() },
+            oldest: NONE,
+        });
+        buckets.push(Found { is_overflowed, chain_length: 0, entries: 0..0 });
     }
 
     // All the chains are followed together, one link of each a round.
@@ -119,7 +121,7 @@ pub fn fetch<R: Hashable>(
     let mut unfinished = Vec::from_iter((0..cells.len()).filter(|&at| goes_on(chains[at].next)));
     let from_segment: usize = spans.iter().map(|span| span.records.len().min(1024)).sum();
     let mut records = Vec::with_capacity(from_segment + 2 * unfinished.len());
-    let (mut newer, mut ahead) = (Vec::with_capacity(2 * unfinished.len()), Ahead::default());
+    let (mut newer, mut ahead) = (Vec::with_capacity(2 * unfinished.len()), Prefetcher::default());
     while !unfinished.is_empty() {
         for &at in &unfinished {
             let chain = &mut chains[at];
@@ -135,7 +137,7 @@ pub fn fetch<R: Hashable>(
             }
         }
         unfinished.retain(|&at| goes_on(chains[at].next));
-        unfinished.iter().for_each(|&at| state.overlay.want(chains[at].next, &mut ahead));
+        unfinished.iter().for_each(|&at| state.overlay.prefetch(chains[at].next, &mut ahead));
         ahead.flush();
     }
 

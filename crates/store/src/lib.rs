@@ -1,32 +1,58 @@
-//! A versioned sparse Merkle map, generic over open and blind records.
+//! A versioned sparse Merkle map, generic over open and blind records. It knows nothing of accounts
+//! or networks.
 //!
-//! Each slice of the path space is a map of its own, with one writer, the [`Slice`], and any
-//! number of [`Reader`]s. A slice is three things:
+//! Each slice of the path space is a map of its own, with one writer, the [`Slice`], and any number
+//! of [`Reader`]s. A slice is made of:
 //!
-//! - a **segment** on disk: its records at some past batch, sorted and never changed;
-//! - an **overlay** in memory: the changes since then;
-//! - a **tree** of hashes in memory, which ends in buckets of a few records. It is updated in place,
-//!   and each batch keeps a record of the hashes that it replaced.
+//! | Part | Where | Holds | Module |
+//! |---|---|---|---|
+//! | Segment | disk | the records at one past batch, sorted | `segment` |
+//! | Overlay | memory | the changes since then, in a chain for each cell | `overlay` |
+//! | Tree | memory | the newest version's hashes, down to a fixed depth | `tree` |
+//! | Undo records | memory | the hashes that each retained batch replaced | `undo` |
 //!
-//! Applying a batch writes nothing to disk. The caller keeps the deltas, and after a restart opens
-//! the segment and applies them again. A [`Folder`] rewrites segments in the background so that
-//! this replay stays short. `docs/engine.md` has the formats and costs.
+//! The nodes of the tree's last level are its *cells*. The few records under a cell are its
+//! *bucket*, which is rehashed whenever it is touched. The *window* is the published versions that
+//! can still be proved.
 //!
-//! Every call blocks and uses the calling thread alone, but for [`Folder::catch_up`]. Callers run
-//! slices in parallel.
+//! A batch is one or more steps (`step`), which update the tree in place and give a *staged*
+//! version. Staged versions stack. Discarding one copies its undo records back, and publishing one
+//! touches no node. A proof (`prove`, `view`) reads the tree, corrects it from the undo records of
+//! later versions, and rehashes the records below the levels that those still have.
+//!
+//! # Invariants
+//!
+//! - No root or proof depends on the tree's depth, the memory or any other setting.
+//! - A step that fails leaves no trace.
+//! - Readers take no lock, and never wait for the writer. `state` has the rules.
+//! - Applying a batch writes nothing to disk. The caller keeps the deltas, and after a restart opens
+//!   the segment and applies them again. A [`Compactor`] rewrites segments in the background so that
+//!   this replay stays short.
+//! - A segment is never later than the window's oldest version, so a restart can prove them all.
+//! - A crash leaves a slice's old segment or its new one, whole.
+//! - Records are checksummed at every read, so damage to them is an error and never a wrong answer.
+//!   Hashes in memory are not. The [`Scrubber`] finds damage there, and until it does the caller's
+//!   check of each root and proof must.
+//!
+//! A slice holds fewer than 2³² entries, and fewer than 2³¹ uncompacted changes.
+//!
+//! Every call blocks and uses the calling thread alone, but for [`Compactor::catch_up`]. Callers
+//! run slices in parallel.
 
-mod ahead;
 mod budget;
 mod build;
-mod crowd;
+mod compaction;
+mod compactor;
 mod error;
 mod fetch;
-mod fold;
 mod load;
-mod merge;
 #[cfg(test)]
-mod model;
+mod loom_tests;
+#[cfg(test)]
+mod loom_types;
+mod overflow;
 mod overlay;
+mod prefetch;
 mod prefix;
 mod prove;
 mod reader;
@@ -34,7 +60,7 @@ mod resize;
 mod scrub;
 mod segment;
 mod settings;
-mod shelf;
+mod shared_queue;
 mod slice;
 mod spill;
 mod state;
@@ -47,8 +73,8 @@ mod undo;
 mod view;
 mod words;
 
+pub use compactor::{Compacted, Compactor};
 pub use error::{ApplyError, Damage, Error, Flaw};
-pub use fold::{Folded, Folder};
 pub use load::{Loaded, Loader, SubtreeHasher};
 pub use reader::{Pinned, Reader};
 pub use rootbook_hash::Hashable;

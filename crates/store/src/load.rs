@@ -4,17 +4,19 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use rootbook_hash::{Digest, Hashable, Lanes};
-use rootbook_protocol::{AssetList, Hash, Path, Slicing, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Slicing, Subtree};
 
-use crate::ahead::Ahead;
 use crate::budget::Budget;
 use crate::build::Builder;
-use crate::crowd::{Crowds, has_twins};
 use crate::fetch::Entries;
+use crate::overflow::{OverflowTrie, has_shared_word};
 use crate::overlay::Overlay;
+use crate::prefetch::Prefetcher;
 use crate::prefix::{Grid, Prefix, Rising};
-use crate::segment::{BLOCK_RECORDS, Draft, Finished, Index, Piece, Segment};
-use crate::shelf::Shelf;
+use crate::segment::{
+    BLOCK_RECORDS, FinishedSegment, Index, Label, Piece, Purpose, Segment, SegmentWriter,
+};
+use crate::shared_queue::SharedQueue;
 use crate::state::{Retained, Shared, State, Version};
 use crate::subtrees::hash_each;
 use crate::tree::{EMPTY, Head, Tree};
@@ -22,6 +24,30 @@ use crate::{Error, Flaw, Slice, Store};
 
 /// A few megabytes.
 const READ_AHEAD_RECORDS: u64 = 64 * BLOCK_RECORDS as u64;
+
+impl Store {
+    /// Reads a slice's whole segment and builds its tree, at the segment's batch. The caller then
+    /// checks the slice's subtree against that batch's header.
+    ///
+    /// `inspect` sees every record once, in order, so that totals need no second pass. No
+    /// compaction or load of this slice may be under way.
+    pub fn open<R: Hashable>(
+        &self,
+        slice: usize,
+        assets: &AssetList,
+        inspect: impl FnMut(&[R]),
+    ) -> Result<Slice<R>, Error> {
+        SegmentWriter::sweep(&*self.disk, slice);
+        let piece = self.piece(slice)?;
+        open(self, self.budget::<R>(piece.count()), piece, assets, inspect)
+    }
+
+    /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
+    pub fn load<R: Hashable>(&self, slice: usize, batch: BatchNumber) -> Result<Loader<R>, Error> {
+        let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
+        Ok(Loader::new(self.clone(), SegmentWriter::create(&self.disk, label, Purpose::Loading)?))
+    }
+}
 
 /// The paths of records that may come next in a snapshot.
 fn admit<R: Hashable>(
@@ -68,15 +94,15 @@ impl SubtreeHasher {
 /// Writes a new segment from sorted records. Dropping it leaves the folder as it was.
 pub struct Loader<R> {
     store: Store,
-    draft: Draft,
+    writer: SegmentWriter,
     rising: Rising,
     record: PhantomData<R>,
 }
 
 impl<R: Hashable> Loader<R> {
-    pub(crate) fn new(store: Store, draft: Draft) -> Self {
-        let rising = Rising::within(store.prefix(draft.label().slice));
-        Self { store, draft, rising, record: PhantomData }
+    fn new(store: Store, writer: SegmentWriter) -> Self {
+        let rising = Rising::within(store.prefix(writer.label().slice));
+        Self { store, writer, rising, record: PhantomData }
     }
 
     /// Takes the next records, in strictly rising path order. After an error it is of no use.
@@ -85,21 +111,21 @@ impl<R: Hashable> Loader<R> {
             admit(self.store.lanes, &mut self.rising, block)?;
             let mut encoded = Vec::with_capacity(block.len() * R::BYTES);
             block.iter().for_each(|record| record.write(&mut encoded));
-            self.draft.push(&encoded)?;
+            self.writer.push(&encoded)?;
         }
         Ok(())
     }
 
     /// Builds the tree. The caller checks its subtree, and only then keeps it.
     pub fn finish(self, assets: &AssetList) -> Result<Loaded<R>, Error> {
-        let (piece, file) = self.draft.finish()?;
+        let (piece, file) = self.writer.finish()?;
         let budget = self.store.budget::<R>(piece.count());
         Ok(Loaded { slice: open(&self.store, budget, piece, assets, |_| {})?, file })
     }
 
     /// Durably keeps the segment and returns its subtree, without holding a tree: for genesis.
     pub fn finish_without_tree(self, assets: &AssetList) -> Result<Subtree, Error> {
-        let (piece, file) = self.draft.finish::<R>()?;
+        let (piece, file) = self.writer.finish::<R>()?;
         let mut hasher = SubtreeHasher::new(self.store.slicing, piece.slice());
         for first in (0..piece.count()).step_by(BLOCK_RECORDS) {
             hasher.push(&piece.records(first, BLOCK_RECORDS)?, assets)?;
@@ -112,7 +138,7 @@ impl<R: Hashable> Loader<R> {
 /// A slice whose segment is written but not yet in place. Dropping it leaves the folder as it was.
 pub struct Loaded<R> {
     slice: Slice<R>,
-    file: Finished,
+    file: FinishedSegment,
 }
 
 impl<R: Hashable> Loaded<R> {
@@ -140,7 +166,7 @@ pub fn open<R: Hashable>(
     let (mut index, mut rising) = (Index::new(grid), Rising::within(grid.slice));
     let mut filling = Filling {
         tree: Tree::empty(grid),
-        crowds: Crowds::NONE,
+        overflow: OverflowTrie::NONE,
         hash: EMPTY,
         waiting: Entries::with_capacity(2 * BLOCK_RECORDS.min(count as usize)),
         leaves: Vec::new(),
@@ -166,32 +192,37 @@ pub fn open<R: Hashable>(
         // The last cell so far may go on in the next block.
         let next_cell = grid.cell_of(&paths[0]);
         let whole = filling.waiting.paths.partition_point(|path| grid.cell_of(path) < next_cell);
-        filling.fill(lanes, whole, budget.crowd);
+        filling.fill(lanes, whole, budget.max_bucket);
         filling.leaves.extend(lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?));
         filling.waiting.paths.extend(paths);
         filling.waiting.records.extend(records);
     }
-    filling.fill(lanes, filling.leaves.len(), budget.crowd);
+    filling.fill(lanes, filling.leaves.len(), budget.max_bucket);
 
-    let Filling { tree, crowds, hash, .. } = filling;
+    let Filling { tree, overflow, hash, .. } = filling;
     let version = Version { batch, subtree: Subtree { hash: Hash(hash), count }, changes: 0 };
     let state = State {
         epoch: 0,
         tree: Arc::new(tree),
         segment: Arc::new(Segment::new(piece, index, 0, budget.is_cold)),
         overlay: Overlay::empty(),
-        unfolded: Shelf::from_iter([]),
-        window: Shelf::from_iter([Retained { version, crowds, undos: Vec::new(), undo_levels: 0 }]),
-        staged: Shelf::from_iter([]),
+        uncompacted: SharedQueue::from_iter([]),
+        window: SharedQueue::from_iter([Retained {
+            version,
+            overflow,
+            undos: Vec::new(),
+            undo_levels: 0,
+        }]),
+        staged: SharedQueue::from_iter([]),
         slow_before: 0,
     };
-    Ok(Slice::new(Shared::new(store, slice, state), budget))
+    Ok(Slice::new(Arc::new(Shared::new(store, slice, state)), budget))
 }
 
 /// A tree that has a slice's first cells.
 struct Filling<R> {
     tree: Tree,
-    crowds: Crowds<R>,
+    overflow: OverflowTrie<R>,
     hash: Digest,
     /// The next entries, with their leaves.
     waiting: Entries<R>,
@@ -200,7 +231,7 @@ struct Filling<R> {
 
 impl<R: Hashable> Filling<R> {
     /// Puts in the first `count` waiting entries, which are whole cells.
-    fn fill(&mut self, lanes: Lanes, count: usize, crowd: usize) {
+    fn fill(&mut self, lanes: Lanes, count: usize, max_bucket: usize) {
         if count == 0 {
             return;
         }
@@ -209,16 +240,16 @@ impl<R: Hashable> Filling<R> {
         for bucket in paths[..count].chunk_by(|a, b| grid.cell_of(a) == grid.cell_of(b)) {
             let (cell, entries) = (grid.cell_of(&bucket[0]), first..first + bucket.len());
             first = entries.end;
-            if bucket.len() > crowd || has_twins(bucket) {
+            if bucket.len() > max_bucket || has_shared_word(bucket) {
                 let edit = |at: usize| (paths[at], Some((records[at], Hash(self.leaves[at]))));
-                self.crowds.edit(&Vec::from_iter(entries.clone().map(edit)));
+                self.overflow.edit(&Vec::from_iter(entries.clone().map(edit)));
             }
             self.tree.set_head(cell, Head::new(0, bucket.len() == 1));
             cells.push(cell);
             parts.push((entries, grid.cell_depth()));
         }
-        let hashes = hash_each(lanes, paths, &self.leaves, parts, &mut Ahead::default());
-        self.hash = self.tree.rehash(lanes, &cells, &hashes, &mut Ahead::default());
+        let hashes = hash_each(lanes, paths, &self.leaves, parts, &mut Prefetcher::default());
+        self.hash = self.tree.rehash(lanes, &cells, &hashes, &mut Prefetcher::default());
         paths.drain(..count);
         records.drain(..count);
         self.leaves.drain(..count);

@@ -1,8 +1,9 @@
-//! The changes that a slice's segment does not hold yet, numbered from 1 in the order they were made.
+//! The changes that a slice's segment does not hold yet, numbered from 1 in the order they were
+//! made.
 //!
 //! A version is every change up to some number, and so is a segment. Each change links to the one
 //! before it in its cell. A reader follows that chain past those that are too new for it, and stops
-//! at the first that the segment has. So folding frees changes without visiting the tree.
+//! at the first that the segment has. So compaction frees changes without visiting the tree.
 
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -14,12 +15,12 @@ use rootbook_io::File;
 use rootbook_protocol::{Form, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 
 const CHUNK_CHANGES: u64 = 2048;
 const MOST_CHANGE_BYTES: usize = Form::Blind.record_bytes() + 8;
 
-/// What a change leads on to.
+/// A change's link in its cell's chain.
 #[derive(Clone, Copy)]
 pub struct Link {
     /// The change before it in its cell, or 0.
@@ -91,7 +92,7 @@ impl<R: Record> Overlay<R> {
 
     /// A spilled change is asked of the disk at once.
     #[inline]
-    pub fn want(&self, number: u64, ahead: &mut Ahead) {
+    pub fn prefetch(&self, number: u64, ahead: &mut Prefetcher) {
         match self.locate(number) {
             Some((Chunk::Memory(words), at)) => ahead.add_all(&words[at..][..Self::WORDS]),
             Some((Chunk::Spilled(file, offset), at)) => {
@@ -163,7 +164,7 @@ impl<R: Record> Overlay<R> {
             for (word, bytes) in words[..Self::WORDS - 1].iter().zip(bytes.as_chunks().0) {
                 word.store(u64::from_le_bytes(*bytes), Relaxed);
             }
-            // Whatever is 2^31 changes old has long been folded.
+            // Whatever is 2^31 changes old has long been compacted.
             let distance = Some(number - link.previous).filter(|distance| distance >> 31 == 0);
             let link = (distance.unwrap_or(0) as u32) << 1 | u32::from(link.is_base);
             words[Self::WORDS - 1].store(seal(number, &bytes[..R::BYTES], link), Relaxed);

@@ -4,13 +4,14 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
 use crate::Error;
-use crate::ahead::Ahead;
 use crate::fetch::Entries;
+use crate::prefetch::Prefetcher;
 use crate::prefix::digit;
 use crate::subtrees::{hash_all, hash_each};
 use crate::view::View;
 
-/// A walk that goes on below the place where the proof may end, at least to a node that was read whole.
+/// A walk that goes on below the place where the proof may end, at least to a node that was read
+/// whole.
 struct Walk<R> {
     siblings: Vec<Hash>,
     end: Option<(Leaf, R)>,
@@ -76,8 +77,8 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
         siblings.push(subtree(view, level, above(level) ^ 1, assets)?.hash);
     }
 
-    if let Some(crowd) = view.crowds.under(grid.prefix(level, above(level))) {
-        let end = crowd.walk(path, grid.cell_depth(), &mut siblings);
+    if let Some(subtrie) = view.overflow.under(grid.prefix(level, above(level))) {
+        let end = subtrie.walk(path, grid.cell_depth(), &mut siblings);
         let end = end.map(|record| lanes.blind(&[record], assets).map(|it| (it[0], record)));
         return Ok(Walk {
             is_final: siblings.len() > level as usize,
@@ -103,7 +104,7 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
             parts.push((halves[1 - taken].clone(), depth));
             left = halves[taken].clone();
         }
-        let hashes = hash_each(lanes, &paths, &leaves, parts, &mut Ahead::default());
+        let hashes = hash_each(lanes, &paths, &leaves, parts, &mut Prefetcher::default());
         siblings.extend(hashes.into_iter().map(Hash));
     }
     let end =
@@ -111,11 +112,11 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
     Ok(Walk { siblings, end, is_final: paths.len() > 1 })
 }
 
-/// Whether a node is a cell, or else small and with no crowd under it.
+/// Whether a node is a cell, or else small and with no overflow cell under it.
 fn is_read_whole<R: Hashable>(view: &View<R>, level: u32, node: u32) -> bool {
     level == view.grid.levels
         || level >= view.stretch_level()
-            && view.crowds.under(view.grid.prefix(level, node)).is_none()
+            && view.overflow.under(view.grid.prefix(level, node)).is_none()
 }
 
 /// Works out a node from its records, a few thousand at a time.
@@ -130,8 +131,8 @@ fn subtree<R: Hashable>(
         let left = subtree(view, level + 1, 2 * node, assets)?;
         return Ok(Subtree::join(left, subtree(view, level + 1, 2 * node + 1, assets)?));
     }
-    if let Some(crowd) = view.crowds.under(prefix) {
-        return Ok(crowd.subtree(prefix.depth));
+    if let Some(subtrie) = view.overflow.under(prefix) {
+        return Ok(subtrie.subtree(prefix.depth));
     }
     let Entries { paths, records } = view.entries(view.grid.cells(level, node))?;
     let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?);

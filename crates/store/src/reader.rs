@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber, Path, PathProof, Subtree};
 
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 use crate::state::{Shared, State, Version};
 use crate::view::View;
 use crate::{Error, Piece, prove};
@@ -101,13 +101,14 @@ impl<R: Hashable> Pinned<R> {
             let cell = view.grid.cell_of(path);
             let fetched = view.fetch(cell..cell + 1, &view.heads(cell..cell + 1))?;
             let held = (0..fetched.len()).map(|at| fetched.entry(at)).find(|it| it.0 == path);
-            Ok(held.map(|(_, record)| *record).or_else(|| view.crowds.get(path)))
+            Ok(held.map(|(_, record)| *record).or_else(|| view.overflow.get(path)))
         })
     }
 
     /// The walk from the slice's top node to `path`, and the record there if there is one.
     ///
-    /// Records are checked. The hashes in memory are not, so whoever relies on the proof verifies it.
+    /// Records are checked. The hashes in memory are not, so whoever relies on the proof verifies
+    /// it.
     pub fn prove(&self, path: &Path, assets: &AssetList) -> Result<(PathProof, Option<R>), Error> {
         self.shared.require_inside(path)?;
         self.read(|view| prove::prove(view, path, assets))
@@ -115,18 +116,18 @@ impl<R: Hashable> Pinned<R> {
 
     /// Makes [`Self::prove`] quicker for each of `walks`, and has no other effect. One proof waits
     /// for its cell and then for its records. Several can wait together.
-    pub fn scout<'a>(walks: impl IntoIterator<Item = (&'a Self, &'a Path)>) {
-        let (walks, mut ahead) = (Vec::from_iter(walks), Ahead::with_capacity(64));
+    pub fn prefetch<'a>(walks: impl IntoIterator<Item = (&'a Self, &'a Path)>) {
+        let (walks, mut ahead) = (Vec::from_iter(walks), Prefetcher::with_capacity(64));
         for (pinned, path) in &walks {
             let state = pinned.shared.state();
             let cells = [state.tree.grid.cell_of(path)];
-            state.want_cells(&cells, &mut ahead);
-            state.tree.want_paths(&cells, &mut ahead);
+            state.prefetch_cells(&cells, &mut ahead);
+            state.tree.prefetch_paths(&cells, &mut ahead);
             ahead.flush();
         }
         for (pinned, path) in &walks {
             let state = pinned.shared.state();
-            state.want_buckets(&[state.tree.grid.cell_of(path)], &mut ahead);
+            state.prefetch_buckets(&[state.tree.grid.cell_of(path)], &mut ahead);
             ahead.flush();
         }
     }

@@ -1,31 +1,23 @@
 //! Giving a slice a deeper or shallower tree as its entries double or halve.
 //!
-//! The slice is opened again from its segment, and its changes are applied again, as after a restart.
-//! The folder does that in the background, a slice at a time. The writer then applies the last few
-//! batches and takes the result for its own. Where it is little work, the writer does it all.
+//! The slice is opened again from its segment, and its changes are applied again, as after a
+//! restart. The compactor does that in the background, a slice at a time. The writer then applies
+//! the last few batches and takes the result for its own. Where it is little work, the writer does
+//! it all.
 
 use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber};
 
 use crate::budget::Budget;
+use crate::compaction::last_changes;
 use crate::fetch::Entries;
-use crate::merge::last_changes;
-use crate::state::{Shared, State, Version};
+use crate::state::{Resizing, Shared, State, Version};
 use crate::{Damage, Error, Reader, Slice, load};
 
-/// Records that the writer rehashes without a second thought: a millisecond or two.
+/// The writer resizes by itself if that rehashes no more records than this: a millisecond or two.
 const LITTLE_WORK: u64 = 4096;
-/// The folder starts no further slice in a step that has rehashed this many.
+/// The compactor starts no further slice in a step that has rehashed this many.
 const WORK_IN_A_STEP: u64 = 1 << 20;
-
-/// What the writer and the folder leave for each other.
-#[derive(Default)]
-pub enum Resizing<R> {
-    #[default]
-    No,
-    Wanted(Budget, AssetList),
-    Built(Box<Slice<R>>),
-}
 
 impl<R: Hashable> Slice<R> {
     /// Moves towards a tree that fits the slice, before a step of so many `updates`.
@@ -46,11 +38,14 @@ impl<R: Hashable> Slice<R> {
             return Ok(());
         }
 
-        // Without a folder the tree would fall so far behind that every cell became a crowd.
-        let is_urgent = count >> levels > self.budget.crowd as u64 / 2;
+        // Without a compactor the tree would fall so far behind that every cell became an overflow
+        // cell.
+        let is_urgent = count >> levels > self.budget.max_bucket as u64 / 2;
         let is_easy = work(&state, self.tip().version) <= LITTLE_WORK + 2 * updates;
         let mut resized = match std::mem::take(&mut *resizing) {
-            Resizing::Built(slice) if slice.is_based_like(&state) => *slice,
+            Resizing::Built(built, budget) if has_same_segment(&built.state(), &state) => {
+                Slice::new(built, budget)
+            }
             _ if is_easy || is_urgent => reopen(&shared, &state, self.budget, assets)?,
             _ => {
                 *resizing = Resizing::Wanted(self.budget, assets.clone());
@@ -68,14 +63,10 @@ impl<R: Hashable> Slice<R> {
         Ok(())
     }
 
-    fn is_based_like(&self, other: &State<R>) -> bool {
-        self.shared.state().segment.piece.batch() == other.segment.piece.batch()
-    }
-
     /// Publishes every version that `other` has and it lacks. Returns `other`'s last change.
     fn catch_up(&mut self, other: &State<R>, assets: &AssetList) -> Result<u64, Error> {
         let mut done = other.segment.changes;
-        for &version in other.unfolded.iter_from(0) {
+        for &version in other.uncompacted.iter_from(0) {
             if version.batch > self.batch() {
                 self.repeat(other, done, version, assets)?;
                 self.publish(version.batch)?;
@@ -104,10 +95,14 @@ impl<R: Hashable> Slice<R> {
     }
 }
 
+fn has_same_segment<R: Hashable>(one: &State<R>, other: &State<R>) -> bool {
+    one.segment.piece.batch() == other.segment.piece.batch()
+}
+
 /// Roughly how many records it takes to rebuild a slice up to `version`.
 fn work<R: Hashable>(state: &State<R>, version: Version) -> u64 {
     let changes = version.changes - state.segment.changes;
-    state.segment.piece.count() + changes + state.unfolded.len() as u64
+    state.segment.piece.count() + changes + state.uncompacted.len() as u64
 }
 
 fn reopen<R: Hashable>(
@@ -139,7 +134,7 @@ pub fn step<R: Hashable>(slices: &[Reader<R>]) -> Result<(), (usize, Error)> {
             slice
         });
         *resizing = match built {
-            Ok(slice) => Resizing::Built(Box::new(slice)),
+            Ok(slice) => Resizing::Built(slice.shared, slice.budget),
             // The writer will ask again, with the longer list.
             Err(Error::UnknownAsset { .. }) => Resizing::No,
             Err(error) => return Err((shared.slice, error)),

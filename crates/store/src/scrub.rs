@@ -3,7 +3,7 @@
 use rootbook_hash::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Path};
 
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 use crate::segment::BLOCK_RECORDS;
 use crate::subtrees::hash_each;
 use crate::tree::EMPTY;
@@ -110,15 +110,15 @@ fn check_nodes<R: Hashable>(
     }
     let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
     let buckets = ends.windows(2).map(|ends| (ends[0]..ends[1], grid.cell_depth()));
-    let buckets = hash_each(lanes, &entries.paths, &leaves, buckets, &mut Ahead::default());
+    let buckets = hash_each(lanes, &entries.paths, &leaves, buckets, &mut Prefetcher::default());
     for (at, cell) in cells.enumerate() {
         let is_of_later_batch = heads[at].newest_change() > view.changes;
         let is_head_right =
             is_of_later_batch || heads[at].is_lone() == (ends[at + 1] - ends[at] == 1);
         let hash = buckets[at];
-        let is_crowd_right = (view.crowds.in_cell(grid, cell))
+        let is_overflow_right = (view.overflow.in_cell(grid, cell))
             .is_none_or(|it| it.is_sound() && it.subtree(grid.cell_depth()).hash.0 == hash);
-        if hash != rows[grid.levels as usize - 1][at] || !is_head_right || !is_crowd_right {
+        if hash != rows[grid.levels as usize - 1][at] || !is_head_right || !is_overflow_right {
             return Err(wrong(grid.levels, cell).into());
         }
     }

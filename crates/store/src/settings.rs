@@ -19,9 +19,9 @@ pub struct Settings {
     pub usual_batch: u64,
     /// Buckets hold up to half this many records on average, if memory allows so fine a tree.
     pub bucket_capacity: usize,
-    /// Folding rewrites every slice at least once in this many batches.
+    /// Compaction rewrites every slice at least once in this many batches.
     pub fold_cycle_batches: u64,
-    /// Folding speeds up to one cycle for every so many changes, or more on a large ledger.
+    /// Compaction speeds up to one cycle for every so many changes, or more on a large ledger.
     pub fold_cycle_changes: u64,
 }
 

@@ -8,17 +8,18 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber, Path, Subtree};
 
 use crate::budget::{Budget, SLOW_ENTRIES};
+use crate::compaction::last_changes;
 use crate::fetch::Entries;
-use crate::merge::last_changes;
 use crate::prefix::Rising;
-use crate::shelf::Shelf;
+use crate::shared_queue::SharedQueue;
 use crate::state::{Retained, Shared, Version};
 use crate::step::{Updates, step};
 use crate::undo::Undo;
 use crate::{Applied, ApplyError, Change, Error, Reader};
 
-/// A leap takes this many paths a step, which bounds its memory and what it asks of the page cache.
-const LEAP_STEP: usize = 8192;
+/// A merged replay takes this many paths a step, which bounds its memory and what it asks of the
+/// page cache.
+const MERGED_STEP: usize = 8192;
 
 /// One slice's versions: the published ones, which readers see, and any staged on top of them.
 pub struct Slice<R> {
@@ -68,9 +69,9 @@ pub struct Usage {
 }
 
 impl<R: Hashable> Slice<R> {
-    pub(crate) fn new(shared: Shared<R>, budget: Budget) -> Self {
-        let published = shared.state().newest().clone();
-        Self { shared: Arc::new(shared), published, staged: VecDeque::new(), budget }
+    pub(crate) fn new(shared: Arc<Shared<R>>, budget: Budget) -> Self {
+        let published = Retained { undos: Vec::new(), ..shared.state().newest().clone() };
+        Self { shared, published, staged: VecDeque::new(), budget }
     }
 
     pub fn reader(&self) -> Reader<R> {
@@ -106,24 +107,25 @@ impl<R: Hashable> Slice<R> {
         paths: &[Path],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
-        self.apply_abridged(batch, assets, paths, &[], resolver)
+        self.apply_truncated(batch, assets, paths, &[], resolver)
     }
 
-    /// As [`Self::apply`], but a path that is marked in `abridged` has only its first 64 bits, and
-    /// means the entry that begins so. If none is found, or several begin so, `resolver` may get none.
-    pub fn apply_abridged<E>(
+    /// As [`Self::apply`], but a path that is marked in `truncated` has only its first 64 bits, and
+    /// means the entry that begins so. If none is found, or several begin so, `resolver` may get
+    /// none.
+    pub fn apply_truncated<E>(
         &mut self,
         batch: BatchNumber,
         assets: &AssetList,
         paths: &[Path],
-        abridged: &[bool],
+        truncated: &[bool],
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         if batch.checked_sub(1) != Some(self.batch()) {
             return Err(Error::OutOfTurn { expected: self.batch() + 1, received: batch }.into());
         }
         self.prepare(assets, paths)?;
-        self.stage(batch, assets, Updates { paths, abridged }, resolver)
+        self.stage(batch, assets, Updates { paths, truncated }, resolver)
     }
 
     /// Changes the newest staged version further, by the rules of [`Self::apply`]. It returns this
@@ -138,8 +140,8 @@ impl<R: Hashable> Slice<R> {
         self.step(assets, Updates::exactly(paths), resolver)
     }
 
-    /// Asks the disk for what updates of these paths will read, without waiting. They may come in any
-    /// order. It does nothing where the segment fits in memory.
+    /// Asks the disk for what updates of these paths will read, without waiting. They may come in
+    /// any order. It does nothing where the segment fits in memory.
     pub fn start_reading(&self, paths: &[Path]) {
         let state = self.shared.state();
         state.segment.start_reading(paths.iter().map(|path| state.tree.grid.cell_of(path)));
@@ -161,7 +163,7 @@ impl<R: Hashable> Slice<R> {
     /// The versions in between never exist, and publishing it drops those before.
     ///
     /// `inspect` sees what changes, a part at a time. After an error none of it is staged.
-    pub fn leap(
+    pub fn apply_merged(
         &mut self,
         batch: BatchNumber,
         assets: &AssetList,
@@ -176,8 +178,8 @@ impl<R: Hashable> Slice<R> {
             last_changes(&R::paths(self.shared.store.lanes, records), records);
         self.prepare(assets, &paths)?;
         self.stage_records(batch, assets, &[], &[])?;
-        let mut later = paths.chunks(LEAP_STEP).skip(1);
-        for (paths, records) in paths.chunks(LEAP_STEP).zip(records.chunks(LEAP_STEP)) {
+        let mut later = paths.chunks(MERGED_STEP).skip(1);
+        for (paths, records) in paths.chunks(MERGED_STEP).zip(records.chunks(MERGED_STEP)) {
             self.start_reading(later.next().unwrap_or_default());
             let stepped = self.step(assets, Updates::exactly(paths), setting(records));
             let stepped = stepped.map_err(|ApplyError::Store(error)| error);
@@ -209,10 +211,10 @@ impl<R: Hashable> Slice<R> {
         updates: Updates,
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
-        let (version, crowds) =
-            (Version { batch, ..self.tip().version }, self.tip().crowds.clone());
-        let retained = Retained { version, crowds, undos: Vec::new(), undo_levels: u32::MAX };
-        // No version before a leap stays, so nothing will want its old hashes.
+        let (version, overflow) =
+            (Version { batch, ..self.tip().version }, self.tip().overflow.clone());
+        let retained = Retained { version, overflow, undos: Vec::new(), undo_levels: u32::MAX };
+        // No version before a merged replay stays, so nothing will want its old hashes.
         let room = if batch == self.batch() + 1 { self.budget.undo_bytes } else { 0 };
         self.staged.push_back(Staged { retained, steps: Vec::new(), room });
         self.step(assets, updates, resolver).inspect_err(|_| drop(self.staged.pop_back()))
@@ -225,8 +227,14 @@ impl<R: Hashable> Slice<R> {
         resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<Applied<R>, ApplyError<E>> {
         let staged = self.staged.back_mut().expect("only a staged version is amended");
-        let (changes, replaced) =
-            step(&self.shared, &mut staged.retained, self.budget.crowd, assets, updates, resolver)?;
+        let (changes, replaced) = step(
+            &self.shared,
+            &mut staged.retained,
+            self.budget.max_bucket,
+            assets,
+            updates,
+            resolver,
+        )?;
         replaced.into_iter().for_each(|replaced| staged.add(replaced));
         Ok(Applied { subtree: self.subtree(), changes })
     }
@@ -244,7 +252,7 @@ impl<R: Hashable> Slice<R> {
         }
     }
 
-    fn staged_undos(&self) -> Shelf<Arc<Undo>> {
+    fn staged_undos(&self) -> SharedQueue<Arc<Undo>> {
         self.staged.iter().flat_map(|it| &it.steps).cloned().collect()
     }
 
@@ -256,8 +264,8 @@ impl<R: Hashable> Slice<R> {
         }
         let due = self.staged.partition_point(|staged| staged.retained.version.batch <= batch);
         let due = Vec::from_iter(self.staged.drain(..due).map(|staged| staged.retained));
-        let Some(Retained { version, crowds, .. }) = due.last() else { return Ok(()) };
-        (self.published.version, self.published.crowds) = (*version, crowds.clone());
+        let Some(Retained { version, overflow, .. }) = due.last() else { return Ok(()) };
+        (self.published.version, self.published.overflow) = (*version, overflow.clone());
         let (undos, most) = (self.staged_undos(), self.shared.store.settings.retained_versions);
         self.shared.update(|state| {
             for retained in due {
@@ -266,7 +274,7 @@ impl<R: Hashable> Slice<R> {
                 if entries_to_hash.is_some_and(|entries| entries > SLOW_ENTRIES) {
                     state.slow_before = version.batch;
                 }
-                state.unfolded.push(version);
+                state.uncompacted.push(version);
                 state.window.push(retained);
                 state.window.keep_last(if version.batch == before.batch + 1 {
                     most.max(1)

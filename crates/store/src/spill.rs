@@ -1,6 +1,6 @@
 //! Moving the oldest changes to the disk, when those of the window alone would pass the memory.
 //!
-//! They stay in their chains, and are read from a file with no name until a fold takes them.
+//! They stay in their chains, and are read from a file with no name until a compaction takes them.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub fn step<R: Hashable>(slices: &[Reader<R>]) -> Result<(), (usize, Error)> {
 }
 
 fn create<R>(shared: &Shared<R>, bytes: u64) -> io::Result<Arc<dyn File>> {
-    let (disk, name) = (&shared.store.disk, Purpose::Spilling.draft_name(shared.slice));
+    let (disk, name) = (&shared.store.disk, Purpose::Spilling.temp_name(shared.slice));
     // Filling the disk could take the log down with it.
     if disk.free_bytes()? < 2 * bytes {
         return Err(ErrorKind::StorageFull.into());

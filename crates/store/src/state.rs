@@ -1,4 +1,5 @@
-//! What a slice's writer, readers and folder have in common, and how they keep out of each other's way.
+//! What a slice's writer, readers and compactor have in common, and how they keep out of each
+//! other's way.
 //!
 //! All of it is in an immutable [`State`], which is replaced whole, except the tree's hashes and
 //! heads. Those are overwritten in place, under these rules:
@@ -10,7 +11,8 @@
 //! 3. Undoing a step takes its record away, and rebuilding takes the tree away. Both count up the
 //!    epoch, and a reader that sees it change starts again.
 //!
-//! So readers and the writer never wait for each other. `model.rs` checks these rules under loom.
+//! So readers and the writer never wait for each other. `loom_tests.rs` checks these rules under
+//! loom.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -18,15 +20,15 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
 use rootbook_hash::Hashable;
-use rootbook_protocol::{BatchNumber, Path, Subtree};
+use rootbook_protocol::{AssetList, BatchNumber, Path, Subtree};
 
-use crate::ahead::Ahead;
-use crate::crowd::Crowds;
+use crate::budget::Budget;
+use crate::overflow::OverflowTrie;
 use crate::overlay::Overlay;
+use crate::prefetch::Prefetcher;
 use crate::prefix::Prefix;
-use crate::resize::Resizing;
 use crate::segment::Segment;
-use crate::shelf::Shelf;
+use crate::shared_queue::SharedQueue;
 use crate::sync::{ArcSwap, Guard, fence};
 use crate::tree::Tree;
 use crate::undo::Undo;
@@ -44,7 +46,7 @@ pub struct Version {
 #[derive(Clone)]
 pub struct Retained<R> {
     pub version: Version,
-    pub crowds: Crowds<R>,
+    pub overflow: OverflowTrie<R>,
     /// What its steps replaced, oldest first, down to at least `undo_levels`.
     pub undos: Vec<Arc<Undo>>,
     pub undo_levels: u32,
@@ -58,11 +60,11 @@ pub struct State<R> {
     pub segment: Arc<Segment<R>>,
     pub overlay: Overlay<R>,
     /// The published versions after the segment's.
-    pub unfolded: Shelf<Version>,
+    pub uncompacted: SharedQueue<Version>,
     /// Consecutive batches, never none.
-    pub window: Shelf<Retained<R>>,
+    pub window: SharedQueue<Retained<R>>,
     /// What the steps of the staged versions replaced, oldest first, at every level.
-    pub staged: Shelf<Arc<Undo>>,
+    pub staged: SharedQueue<Arc<Undo>>,
     /// Versions before this batch have so few of their hashes that a proof takes long.
     pub slow_before: BatchNumber,
 }
@@ -84,24 +86,25 @@ impl<R: Hashable> State<R> {
         Ok((place, self.window.get(place).ok_or(Error::NotRetained { batch, oldest, newest })?))
     }
 
-    /// The newest version up to batch `limit` that a new segment could hold. A batch that was leapt
-    /// over has no version.
-    pub fn foldable(&self, limit: BatchNumber) -> Option<Version> {
+    /// The newest version up to batch `limit` that a new segment could hold. A batch that a merged
+    /// replay skipped has no version.
+    pub fn compactable(&self, limit: BatchNumber) -> Option<Version> {
         let latest = limit.min(*self.retained().start());
-        self.unfolded.iter_from(0).rfind(|version| version.batch <= latest).copied()
+        self.uncompacted.iter_from(0).rfind(|version| version.batch <= latest).copied()
     }
 
-    /// What says where the buckets of `cells` are.
-    pub fn want_cells(&self, cells: &[u32], ahead: &mut Ahead) {
-        cells.iter().for_each(|&cell| self.segment.index.want(cell, ahead));
-        cells.iter().for_each(|&cell| self.tree.want_head(cell, ahead));
+    /// Prefetches the index entries and heads that locate the buckets of `cells`.
+    pub fn prefetch_cells(&self, cells: &[u32], ahead: &mut Prefetcher) {
+        cells.iter().for_each(|&cell| self.segment.index.prefetch(cell, ahead));
+        cells.iter().for_each(|&cell| self.tree.prefetch_head(cell, ahead));
     }
 
-    /// Their records in the segment, and their newest changes. It reads what `want_cells` names.
-    pub fn want_buckets(&self, cells: &[u32], ahead: &mut Ahead) {
-        cells.iter().for_each(|&cell| self.segment.want(cell, ahead));
+    /// Prefetches their records in the segment, and their newest changes. It reads what
+    /// `prefetch_cells` names.
+    pub fn prefetch_buckets(&self, cells: &[u32], ahead: &mut Prefetcher) {
+        cells.iter().for_each(|&cell| self.segment.prefetch(cell, ahead));
         for &cell in cells {
-            self.overlay.want(self.tree.head(cell).newest_change(), ahead);
+            self.overlay.prefetch(self.tree.head(cell).newest_change(), ahead);
         }
     }
 
@@ -112,6 +115,16 @@ impl<R: Hashable> State<R> {
     }
 }
 
+/// A change of the tree's depth, as it passes between the writer and the compactor.
+#[derive(Default)]
+pub enum Resizing<R> {
+    #[default]
+    No,
+    Wanted(Budget, AssetList),
+    /// The slice opened again at the new depth, with nothing staged.
+    Built(Arc<Shared<R>>, Budget),
+}
+
 pub type Loaded<R> = Guard<Arc<State<R>>>;
 
 pub struct Shared<R> {
@@ -119,7 +132,7 @@ pub struct Shared<R> {
     pub slice: usize,
     pub prefix: Prefix,
     state: ArcSwap<State<R>>,
-    /// Held for microseconds by the writer and the folder, and never by a reader.
+    /// Held for microseconds by the writer and the compactor, and never by a reader.
     updating: Mutex<()>,
     /// Held by whoever replaces the segment or the tree. The writer never waits for it.
     pub resizing: Mutex<Resizing<R>>,

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use rootbook_hash::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
-use crate::ahead::{Ahead, CALL};
-use crate::crowd::{Crowds, has_twins};
 use crate::fetch::{Entries, Fetched, Found, fetch};
+use crate::overflow::{OverflowTrie, has_shared_word};
 use crate::overlay::Link;
+use crate::prefetch::{CALL, Prefetcher};
 use crate::prefix::{compare, leading_word};
 use crate::state::{Retained, Shared, State};
 use crate::subtrees::hash_each;
@@ -50,18 +50,18 @@ pub struct Change<R> {
 pub struct Updates<'a> {
     pub paths: &'a [Path],
     /// Which of them give only their first 64 bits. It is empty if none does.
-    pub abridged: &'a [bool],
+    pub truncated: &'a [bool],
 }
 
 impl<'a> Updates<'a> {
     pub fn exactly(paths: &'a [Path]) -> Self {
-        Self { paths, abridged: &[] }
+        Self { paths, truncated: &[] }
     }
 
     /// Whether update `index` is taken to mean `held`. The paths must still rise if it is.
     #[inline]
     fn stands_for(self, index: usize, held: &Path) -> bool {
-        self.abridged.get(index) == Some(&true)
+        self.truncated.get(index) == Some(&true)
             && leading_word(held) == leading_word(&self.paths[index])
             && self.paths.get(index + 1).is_none_or(|next| compare(held, next).is_lt())
     }
@@ -70,12 +70,12 @@ impl<'a> Updates<'a> {
 /// What a step changed, and what it overwrote if it changed anything.
 type Stepped<R> = (Vec<Change<R>>, Option<Arc<Undo>>);
 
-/// Applies updates, whose paths rise, to the newest version, `tip`. Cells with more than `crowd`
-/// entries become crowds.
+/// Applies updates, whose paths rise, to the newest version, `tip`. Cells with more than
+/// `max_bucket` entries become overflow cells.
 pub fn step<R: Hashable, E>(
     shared: &Shared<R>,
     tip: &mut Retained<R>,
-    crowd: usize,
+    max_bucket: usize,
     assets: &AssetList,
     updates: Updates,
     mut resolver: impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
@@ -94,25 +94,25 @@ pub fn step<R: Hashable, E>(
     starts.push(paths.len());
     state.segment.start_reading(cells.iter().copied());
 
-    let mut step = Step::new(shared, tip, crowd, paths.len());
+    let mut step = Step::new(shared, tip, max_bucket, paths.len());
     // While a group is hashed, the next one's buckets are fetched, and where those after that lie.
     let size = cells.len().div_ceil(cells.len().div_ceil(GROUP).max(1)).max(1);
     let group = |number: usize| cells.chunks(size).nth(number).unwrap_or_default();
-    state.want_cells(group(0), &mut step.ahead);
+    state.prefetch_cells(group(0), &mut step.ahead);
     step.ahead.flush();
-    state.want_buckets(group(0), &mut step.ahead);
-    state.want_cells(group(1), &mut step.ahead);
+    state.prefetch_buckets(group(0), &mut step.ahead);
+    state.prefetch_cells(group(1), &mut step.ahead);
     for (number, cells) in cells.chunks(size).enumerate() {
         step.ahead.flush();
         let heads = Vec::from_iter(cells.iter().map(|&cell| tree.head(cell)));
         if heads.iter().any(|head| head.newest_change() > tip.version.changes) {
             return Err(Damage::in_memory(shared.prefix, "a chain starts in the future").into());
         }
-        let fetched = fetch(lanes, state, (tip.version.changes, &tip.crowds), cells, &heads)?;
-        state.want_buckets(group(number + 1), &mut step.ahead);
-        state.want_cells(group(number + 2), &mut step.ahead);
+        let fetched = fetch(lanes, state, (tip.version.changes, &tip.overflow), cells, &heads)?;
+        state.prefetch_buckets(group(number + 1), &mut step.ahead);
+        state.prefetch_cells(group(number + 2), &mut step.ahead);
         if group(number + 1).is_empty() {
-            tree.want_paths(group(0), &mut step.ahead);
+            tree.prefetch_paths(group(0), &mut step.ahead);
         }
         step.entries.reserve(fetched.len() + cells.len());
         for (at, found) in fetched.buckets.iter().enumerate() {
@@ -126,21 +126,21 @@ pub fn step<R: Hashable, E>(
 
 /// A bucket that the step changes.
 struct NewBucket {
-    /// Its entries, or only the changed ones if it was crowded.
+    /// Its entries, or only the changed ones if it is an overflow cell.
     entries: Range<usize>,
     changes: Range<usize>,
-    is_crowded: bool,
+    is_overflowed: bool,
     chain_length: usize,
 }
 
 struct Step<'a, R> {
     shared: &'a Shared<R>,
-    crowd: usize,
-    crowds: Crowds<R>,
+    max_bucket: usize,
+    overflow: OverflowTrie<R>,
     /// The number of the last change in the overlay.
     written: u64,
     changes: Vec<Change<R>>,
-    ahead: Ahead,
+    ahead: Prefetcher,
 
     /// The changed cells, and for each what it had and what it gets.
     cells: Vec<u32>,
@@ -156,14 +156,14 @@ struct Step<'a, R> {
 }
 
 impl<'a, R: Hashable> Step<'a, R> {
-    fn new(shared: &'a Shared<R>, tip: &Retained<R>, crowd: usize, updates: usize) -> Self {
+    fn new(shared: &'a Shared<R>, tip: &Retained<R>, max_bucket: usize, updates: usize) -> Self {
         Self {
             shared,
-            crowd,
-            crowds: tip.crowds.clone(),
+            max_bucket,
+            overflow: tip.overflow.clone(),
             written: tip.version.changes,
             changes: Vec::with_capacity(updates),
-            ahead: Ahead::with_capacity(LINES_A_CELL * updates.min(GROUP)),
+            ahead: Prefetcher::with_capacity(LINES_A_CELL * updates.min(GROUP)),
             cells: Vec::with_capacity(updates),
             old_heads: Vec::with_capacity(updates),
             heads: Vec::with_capacity(updates),
@@ -189,7 +189,7 @@ impl<'a, R: Hashable> Step<'a, R> {
         let mut unmerged = found.entries.clone();
         for index in places {
             let mut path = updates.paths[index];
-            let mut old = if found.is_crowded { self.crowds.get(&path) } else { None };
+            let mut old = if found.is_overflowed { self.overflow.get(&path) } else { None };
             while old.is_none() && !unmerged.is_empty() {
                 let (held, record) = fetched.entry(unmerged.start);
                 match compare(held, &path) {
@@ -218,11 +218,11 @@ impl<'a, R: Hashable> Step<'a, R> {
             return Ok(());
         }
         fetched.copy_to(unmerged, &mut self.entries);
-        let (entries, is_crowded) = (first_entry..self.entries.len(), found.is_crowded);
+        let (entries, is_overflowed) = (first_entry..self.entries.len(), found.is_overflowed);
         self.buckets.push(NewBucket {
             entries,
             changes,
-            is_crowded,
+            is_overflowed,
             chain_length: found.chain_length,
         });
         self.cells.push(cell);
@@ -250,14 +250,14 @@ impl<'a, R: Hashable> Step<'a, R> {
                 change.value_hash = ValueHash(value_hashes[entry as usize]);
             }
         }
-        let any_twins = has_twins(&entries.paths);
+        let any_shared_word = has_shared_word(&entries.paths);
         for bucket in &mut self.buckets {
-            bucket.is_crowded |= bucket.entries.len() > self.crowd
-                || any_twins && has_twins(&entries.paths[bucket.entries.clone()]);
+            bucket.is_overflowed |= bucket.entries.len() > self.max_bucket
+                || any_shared_word && has_shared_word(&entries.paths[bucket.entries.clone()]);
         }
-        // A crowd's cell takes no hashing here, and gets its hash afterwards.
+        // An overflow cell takes no hashing here, and gets its hash afterwards.
         let parts = self.buckets.iter().map(|bucket| {
-            (if bucket.is_crowded { 0..0 } else { bucket.entries.clone() }, grid.cell_depth())
+            (if bucket.is_overflowed { 0..0 } else { bucket.entries.clone() }, grid.cell_depth())
         });
         self.hashes.extend(hash_each(lanes, &entries.paths, &leaf_hashes, parts, &mut self.ahead));
 
@@ -266,25 +266,26 @@ impl<'a, R: Hashable> Step<'a, R> {
             let (at, changes) = (self.heads.len(), &self.changes[bucket.changes]);
             let deletes = changes.iter().filter(|change| change.new.is_delete());
             let mut count = bucket.entries.len();
-            let is_crowded = bucket.is_crowded;
-            if is_crowded {
+            let is_overflowed = bucket.is_overflowed;
+            if is_overflowed {
                 let edit =
                     |at| (entries.paths[at], Some((entries.records[at], Hash(leaf_hashes[at]))));
-                self.crowds
+                self.overflow
                     .edit(&Vec::from_iter(deletes.clone().map(|change| (change.path, None))));
-                self.crowds.edit(&Vec::from_iter(bucket.entries.clone().map(edit)));
-                let crowd = self.crowds.in_cell(grid, self.cells[at]);
-                let subtree = crowd.map_or(Subtree::EMPTY, |it| it.subtree(grid.cell_depth()));
+                self.overflow.edit(&Vec::from_iter(bucket.entries.clone().map(edit)));
+                let subtrie = self.overflow.in_cell(grid, self.cells[at]);
+                let subtree = subtrie.map_or(Subtree::EMPTY, |it| it.subtree(grid.cell_depth()));
                 count = subtree.count as usize;
                 self.hashes[at] = subtree.hash.0;
             }
 
-            // A busy entry would lengthen its chain with every batch until the next fold, so a long
-            // chain starts afresh with the whole bucket. A crowd's is read only once it is empty.
-            let is_long = !is_crowded && bucket.chain_length + changes.len() > 2 * count + 4;
+            // A busy entry would lengthen its chain with every batch until the next compaction, so
+            // a long chain starts afresh with the whole bucket. An overflow cell's is read only
+            // once it is empty.
+            let is_long = !is_overflowed && bucket.chain_length + changes.len() > 2 * count + 4;
             let mut link = Link { previous: self.old_heads[at].newest_change(), is_base: is_long };
             let mut chain = |record| {
-                chained.push((record, Link { is_base: link.is_base || is_crowded, ..link }));
+                chained.push((record, Link { is_base: link.is_base || is_overflowed, ..link }));
                 link = Link { previous: self.written + chained.len() as u64, is_base: false };
             };
             if is_long {
@@ -320,7 +321,7 @@ impl<'a, R: Hashable> Step<'a, R> {
             let cells = &undo.nodes()[group.clone()];
             self.ahead.flush();
             let later = undo.nodes()[group.end..].chunks(group.len()).next();
-            later.into_iter().for_each(|cells| tree.want_paths(cells, &mut self.ahead));
+            later.into_iter().for_each(|cells| tree.prefetch_paths(cells, &mut self.ahead));
             undo.save(tree, group.clone());
             group.clone().for_each(|at| tree.set_head(undo.nodes()[at], self.heads[at]));
             let lanes = self.shared.store.lanes;
@@ -328,7 +329,7 @@ impl<'a, R: Hashable> Step<'a, R> {
         }
         subtree.count += self.changes.iter().filter(|change| change.old.is_none()).count() as u64;
         subtree.count -= self.changes.iter().filter(|change| change.new.is_delete()).count() as u64;
-        (tip.version.changes, tip.crowds) = (self.written, self.crowds);
+        (tip.version.changes, tip.overflow) = (self.written, self.overflow);
         (self.changes, Some(undo))
     }
 }

@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::Disk;
-use rootbook_protocol::{AssetList, BatchNumber, SliceRange, Slicing};
+use rootbook_protocol::{SliceRange, Slicing};
 
 use crate::budget::{Budget, Load};
 use crate::overlay::Overlay;
 use crate::prefix::Prefix;
-use crate::segment::{Draft, Label, Piece, Purpose, file_name};
-use crate::{Error, Loader, Settings, Slice, load};
+use crate::segment::{Piece, file_name};
+use crate::{Error, Settings};
 
 /// Cheap to make and to clone.
 #[derive(Clone)]
@@ -65,7 +65,8 @@ impl Store {
         Piece::open(file, self.slicing, slice)
     }
 
-    /// Durably gives a segment that is at batch 0 a second name, so that its file outlasts folding.
+    /// Durably gives a segment that is at batch 0 a second name, so that its file outlasts
+    /// compaction.
     pub fn keep_genesis<R: Hashable>(&self, slice: usize) -> Result<(), Error> {
         if self.piece::<R>(slice)?.batch() > 0 {
             return Ok(());
@@ -92,29 +93,8 @@ impl Store {
         }
     }
 
-    /// Reads a slice's whole segment and builds its tree, at the segment's batch. The caller then
-    /// checks the slice's subtree against that batch's header.
-    ///
-    /// `inspect` sees every record once, in order, so that totals need no second pass. No fold or
-    /// load of this slice may be under way.
-    pub fn open<R: Hashable>(
-        &self,
-        slice: usize,
-        assets: &AssetList,
-        inspect: impl FnMut(&[R]),
-    ) -> Result<Slice<R>, Error> {
-        Draft::sweep(&*self.disk, slice);
-        let piece = self.piece(slice)?;
-        load::open(self, self.budget::<R>(piece.count()), piece, assets, inspect)
-    }
-
-    /// Starts a new segment for a slice as of `batch`. Any old one stays until the new is kept.
-    pub fn load<R: Hashable>(&self, slice: usize, batch: BatchNumber) -> Result<Loader<R>, Error> {
-        let label = Label { form: R::FORM, slicing: self.slicing, slice, batch };
-        Ok(Loader::new(self.clone(), Draft::create(&self.disk, label, Purpose::Loading)?))
-    }
-
-    /// The memory for changes that are not yet folded, in all the slices opened from it and its clones.
+    /// The memory for changes that are not yet compacted, in all the slices opened from it and its
+    /// clones.
     pub fn overlay_bytes(&self) -> u64 {
         self.overlay_bytes.load(Ordering::Relaxed)
     }

@@ -1,8 +1,9 @@
 //! Hashing many small subtrees at once, from their leaves.
 //!
-//! All of them are split level by level from the top, and then hashed level by level from the bottom.
-//! The nodes of a level never depend on one another, so they fill the vector lanes. Paths are random,
-//! so a branch on the shape of a subtree would often be mispredicted, and there is next to none.
+//! All of them are split level by level from the top, and then hashed level by level from the
+//! bottom. The nodes of a level never depend on one another, so they fill the vector lanes. Paths
+//! are random, so a branch on the shape of a subtree would often be mispredicted, and there is next
+//! to none.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::ops::Range;
 use rootbook_hash::{Digest, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
-use crate::ahead::{Ahead, CALL};
+use crate::prefetch::{CALL, Prefetcher};
 use crate::prefix::PATH_BITS;
 use crate::tree::EMPTY;
 
@@ -30,7 +31,7 @@ struct Node {
 /// The subtree at `depth` over some leaves, whose `paths` rise.
 pub fn hash_all(lanes: Lanes, paths: &[Path], leaves: &[Digest], depth: u32) -> Subtree {
     let whole = [(0..paths.len(), depth)];
-    let hash = Hash(hash_each(lanes, paths, leaves, whole, &mut Ahead::default())[0]);
+    let hash = Hash(hash_each(lanes, paths, leaves, whole, &mut Prefetcher::default())[0]);
     Subtree { hash, count: paths.len() as u64 }
 }
 
@@ -40,7 +41,7 @@ pub fn hash_each(
     paths: &[Path],
     leaves: &[Digest],
     subtrees: impl IntoIterator<Item = (Range<usize>, u32), IntoIter: ExactSizeIterator>,
-    ahead: &mut Ahead,
+    ahead: &mut Prefetcher,
 ) -> Vec<Digest> {
     let subtrees = subtrees.into_iter();
     let tops = subtrees.len();

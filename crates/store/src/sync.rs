@@ -1,4 +1,4 @@
-//! What readers and the writer meet through, in one place so that unit tests can put loom's instead.
+//! The synchronisation types of readers and the writer, which unit tests replace with loom's.
 
 #[cfg(not(test))]
 pub use {
@@ -8,4 +8,4 @@ pub use {
 };
 
 #[cfg(test)]
-pub use crate::model::{ArcSwap, Guard, OnceLock, Word, fence};
+pub use crate::loom_types::{ArcSwap, Guard, OnceLock, Word, fence};

@@ -2,13 +2,14 @@
 //!
 //! The tree is complete down to its last level, whose nodes are the **cells**. Level 0 is the
 //! slice's top node, which is not stored. Two siblings share a cache line, and six levels share a
-//! **tile** of about a page, so a path crosses few pages. A bottom tile also holds its cells' heads.
+//! **tile** of about a page, so a path crosses few pages. A bottom tile also holds its cells'
+//! heads.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_hash::{Digest, Lanes};
 
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 use crate::prefix::Grid;
 use crate::sync::Word;
 use crate::words::{Line, Lines};
@@ -129,13 +130,13 @@ impl Tree {
     }
 
     #[inline]
-    pub fn want_head(&self, cell: u32, ahead: &mut Ahead) {
+    pub fn prefetch_head(&self, cell: u32, ahead: &mut Prefetcher) {
         ahead.add(self.head_word(cell));
     }
 
-    /// The nodes on the way to rising `cells`, and their siblings. They go level by level, so that the
-    /// processor looks up many pages at once.
-    pub fn want_paths(&self, cells: &[u32], ahead: &mut Ahead) {
+    /// The nodes on the way to rising `cells`, and their siblings. They go level by level, so that
+    /// the processor looks up many pages at once.
+    pub fn prefetch_paths(&self, cells: &[u32], ahead: &mut Prefetcher) {
         let (mut nodes, lines) = (cells.to_vec(), self.lines.all());
         for row in self.rows[1..=self.grid.levels as usize].iter().rev() {
             nodes.iter_mut().for_each(|node| *node >>= 1);
@@ -144,14 +145,14 @@ impl Tree {
         }
     }
 
-    /// Gives rising `cells` new hashes, and rehashes all above them. Their heads must have been set.
-    /// Returns the slice's hash.
+    /// Gives rising `cells` new hashes, and rehashes all above them. Their heads must have been
+    /// set. Returns the slice's hash.
     pub fn rehash(
         &self,
         lanes: Lanes,
         cells: &[u32],
         hashes: &[Digest],
-        ahead: &mut Ahead,
+        ahead: &mut Prefetcher,
     ) -> Digest {
         let (mut nodes, mut hashes) = (cells.to_vec(), hashes.to_vec());
         let (mut pairs, mut sparse) = (vec![[EMPTY; 2]; cells.len()], Vec::new());

@@ -1,7 +1,7 @@
 //! The hashes and heads that one step replaced, from which it is undone and older roots are proved.
 //!
-//! For each changed cell in turn, a record holds the old hashes on the way down to it, without those
-//! that the cell before has too. So the first cell under a node has that node's hash.
+//! For each changed cell in turn, a record holds the old hashes on the way down to it, without
+//! those that the cell before has too. So the first cell under a node has that node's hash.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Release;
@@ -91,7 +91,8 @@ impl Undo {
         (0..count).step_by(GROUP).map(move |first| first..count.min(first + GROUP))
     }
 
-    /// Copies a group's hashes from the tree, before anything that this thread writes next can be seen.
+    /// Copies a group's hashes from the tree, before anything that this thread writes next can be
+    /// seen.
     pub fn save(&self, tree: &Tree, group: Range<usize>) {
         self.fill(group, |at, hashes| {
             let (cell, levels) = (self.nodes[at], self.top(at)..self.levels + 1);

@@ -8,9 +8,9 @@ use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{BatchNumber, Hash, Path, Subtree};
 
 use crate::Error;
-use crate::ahead::Ahead;
-use crate::crowd::Crowds;
 use crate::fetch::{Entries, Fetched, fetch};
+use crate::overflow::OverflowTrie;
+use crate::prefetch::Prefetcher;
 use crate::prefix::Grid;
 use crate::state::{Loaded, Shared, State};
 use crate::tree::Head;
@@ -27,8 +27,8 @@ pub struct View<'a, R> {
     start: &'a State<R>,
     pub grid: Grid,
     pub lanes: Lanes,
-    /// The version's crowds, and the number of its last change.
-    pub crowds: &'a Crowds<R>,
+    /// The version's overflow cells, and the number of its last change.
+    pub overflow: &'a OverflowTrie<R>,
     pub changes: u64,
     pub subtree: Subtree,
 }
@@ -50,7 +50,7 @@ impl<R: Hashable> View<'_, R> {
                 start: &start,
                 grid: start.tree.grid,
                 lanes: shared.store.lanes,
-                crowds: &retained.crowds,
+                overflow: &retained.overflow,
                 changes: retained.version.changes,
                 subtree: retained.version.subtree,
             });
@@ -75,8 +75,8 @@ impl<R: Hashable> View<'_, R> {
         Ok((state, place))
     }
 
-    /// What every step since the version at `place` replaced, oldest first, and the levels that they
-    /// all have.
+    /// What every step since the version at `place` replaced, oldest first, and the levels that
+    /// they all have.
     fn undos<'s>(&self, state: &'s State<R>, place: usize) -> (Vec<&'s Undo>, u32) {
         let mut undos = Vec::with_capacity(state.window.len() - place + state.staged.len() - 1);
         let mut levels = self.grid.levels;
@@ -93,19 +93,20 @@ impl<R: Hashable> View<'_, R> {
         (undos, levels)
     }
 
-    /// The siblings on the way to `cell`, from the top, as far down as the version's are still known.
-    /// With them comes the cell's head before a later step changed it, if a record has that. A busy
-    /// cell's newest head is a link further away for every later batch, and each is a cache miss.
+    /// The siblings on the way to `cell`, from the top, as far down as the version's are still
+    /// known. With them comes the cell's head before a later step changed it, if a record has that.
+    /// A busy cell's newest head is a link further away for every later batch, and each is a cache
+    /// miss.
     pub fn siblings(&self, cell: u32) -> Result<(Vec<Hash>, Option<Head>), Error> {
         let (tree, bottom) = (&self.start.tree, self.grid.levels);
         let above = |level: u32| cell >> (bottom - level);
-        let mut ahead = Ahead::with_capacity(64);
-        self.start.want_cells(&[cell], &mut ahead);
-        tree.want_paths(&[cell], &mut ahead);
+        let mut ahead = Prefetcher::with_capacity(64);
+        self.start.prefetch_cells(&[cell], &mut ahead);
+        tree.prefetch_paths(&[cell], &mut ahead);
         ahead.flush();
         let mut siblings = Vec::with_capacity(bottom as usize + 16);
         siblings.extend((1..=bottom).map(|level| Hash(tree.hash(level, above(level) ^ 1))));
-        self.start.want_buckets(&[cell], &mut ahead);
+        self.start.prefetch_buckets(&[cell], &mut ahead);
         ahead.flush();
 
         let (state, place) = self.now()?;
@@ -174,14 +175,14 @@ impl<R: Hashable> View<'_, R> {
     pub fn fetch(&self, cells: Range<u32>, heads: &[Head]) -> Result<Fetched<R>, Error> {
         let (cells, (state, _)) = (Vec::from_iter(cells), self.now()?);
         if cells.len() > 1 {
-            let mut ahead = Ahead::default();
-            heads.iter().for_each(|head| state.overlay.want(head.newest_change(), &mut ahead));
+            let mut ahead = Prefetcher::default();
+            heads.iter().for_each(|head| state.overlay.prefetch(head.newest_change(), &mut ahead));
             ahead.flush();
         }
-        Ok(fetch(self.lanes, &state, (self.changes, self.crowds), &cells, heads)?)
+        Ok(fetch(self.lanes, &state, (self.changes, self.overflow), &cells, heads)?)
     }
 
-    /// All the entries of `cells`, crowded or not.
+    /// All the entries of `cells`, overflowed or not.
     pub fn entries(&self, cells: Range<u32>) -> Result<Entries<R>, Error> {
         self.entries_from(cells.clone(), &self.heads(cells))
     }
@@ -191,9 +192,9 @@ impl<R: Hashable> View<'_, R> {
         let mut entries = Entries::with_capacity(fetched.len());
         for (cell, found) in cells.zip(&fetched.buckets) {
             fetched.copy_to(found.entries.clone(), &mut entries);
-            if let Some(crowd) = self.crowds.in_cell(self.grid, cell) {
+            if let Some(subtrie) = self.overflow.in_cell(self.grid, cell) {
                 let first = entries.len();
-                crowd.records(&mut entries.records);
+                subtrie.records(&mut entries.records);
                 entries.paths.extend(R::paths(self.lanes, &entries.records[first..]));
             }
         }

@@ -33,8 +33,8 @@ impl Lines {
     #[allow(unsafe_code)]
     pub fn all(&self) -> &[Line] {
         let count = self.0.len() / size_of::<Line>();
-        // SAFETY: the map is page-aligned, starts as zeros and lives as long as `self`. Nothing else
-        // has its address, so it is only ever reached as atomics.
+        // SAFETY: the map is page-aligned, starts as zeros and lives as long as `self`. Nothing
+        // else has its address, so it is only ever reached as atomics.
         unsafe { std::slice::from_raw_parts(self.0.as_mut_ptr().cast(), count) }
     }
 }
@@ -49,7 +49,8 @@ pub fn prefetch<T>(place: &T) {
 #[allow(unsafe_code)]
 pub fn prefetch_address(place: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 has SSE, and a prefetch of any address has no effect that a program sees.
+    // SAFETY: every x86-64 has SSE, and a prefetch of any address has no effect that a program
+    // sees.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         _mm_prefetch(place.cast(), _MM_HINT_T0);

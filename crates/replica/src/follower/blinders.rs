@@ -2,30 +2,27 @@
 //!
 //! Evidence against the next batch needs each slice's blinder at the last accepted one. Replay
 //! supplies it, but a segment at that very batch is not replayed and records none. The ledger could
-//! withhold it, so an open follower keeps its own: folding stops a batch short, and the blinders of
-//! pieces at the batch that it lands on go in this file.
+//! withhold it, so an open follower keeps its own: compaction stops a batch short, and the blinders
+//! of pieces at the batch that it lands on go in this file.
 
 use rootbook_protocol::Blinder;
 
-use super::records::Records;
+use super::files::{BLINDER_RECORD_BYTES, Files};
 use crate::Replica;
-use crate::books::Kept;
+use crate::totals::Kept;
 
-/// Under `data/`. Records of a slice's number and a blinder, which the signed table checks.
-pub const BLINDERS_FILE: &str = "blinders";
-pub const RECORD_BYTES: usize = 33;
-
-/// Gives restored slices the blinders that they lack, and keeps those that they will lack next time.
-pub async fn settle<R: Kept>(replica: &mut Replica<R>, records: &Records) {
-    let kept = records.blinders().await;
-    for [slice, blinder @ ..] in kept.as_chunks::<RECORD_BYTES>().0 {
+/// Gives restored slices the blinders that they lack, and keeps those that they will lack next
+/// time.
+pub async fn settle<R: Kept>(replica: &mut Replica<R>, files: &Files) {
+    let kept = files.blinders().await;
+    for [slice, blinder @ ..] in kept.as_chunks::<BLINDER_RECORD_BYTES>().0 {
         if let Some(slice) = replica.slices.get_mut(&usize::from(*slice)) {
             slice.try_blinder(Blinder(*blinder));
         }
     }
     let mut needed = Vec::new();
     for slice in replica.slices.values() {
-        if let Some(blinder) = slice.books().blinder
+        if let Some(blinder) = slice.slice_totals().blinder
             && slice.reader().segment_batch() == slice.batch()
         {
             needed.push(slice.number() as u8);
@@ -33,6 +30,6 @@ pub async fn settle<R: Kept>(replica: &mut Replica<R>, records: &Records) {
         }
     }
     if !needed.is_empty() && needed != kept {
-        records.keep_blinders(needed).await;
+        files.keep_blinders(needed).await;
     }
 }

@@ -1,9 +1,10 @@
 //! The loop of every auditor and proof server: fetch, check, apply, compare.
 
+pub mod accepted_log;
 mod blinders;
-pub mod logbook;
+mod files;
 mod pending;
-mod records;
+mod progress;
 mod salvage;
 mod short;
 
@@ -13,57 +14,28 @@ use std::time::Duration;
 
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::{Host, Lane, reached};
-use rootbook_protocol::{
-    AssetList, BatchNumber, Blinder, Encoded, Evidence, Finding, OpenRecord, Published,
-    SignedHeader, Totals, TrustError,
-};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, Finding, OpenRecord, TrustError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use logbook::{ACCEPTED_FILE, Accepted, check as check_logbook, read as read_logbook};
+pub use accepted_log::{
+    ACCEPTED_FILE, Accepted, check as check_accepted_log, read as read_accepted_log,
+};
+pub use files::EVIDENCE_FILE;
+use files::{Files, RetryingDisk};
 use pending::{Pending, Replayed};
-pub use records::EVIDENCE_FILE;
-use records::{Patient, Records};
+pub use progress::{NewestTotals, Phase, Progress};
 use short::ShortSlices;
 
-use crate::books::Kept;
-use crate::edition::Edition;
+use crate::batch_info::BatchInfo;
+use crate::dispute::confirm;
 use crate::replay::Mismatch;
-use crate::restore::{Goal, History};
-use crate::verdict::confirm;
+use crate::restore::{Goal, Sources};
+use crate::totals::Kept;
 use crate::{Reader, Replica, RestoreError, Settings};
 
-const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
-    Joining,
-    Following,
-    Repairing,
-    /// It accepts no more batches. With evidence, that holds after a restart too.
-    Halted,
-}
-
-#[derive(Clone, Debug)]
-pub struct Progress {
-    pub phase: Phase,
-    /// The newest batch accepted.
-    pub accepted: Option<SignedHeader>,
-    /// Until then, it may have accepted batches that it does not know of.
-    pub has_read_logbook: bool,
-    /// Why it is in this phase, for people.
-    pub detail: Option<String>,
-    pub evidence: Option<Arc<Evidence>>,
-}
-
-/// Every slice's totals at the newest accepted batch, with the blinders that open their commitments.
-#[derive(Clone)]
-pub struct NewestTotals {
-    pub published: Arc<Published>,
-    pub assets: Arc<AssetList>,
-    pub slices: Vec<(Blinder, Arc<Totals>)>,
-}
+const EVIDENCE_WRITE_WAIT: Duration = Duration::from_secs(2);
 
 /// Keeps a replica at the ledger's head, and runs its upkeep.
 pub struct Follower<R = OpenRecord> {
@@ -109,7 +81,8 @@ impl<R: Kept> Follower<R> {
         Self { replica, feed, progress, totals, ages, is_outdated, is_auditing, short_slices }
     }
 
-    /// Has a restore leap only over batches that it has accepted before, and judge all others.
+    /// Has a restore merge only batches that it has accepted before, and check all others one by
+    /// one.
     pub fn auditing(self) -> Self {
         Self { is_auditing: true, ..self }
     }
@@ -147,16 +120,16 @@ impl<R: Kept> Follower<R> {
 
     async fn follow_until_halted(&mut self, mut on_accepted: impl FnMut(Accepted) + Send) {
         let (host, pause) = (self.replica.host.clone(), self.replica.settings.retry());
-        let disk = Patient { host, pause, progress: self.progress.clone() };
+        let disk = RetryingDisk { host, pause, progress: self.progress.clone() };
         let old_evidence = disk.evidence().await;
-        let mut records = Records::open(disk.clone()).await;
-        reached!("start: the follower's logbook is read");
-        if let Some(last) = records.last()
+        let mut files = Files::open(disk.clone()).await;
+        reached!("start: the follower's accepted log is read");
+        if let Some(last) = files.last()
             && self.feed.keyring().check(&last.signed) == Err(TrustError::OtherLedger)
         {
             return self.halt("its data folder belongs to another ledger".into(), None);
         }
-        for accepted in records.accepted() {
+        for accepted in files.accepted() {
             // A fork among these would show again when the restore compares its chain.
             let _ = self.feed.remember(&accepted.signed);
             self.announce(accepted, &mut on_accepted);
@@ -170,7 +143,7 @@ impl<R: Kept> Follower<R> {
             let ended = tokio::select! {
                 biased;
                 bytes = disk.evidence_arrives(self.replica.settings.upkeep_pause()) => Err(bytes),
-                ended = self.restore_and_follow(&mut records, &mut on_accepted) => Ok(ended),
+                ended = self.restore_and_follow(&mut files, &mut on_accepted) => Ok(ended),
             };
             let ended = match ended {
                 Ok(ended) => ended,
@@ -183,7 +156,7 @@ impl<R: Kept> Follower<R> {
                 }
                 Err(RestoreError::Contradicted(evidence)) => {
                     if let Some(finding) = self.confirm(&evidence).await {
-                        return self.halt_for_good(&mut records, finding, &evidence).await;
+                        return self.halt_durably(&mut files, finding, &evidence).await;
                     }
                     tracing::warn!("evidence did not hold, so the damage is this node's own");
                     self.replica.slices.clear();
@@ -197,15 +170,15 @@ impl<R: Kept> Follower<R> {
     /// Follows until another restore is needed, and gives the phase to do that in.
     async fn restore_and_follow(
         &mut self,
-        records: &mut Records,
+        files: &mut Files,
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Result<Phase, RestoreError> {
-        let start = self.restore(records, on_accepted).await?;
+        let start = self.restore(files, on_accepted).await?;
         self.enter(Phase::Following);
         reached!("start: the follower is restored");
         let mut pending = Pending::default();
-        let stop = self.follow(start, records, &mut pending, on_accepted).await;
-        while let Some(durable) = pending.durable(records).await {
+        let stop = self.follow(start, files, &mut pending, on_accepted).await;
+        while let Some(durable) = pending.durable(files).await {
             self.publish(durable, on_accepted);
         }
         match stop {
@@ -218,9 +191,9 @@ impl<R: Kept> Follower<R> {
             Stop::Mismatched(batch, mismatches) => {
                 if mismatches.iter().any(|(_, mismatch)| matches!(mismatch, Mismatch::Differs)) {
                     // From here on no crash, outage or repair can carry the node past this batch.
-                    records.mark_unjudged(batch.number()).await;
+                    files.mark_unverified(batch.number()).await;
                 }
-                self.replica.judge(&self.feed, &batch, &mismatches).await?;
+                self.replica.assign_fault(&self.feed, &batch, &mismatches).await?;
                 Ok(Phase::Repairing)
             }
         }
@@ -229,16 +202,16 @@ impl<R: Kept> Follower<R> {
     async fn follow(
         &mut self,
         start: Accepted,
-        records: &Records,
+        files: &Files,
         pending: &mut Pending,
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Stop {
         let reader = self.reader();
-        let mut batches = self.batches_after(start.signed, start.slices);
+        let mut batches = self.short_slices.follow(&self.feed, start.signed, R::FORM, start.slices);
         loop {
             let batch = tokio::select! {
                 biased;
-                Some(durable) = pending.durable(records) => {
+                Some(durable) = pending.durable(files) => {
                     self.publish(durable, on_accepted);
                     continue;
                 }
@@ -261,8 +234,8 @@ impl<R: Kept> Follower<R> {
                 continue;
             }
             self.ages.reach("received", batch.published.header());
-            let edition = match Edition::new(batch.published.clone(), batch.assets.clone()) {
-                Ok(edition) => edition,
+            let info = match BatchInfo::new(batch.published.clone(), batch.assets.clone()) {
+                Ok(info) => info,
                 Err(evidence) => return Stop::Contradicted(evidence),
             };
             let had_short_slices = self.short_slices.are_wanted();
@@ -270,22 +243,25 @@ impl<R: Kept> Follower<R> {
                 if !mismatches.iter().any(|(slice, _)| batch.short.contains(slice)) {
                     return Stop::Mismatched(batch, mismatches);
                 }
-                if self.replace_short_slices(&mut batch, &mismatches).await.is_err() {
+                let replaced =
+                    self.short_slices.replace(&self.feed, R::FORM, &mut batch, &mismatches);
+                if replaced.await.is_err() {
                     return Stop::Unexpanded;
                 }
             }
             if had_short_slices && !self.short_slices.are_wanted() {
-                batches = self.batches_after(edition.signed(), start.slices);
+                batches =
+                    self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
             }
             self.ages.reach("replayed", batch.published.header());
-            pending.push((Accepted { signed: edition.signed(), ..start }, edition), records);
+            pending.push((Accepted { signed: info.signed(), ..start }, info), files);
         }
     }
 
     /// Nothing has acted on these batches until now, when no crash can let a fork of them in.
     fn publish(&mut self, durable: Vec<Replayed>, on_accepted: &mut impl FnMut(Accepted)) {
-        for (accepted, edition) in durable {
-            self.replica.advance(&edition);
+        for (accepted, info) in durable {
+            self.replica.advance(&info);
             self.replica.show();
             self.announce(accepted, on_accepted);
             self.ages.reach("accepted", &accepted.signed.header);
@@ -297,11 +273,11 @@ impl<R: Kept> Follower<R> {
         if self.totals.is_closed() {
             return;
         }
-        let edition = self.replica.edition();
+        let info = self.replica.info();
         let slices =
             Vec::from_iter(self.replica.slices.values().filter_map(|it| it.published_totals()));
-        if slices.len() == edition.published.table.len() {
-            let (published, assets) = (edition.published.clone(), edition.assets.clone());
+        if slices.len() == info.published.table.len() {
+            let (published, assets) = (info.published.clone(), info.assets.clone());
             self.totals.send_replace(Some(NewestTotals { published, assets, slices }));
         }
     }
@@ -309,24 +285,24 @@ impl<R: Kept> Follower<R> {
     /// Lands on the last accepted batch, or failing that accepts the earliest later one.
     async fn restore(
         &mut self,
-        records: &mut Records,
+        files: &mut Files,
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Result<Accepted, RestoreError> {
-        let before = records.last();
+        let before = files.last();
         let batch = before.map_or(0, |before| before.batch());
         let goal = Goal {
             batch,
-            last_leap: if self.is_auditing { batch } else { BatchNumber::MAX },
-            is_exact: records.is_next_unjudged(),
+            merge_until: if self.is_auditing { batch } else { BatchNumber::MAX },
+            is_exact: files.is_next_unverified(),
             anchor: before.map(|before| before.signed),
             is_outdated: std::mem::take(&mut self.is_outdated),
         };
         let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
-        let history = History::new(&self.feed, None, R::FORM);
-        let repaired = self.replica.reach(&history, &goal, &tell).await?;
-        blinders::settle(&mut self.replica, records).await;
+        let sources = Sources::new(&self.feed, None, R::FORM);
+        let repaired = self.replica.reach(&sources, &goal, &tell).await?;
+        blinders::settle(&mut self.replica, files).await;
 
-        let signed = self.replica.edition().signed();
+        let signed = self.replica.info().signed();
         let slices = self.replica.layout.as_ref().expect("it has been restored").range;
         let mut landed = Accepted { signed, form: R::FORM, slices, since: signed.header.batch };
         let resumed = before.filter(|before| before.batch() == landed.batch());
@@ -340,7 +316,7 @@ impl<R: Kept> Follower<R> {
                     let (from, to) = (before.batch() + 1, landed.batch());
                     tracing::warn!(from, to, "these batches can no longer be replayed");
                 }
-                records.accept(vec![landed]).await;
+                files.accept(vec![landed]).await;
             }
         }
         self.replica.show_repaired(&repaired);
@@ -376,10 +352,10 @@ impl<R: Kept> Follower<R> {
     }
 
     /// The halt is durable before it is reported, unless the disk would keep the operator waiting.
-    async fn halt_for_good(&self, records: &mut Records, finding: Finding, evidence: &Evidence) {
+    async fn halt_durably(&self, files: &mut Files, finding: Finding, evidence: &Evidence) {
         let report = || self.halt(describe(Some(finding)), Some(evidence.clone()));
-        let mut keeping = pin!(records.keep_evidence(evidence));
-        if timeout(EVIDENCE_PATIENCE, &mut keeping).await.is_err() {
+        let mut keeping = pin!(files.keep_evidence(evidence));
+        if timeout(EVIDENCE_WRITE_WAIT, &mut keeping).await.is_err() {
             report();
             keeping.await;
         }

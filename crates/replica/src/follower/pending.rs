@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use tokio_util::task::AbortOnDropHandle;
 
-use super::logbook::{Accepted, MAX_GROUP};
-use super::records::Records;
-use crate::edition::Edition;
+use super::accepted_log::{Accepted, MAX_GROUP};
+use super::files::Files;
+use crate::batch_info::BatchInfo;
 
-pub type Replayed = (Accepted, Arc<Edition>);
+pub type Replayed = (Accepted, Arc<BatchInfo>);
 
 #[derive(Default)]
 pub struct Pending {
@@ -27,13 +27,13 @@ impl Pending {
         self.replayed.len() >= MAX_GROUP
     }
 
-    pub fn push(&mut self, replayed: Replayed, records: &Records) {
+    pub fn push(&mut self, replayed: Replayed, files: &Files) {
         self.replayed.push_back(replayed);
-        self.start_sync(records);
+        self.start_sync(files);
     }
 
     /// The next batches to become durable, or `None` if none is waiting. Safe to cancel.
-    pub async fn durable(&mut self, records: &Records) -> Option<Vec<Replayed>> {
+    pub async fn durable(&mut self, files: &Files) -> Option<Vec<Replayed>> {
         let (sync, _) = self.syncing.as_mut()?;
         if sync.await.is_err() {
             // The runtime is shutting down. The headers may not be durable, so nothing may follow.
@@ -41,14 +41,14 @@ impl Pending {
         }
         let (_, count) = self.syncing.take()?;
         let durable = self.replayed.drain(..count).collect();
-        self.start_sync(records);
+        self.start_sync(files);
         Some(durable)
     }
 
-    fn start_sync(&mut self, records: &Records) {
+    fn start_sync(&mut self, files: &Files) {
         if self.syncing.is_none() && !self.replayed.is_empty() {
             let group = self.replayed.iter().map(|(accepted, _)| *accepted).collect();
-            let sync = AbortOnDropHandle::new(tokio::spawn(records.accept(group)));
+            let sync = AbortOnDropHandle::new(tokio::spawn(files.accept(group)));
             self.syncing = Some((sync, self.replayed.len()));
         }
     }

@@ -1,15 +1,13 @@
-//! Going back to plain slices when short ones fail.
+//! Asking for short slices, and going back to plain ones when those fail.
 //!
-//! A short slice is only its source's word. One that does not replay says nothing about the ledger,
-//! nor even about the source: two entries may share the 64 bits that name one.
+//! No signed digest covers a short slice. One that does not replay says nothing about the ledger,
+//! nor even about its source: two entries may share the 64 bits that name one.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_feed::{Batch, FeedError};
+use rootbook_feed::{Batch, FeedClient, FeedError};
 use rootbook_io::reached;
-use rootbook_protocol::{BatchNumber, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Form, SignedHeader, SliceRange};
 
-use super::Follower;
-use crate::books::Kept;
 use crate::replay::Mismatch;
 
 /// By chance, one batch in a million fails at 300 million entries. Two this close are no chance.
@@ -41,32 +39,35 @@ impl ShortSlices {
             self.are_wanted = false;
         }
     }
-}
 
-impl<R: Kept> Follower<R> {
-    pub(super) fn batches_after(
+    /// The batches after `last`.
+    pub fn follow(
         &self,
+        feed: &FeedClient,
         last: SignedHeader,
+        form: Form,
         range: SliceRange,
     ) -> rootbook_feed::Follower {
-        if self.short_slices.are_wanted {
-            self.feed.follow_short(last, R::FORM, range)
+        if self.are_wanted {
+            feed.follow_short(last, form, range)
         } else {
-            self.feed.follow(last, R::FORM, Some(range))
+            feed.follow(last, form, Some(range))
         }
     }
 
     /// Fetches the plain form of each short slice that has failed.
-    pub(super) async fn replace_short_slices(
+    pub async fn replace(
         &mut self,
+        feed: &FeedClient,
+        form: Form,
         batch: &mut Batch,
         mismatches: &[(usize, Mismatch)],
     ) -> Result<(), FeedError> {
         reached!("follower: a short slice does not expand");
-        self.short_slices.note_failure(batch.number());
+        self.note_failure(batch.number());
         let failed = mismatches.iter().map(|(slice, _)| *slice);
         let failed = Vec::from_iter(failed.filter(|slice| batch.short.contains(slice)));
-        let fetch = |slice| self.feed.slice(&batch.published, R::FORM, slice);
+        let fetch = |slice| feed.slice(&batch.published, form, slice);
         let plain = stream::iter(failed.clone()).map(fetch).buffered(SLICES_AT_ONCE);
         for (slice, plain) in failed.into_iter().zip(plain.try_collect::<Vec<_>>().await?) {
             batch.slices[slice - batch.range.first()] = plain;

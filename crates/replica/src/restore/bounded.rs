@@ -6,7 +6,7 @@ use rootbook_feed::{Archive, FeedClient};
 use rootbook_protocol::BatchNumber;
 use tokio::time::{Instant, sleep};
 
-use super::{Goal, History, Restore, RestoreError, Setback};
+use super::{AttemptError, Goal, Restore, RestoreError, Sources};
 use crate::{Pinned, Replica};
 
 #[derive(Debug, thiserror::Error)]
@@ -22,9 +22,9 @@ pub enum Stuck {
 }
 
 impl Replica {
-    /// Once this returns, no fold is under way, and none begins before the next restore.
+    /// Once this returns, no compaction is under way, and none begins before the next restore.
     pub async fn stop_upkeep(&self) {
-        self.upkeep.tend_only(Vec::new()).await;
+        self.upkeep.maintain_only(Vec::new()).await;
     }
 
     /// Like [`Self::restore`], but it fails once it has got no further for `patience`, and where
@@ -36,25 +36,25 @@ impl Replica {
         at_least: BatchNumber,
         patience: Duration,
     ) -> Result<Pinned, Stuck> {
-        let goal = Goal { last_leap: 0, ..Goal::at_least(at_least) };
-        let history = History::new(feed, Some(archive), rootbook_protocol::Form::Open)
+        let goal = Goal { merge_until: 0, ..Goal::at_least(at_least) };
+        let sources = Sources::new(feed, Some(archive), rootbook_protocol::Form::Open)
             .with_patience(patience);
         let mut restore = Restore {
             replica: self,
-            history: &history,
+            sources: &sources,
             goal: &goal,
             tell: &drop,
             without_segment: Default::default(),
             is_outdated: false,
-            failed_leap: 0,
+            failed_merge: 0,
         };
         let (mut reached, mut since) = (0, Instant::now());
         loop {
             let cause = match restore.attempt().await {
                 Ok(()) => return Ok(self.show()),
-                Err(Setback::Final(error)) => return Err(error.into()),
-                Err(Setback::Outdated) => return Err(Stuck::Outdated),
-                Err(Setback::Passing(cause)) => cause,
+                Err(AttemptError::Final(error)) => return Err(error.into()),
+                Err(AttemptError::Outdated) => return Err(Stuck::Outdated),
+                Err(AttemptError::Transient(cause)) => cause,
             };
             let now: u64 = restore.replica.slices.values().map(|slice| slice.batch() + 1).sum();
             if now > reached {

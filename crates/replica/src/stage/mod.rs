@@ -1,41 +1,54 @@
 //! Making a batch, as a ledger node does: open it, apply rows as they come, and close it.
 //!
-//! An apply tags its rows and deals them out to slices. A slice that has enough of them takes a
-//! *step*, which nets them into the working version of its tree. The close takes a last step, and
-//! hashes each slice's delta and rows. Nothing in the result depends on how the rows were cut.
+//! An apply tags its rows and partitions them by slice. A slice that has enough of them takes a
+//! *step*, which nets them into the working version of its tree, which nobody can read. Two things
+//! cannot go into the tree yet:
 //!
-//! A split node does the same in halves. Its head has the [`Dealer`], each worker's replica closes
-//! a [`Part`], and the head [joins](Staged::join) those.
+//! - a sum that would take an entry out of range waits for later rows to bring it back (`share`);
+//! - rows of an asset that is not listed wait for the close (`unlisted`).
+//!
+//! The close takes a last step in each slice, drops the entries that ended where they began, and
+//! hashes the slice's deltas and rows.
+//!
+//! The result does not depend on how the rows were cut or ordered, and a refusal names the same row
+//! however they were cut. An error ends the batch: later applies do nothing, and the close repeats
+//! it. Every call blocks, and may use the compute threads.
+//!
+//! A split node does the same in halves. Its head tags and partitions the rows, each worker's
+//! replica closes a [`Part`], and the head [joins](Staged::join) those.
 
-mod abridged;
-mod dealer;
+mod error;
 mod net;
 mod open_batch;
-mod repeat;
+mod partitioner;
 mod rows;
+mod rows_digest;
 mod share;
 mod tagging;
 mod unlisted;
+mod write_reports;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use rootbook_client::submit::{Kind, Malformed, Reason};
+use rootbook_client::submit::{Kind, Malformed};
 use rootbook_feed::Inserts;
 use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, DecodeError, Digest, Header, OpenRecord, Root, TopTree,
 };
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
 
-pub use self::abridged::RowKeys;
-pub use self::dealer::{Dealer, Dealt};
+pub use self::error::StageError;
+pub(crate) use self::open_batch::Open;
+pub use self::open_batch::{Hurry, Part};
 use self::open_batch::{OpenBatch, damaged};
-pub use self::repeat::RowsDigest;
+pub use self::partitioner::{Dealer, Dealt};
 use self::rows::join_digests;
+pub use self::rows_digest::RowsDigest;
 use self::share::Share;
 pub use self::tagging::Tagger;
 use self::tagging::{RUN_BYTES, Run};
+pub use self::write_reports::RowKeys;
 use crate::Replica;
 use crate::replica::Unpublished;
 
@@ -52,17 +65,6 @@ pub struct Staged {
     pub assets: Arc<AssetList>,
     /// The same for the same rows, in any order and however they were cut.
     pub rows_digest: Digest,
-}
-
-/// What one key range makes of a batch. Each list has one item for each of its slices.
-#[derive(Default)]
-pub struct Part {
-    pub table: Vec<SliceSummary>,
-    pub rows_digests: Vec<Digest>,
-    pub open: Vec<Bytes>,
-    pub inserts: Vec<Inserts>,
-    /// On a worker: the writes since [`Replica::tell_writes`].
-    pub untold: Vec<Bytes>,
 }
 
 impl Staged {
@@ -94,63 +96,25 @@ impl Staged {
     }
 }
 
-/// Why the open batch cannot be staged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StageError {
-    /// What the reader said of the first chunk at fault.
-    #[error(transparent)]
-    Malformed(Malformed),
-    /// Of all the rows that break a rule, this names the first.
-    #[error(transparent)]
-    Refused(Reason),
-    /// Call [`Replica::restore`], which repairs the slice, and give the batch again from its start.
-    #[error("slice {slice} is damaged")]
-    Damaged { slice: usize },
-}
-
-/// Lets another task say that the open batch's close has come, while an apply has the replica.
-#[derive(Clone, Default)]
-pub struct Hurry(Arc<AtomicBool>);
-
-impl Hurry {
-    /// Until the next batch opens, applies leave the tree to the close, which has every thread.
-    /// That changes how soon the result comes, and never the result.
-    pub fn ask(&self) {
-        self.0.store(true, Relaxed);
-    }
-
-    fn is_asked(&self) -> bool {
-        self.0.load(Relaxed)
-    }
-}
-
-/// The batch that is taking rows.
-pub(crate) struct Open {
-    /// A worker has none, since its head deals.
-    dealer: Option<Dealer>,
-    /// Or why they take no more.
-    slices: Result<OpenBatch, StageError>,
-}
-
 /// For a node that holds every slice.
 impl Replica<OpenRecord> {
     /// Opens a batch on top of the newest staged one. Panics if one is open.
     pub fn open(&mut self, secret: &Secret, kind: Kind) {
-        let Header { ledger, slicing, .. } = *self.edition().header();
+        let Header { ledger, slicing, .. } = *self.info().header();
         assert_eq!(self.slices.len(), slicing.count(), "a ledger holds every slice");
         let batch = self.newest_staged() + 1;
         let blinders = slicing.all().slices().map(|slice| secret.blinder(&ledger, batch, slice));
         self.open_slices(kind, &Vec::from_iter(blinders), false);
         let (workers, assets) = (self.host.workers.clone(), self.staged_assets().clone());
-        let dealer = Dealer::new(workers, &self.settings, (secret, slicing), kind, assets);
-        self.opened().dealer = Some(dealer);
+        let partitioner = Dealer::new(workers, &self.settings, (secret, slicing), kind, assets);
+        self.opened().partitioner = Some(partitioner);
     }
 
     /// How many rows the open batch holds, if one is open. After an error it holds none.
     pub fn open_rows(&self) -> Option<u32> {
-        self.open.as_ref().map(|open| match (&open.slices, &open.dealer) {
+        self.open.as_ref().map(|open| match (&open.slices, &open.partitioner) {
             (Err(_), _) => 0,
-            (Ok(_), Some(dealer)) => dealer.rows(),
+            (Ok(_), Some(partitioner)) => partitioner.rows(),
             (Ok(slices), None) => slices.rows as u32,
         })
     }
@@ -173,25 +137,27 @@ impl Replica<OpenRecord> {
         chunks: &[C],
         read: impl Fn(&C, &mut Tagger<'_>) -> Result<(), Malformed> + Sync,
     ) -> Result<(), StageError> {
-        let Open { dealer, slices } = self.opened();
-        let dealer = dealer.as_mut().expect("it was opened with the secret");
-        advance(slices, |slices| dealer.deal(chunks, read).map(|dealt| slices.take(dealt.0)))
+        let Open { partitioner, slices } = self.opened();
+        let partitioner = partitioner.as_mut().expect("it was opened with the secret");
+        advance(slices, |slices| {
+            partitioner.deal(chunks, read).map(|partitioned| slices.take(partitioned.0))
+        })
     }
 
     /// Stages the open batch. After an error nothing is left of it.
     pub fn close(&mut self) -> Result<Staged, StageError> {
-        let Open { dealer, slices } = self.opened();
-        let dealer = dealer.take().expect("it was opened with the secret");
-        let (kind, mut assets) = (dealer.kind(), None);
+        let Open { partitioner, slices } = self.opened();
+        let partitioner = partitioner.take().expect("it was opened with the secret");
+        let (kind, mut assets) = (partitioner.kind(), None);
         // The close repeats any error.
         _ = advance(slices, |slices| {
-            let (listed, list) = dealer.finish()?;
+            let (listed, list) = partitioner.finish()?;
             slices.take(listed.0);
             assets = Some(list);
             Ok(())
         });
         let part = self.close_part(assets)?;
-        let place = (self.newest_staged(), self.edition().header().slicing);
+        let place = (self.newest_staged(), self.info().header().slicing);
         Ok(Staged::join(place, kind, self.staged_assets().clone(), [part]))
     }
 }
@@ -207,7 +173,7 @@ impl Replica<OpenRecord> {
     fn open_slices(&mut self, kind: Kind, blinders: &[Blinder], has_head: bool) {
         assert!(self.open.is_none(), "one batch takes rows at a time");
         assert_eq!(blinders.len(), self.slices.len());
-        self.hurry.0.store(false, Relaxed);
+        self.hurry.reset();
         let assets = self.staged_assets().clone();
         let shares = self.slices.values_mut().zip(blinders).map(|(slice, &blinder)| {
             slice.open(&assets).map_err(damaged(&self.reader, slice))?;
@@ -222,12 +188,12 @@ impl Replica<OpenRecord> {
             workers: self.host.workers.clone(),
             reader: self.reader.clone(),
         });
-        self.open = Some(Open { dealer: None, slices });
+        self.open = Some(Open { partitioner: None, slices });
     }
 
     /// Takes what [`Dealt::encode`] gave, for the next step or the close.
     pub fn take_rows(&mut self, encoded: &[Bytes]) -> Result<(), DecodeError> {
-        let (slicing, lanes) = (self.edition().header().slicing, self.settings.lanes());
+        let (slicing, lanes) = (self.info().header().slicing, self.settings.lanes());
         let range = self.settings.slices.unwrap_or(slicing.all());
         let mut pieces = encoded.iter().flat_map(|bytes| bytes.chunks(RUN_BYTES));
         let threads = encoded.iter().map(Bytes::len).sum::<usize>() / RUN_BYTES;
@@ -282,12 +248,12 @@ impl Replica<OpenRecord> {
 
     /// The newest batch that is closed, published or not.
     fn newest_staged(&self) -> BatchNumber {
-        self.edition().batch() + self.unpublished.len() as u64
+        self.info().batch() + self.unpublished.len() as u64
     }
 
     /// That batch's list.
     pub fn staged_assets(&self) -> &Arc<AssetList> {
-        self.unpublished.back().map_or(&self.edition().assets, |it| &it.assets)
+        self.unpublished.back().map_or(&self.info().assets, |it| &it.assets)
     }
 
     fn opened(&mut self) -> &mut Open {

@@ -1,6 +1,7 @@
 //! The slices of the batch that is taking rows, and how their work is shared among threads.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rootbook_client::submit::Reason;
@@ -12,15 +13,15 @@ use rootbook_store::Error;
 
 use super::share::{Encoded, Share};
 use super::tagging::Run;
-use super::{Hurry, Part, StageError};
+use super::{Dealer, StageError};
 use crate::Reader;
 use crate::slice::Slice;
 
 /// A slice takes a step once this many rows wait. Smaller steps leave the hashing lanes empty and
 /// rehash the top of the tree more often. Larger ones leave more for the close.
 const STEP_ROWS: usize = 16;
-/// Up to this many of a slice's rows are gathered on the caller's thread, so that the reads from disk
-/// of all slices start at once. More are left for the thread that will work on them.
+/// Up to this many of a slice's rows are gathered on the caller's thread, so that the reads from
+/// disk of all slices start at once. More are left for the thread that will work on them.
 const FEW_ROWS: usize = 32;
 const _: () = assert!(STEP_ROWS <= FEW_ROWS, "rows that are left are due for a step");
 /// Steps wake one more thread for every so many rows. Until the close nobody is waiting, and waking
@@ -29,6 +30,45 @@ const ROWS_A_STEPPING_THREAD: usize = 1024;
 const ROWS_A_CLOSING_THREAD: usize = 32;
 /// A thread hashes this many slices' bytes side by side, which nearly fills 32 lanes.
 const HASHED_TOGETHER: usize = 10;
+
+/// What one key range makes of a batch. Each list has one item for each of its slices.
+#[derive(Default)]
+pub struct Part {
+    pub table: Vec<SliceSummary>,
+    pub rows_digests: Vec<Digest>,
+    pub open: Vec<Bytes>,
+    pub inserts: Vec<Inserts>,
+    /// On a worker: the writes since [`tell_writes`](crate::Replica::tell_writes).
+    pub untold: Vec<Bytes>,
+}
+
+/// Lets another task say that the open batch's close has come, while an apply has the replica.
+#[derive(Clone, Default)]
+pub struct Hurry(Arc<AtomicBool>);
+
+impl Hurry {
+    /// Until the next batch opens, applies leave the tree to the close, which has every thread.
+    /// That changes how soon the result comes, and never the result.
+    pub fn ask(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub(super) fn reset(&self) {
+        self.0.store(false, Relaxed);
+    }
+
+    fn is_asked(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+/// The batch that is taking rows.
+pub(crate) struct Open {
+    /// A worker has none, since its head partitions the rows.
+    pub partitioner: Option<Dealer>,
+    /// Or why they take no more.
+    pub slices: Result<OpenBatch, StageError>,
+}
 
 pub struct OpenBatch {
     pub assets: Arc<AssetList>,
@@ -40,7 +80,7 @@ pub struct OpenBatch {
     pub rows: usize,
     pub lanes: Lanes,
     pub workers: Arc<dyn Workers>,
-    /// Hears of damage.
+    /// Damaged slices are reported here.
     pub reader: Reader,
 }
 
@@ -150,7 +190,7 @@ impl OpenBatch {
                 open,
                 blind,
                 subtree: slice.subtree(),
-                totals: slice.books().commitment().expect("it was closed with a blinder"),
+                totals: slice.slice_totals().commitment().expect("it was closed with a blinder"),
             };
             Closed {
                 slice: slice.number(),

@@ -75,7 +75,8 @@ impl Rows {
     }
 }
 
-/// The digest of a batch's rows, from each slice's. Saved headers depend on it, so it never changes.
+/// The digest of a batch's rows, from each slice's. Saved headers depend on it, so it never
+/// changes.
 pub fn join_digests(kind: Kind, slices: &[Digest]) -> Digest {
     Digest(sha256(&[&[kind as u8], &Vec::from_iter(slices.iter().flat_map(|digest| digest.0))]))
 }

@@ -12,10 +12,10 @@ use rootbook_protocol::encode_slice;
 use rootbook_protocol::{Amount, AssetList, Blinder, Leaf, OpenRecord, Path, ValueHash};
 use rootbook_store::Error;
 
-use super::abridged::tell_write;
 use super::net::{Net, OutOfRange};
 use super::rows::Rows;
 use super::tagging::{Run, TaggedRow};
+use super::write_reports::encode_write;
 use crate::slice::Slice;
 
 pub struct Share {
@@ -65,7 +65,7 @@ impl Share {
         let (first, mut out) = (self.outcomes.len() - self.untold(), Vec::new());
         for (row, outcome) in self.rows.as_slice()[first..].iter().zip(&self.outcomes[first..]) {
             if let Some(write) = *outcome {
-                tell_write(row.number, Some(self.writes[write as usize].new), &mut out);
+                encode_write(row.number, Some(self.writes[write as usize].new), &mut out);
             }
         }
         self.told = self.told.map(|_| self.outcomes.len());
@@ -143,8 +143,8 @@ impl Share {
         Ok(())
     }
 
-    /// Early rows left the cache long ago. Read in order they stream back in, where the walk by path
-    /// would wait for each.
+    /// Brings the rows back into the cache, which early ones left long ago. Read in order they
+    /// stream back in, where the walk by path would wait for each.
     fn warm(&self) {
         let rows =
             self.rows.as_slice().iter().map(|row| row.path.0[0] ^ row.tag.0[31] ^ row.amount as u8);
@@ -173,7 +173,7 @@ impl Share {
                 if first.old != last.new {
                     changes.push((row, first.old, last));
                 } else if self.told.is_some() {
-                    tell_write(row.number, None, &mut untold);
+                    encode_write(row.number, None, &mut untold);
                 }
             }
         }

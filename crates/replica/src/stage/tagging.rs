@@ -1,4 +1,4 @@
-//! Giving rows their tags and paths, and dealing them out to slices.
+//! Giving rows their tags and paths, and partitioning them by slice.
 
 use rootbook_client::submit::{Malformed, Row, Sign};
 use rootbook_hash::Lanes;

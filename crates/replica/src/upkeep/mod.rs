@@ -1,6 +1,6 @@
-//! Driving the store's folding and scrubbing, at low priority unless folding is behind.
+//! Driving the store's compaction and scrubbing, at low priority unless compaction is behind.
 
-mod lulls;
+mod schedule;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{Error, Folder, Scrubber};
+use rootbook_store::{Compactor, Error, Scrubber};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use self::lulls::Lulls;
-use crate::books::Kept;
+use self::schedule::Schedule;
+use crate::totals::Kept;
 use crate::{Reader, Settings};
 
 #[derive(Clone)]
@@ -25,16 +25,16 @@ struct Shared<R> {
     pause: Duration,
     records_to_scrub: usize,
     scrubs: Counter,
-    /// Follows the writer and not the readers' view, so that a long replay is folded as it goes.
+    /// Follows the writer and not the readers' view, so that a long replay is compacted as it goes.
     slices: Mutex<Vec<rootbook_store::Reader<R>>>,
     /// The longest list yet, which reads every slice.
     assets: Mutex<Arc<AssetList>>,
     /// Held through each step.
-    crew: Arc<tokio::sync::Mutex<Crew<R>>>,
+    jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
 }
 
-struct Crew<R> {
-    folder: Folder<R>,
+struct Jobs<R> {
+    compactor: Compactor<R>,
     scrubber: Scrubber,
     is_disk_failing: bool,
     has_asked_for_memory: bool,
@@ -44,8 +44,8 @@ impl<R: Kept> Upkeep<R> {
     pub fn new(host: &Host, reader: Reader<R>, settings: &Settings) -> Self {
         let pause_ms = settings.upkeep_ms.max(1);
         let records = settings.scrub_records_per_s.saturating_mul(pause_ms).div_ceil(1000);
-        let crew = Crew {
-            folder: Folder::default(),
+        let jobs = Jobs {
+            compactor: Compactor::default(),
             scrubber: Scrubber::default(),
             is_disk_failing: false,
             has_asked_for_memory: false,
@@ -58,15 +58,15 @@ impl<R: Kept> Upkeep<R> {
             records_to_scrub: records as usize,
             slices: Mutex::default(),
             assets: Mutex::default(),
-            crew: Arc::new(crew.into()),
+            jobs: Arc::new(jobs.into()),
         }))
     }
 
     /// Once this returns, no step touches any other slice, so its segment may be replaced.
-    pub async fn tend_only(&self, slices: Vec<rootbook_store::Reader<R>>) {
-        let was_tending = !std::mem::replace(&mut *self.0.slices.lock(), slices).is_empty();
-        if was_tending {
-            drop(self.0.crew.lock().await);
+    pub async fn maintain_only(&self, slices: Vec<rootbook_store::Reader<R>>) {
+        let had_slices = !std::mem::replace(&mut *self.0.slices.lock(), slices).is_empty();
+        if had_slices {
+            drop(self.0.jobs.lock().await);
         }
     }
 
@@ -80,22 +80,23 @@ impl<R: Kept> Upkeep<R> {
 
     pub async fn run(
         self,
-        fold_limit: Option<watch::Receiver<BatchNumber>>,
+        compaction_limit: Option<watch::Receiver<BatchNumber>>,
         shutdown: CancellationToken,
     ) {
         let forever = async {
-            let mut lulls = Lulls::new(self.0.pause, self.0.reader.subscribe());
+            let mut schedule = Schedule::new(self.0.pause, self.0.reader.subscribe());
             let mut is_catching_up = false;
             loop {
                 if !is_catching_up {
-                    lulls.next().await;
+                    schedule.next().await;
                 }
-                let limit = fold_limit.as_ref().map_or(BatchNumber::MAX, |limit| *limit.borrow());
-                let (shared, mut crew) = (self.0.clone(), self.0.crew.clone().lock_owned().await);
-                // At low priority, folding gets next to nothing of cores that batches keep busy.
-                let is_behind = Folder::is_behind(&shared.sound_slices(), limit);
+                let limit =
+                    compaction_limit.as_ref().map_or(BatchNumber::MAX, |limit| *limit.borrow());
+                let (shared, mut jobs) = (self.0.clone(), self.0.jobs.clone().lock_owned().await);
+                // At low priority, compaction gets next to nothing of cores that batches keep busy.
+                let is_behind = Compactor::is_behind(&shared.sound_slices(), limit);
                 let lane = if is_behind { Lane::Compute } else { Lane::Background };
-                let step = move || shared.step(&mut crew, limit, is_behind);
+                let step = move || shared.step(&mut jobs, limit, is_behind);
                 is_catching_up = self.0.workers.run(lane, step).await && is_behind;
             }
         };
@@ -104,7 +105,7 @@ impl<R: Kept> Upkeep<R> {
 }
 
 impl<R: Kept> Shared<R> {
-    /// Folding a damaged slice could turn a passing fault in memory into one on disk.
+    /// Compacting a damaged slice could turn a passing fault in memory into one on disk.
     fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
         let damaged = self.reader.damaged_slices();
         let mut slices = self.slices.lock().clone();
@@ -113,10 +114,10 @@ impl<R: Kept> Shared<R> {
     }
 
     /// Returns whether it finished a segment.
-    fn step(&self, crew: &mut Crew<R>, fold_limit: BatchNumber, is_behind: bool) -> bool {
+    fn step(&self, jobs: &mut Jobs<R>, compaction_limit: BatchNumber, is_behind: bool) -> bool {
         let slices = self.sound_slices();
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
-            && !std::mem::replace(&mut crew.has_asked_for_memory, true)
+            && !std::mem::replace(&mut jobs.has_asked_for_memory, true)
         {
             tracing::warn!(
                 needed_mib,
@@ -124,30 +125,30 @@ impl<R: Kept> Shared<R> {
             );
         }
 
-        let folded = match is_behind {
-            true => crew.folder.catch_up(&slices, fold_limit, &*self.workers),
-            false => crew.folder.step(&slices, fold_limit),
+        let compacted = match is_behind {
+            true => jobs.compactor.catch_up(&slices, compaction_limit, &*self.workers),
+            false => jobs.compactor.step(&slices, compaction_limit),
         };
-        let has_folded = folded.as_ref().is_ok_and(|folded| folded.segments > 0);
-        match folded {
-            Ok(_) => crew.is_disk_failing &= !has_folded,
+        let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
+        match compacted {
+            Ok(_) => jobs.is_disk_failing &= !has_compacted,
             Err((slice, Error::Io(error))) => {
-                if !std::mem::replace(&mut crew.is_disk_failing, true) {
-                    tracing::warn!(slice, %error, "cannot fold: changes pile up in memory");
+                if !std::mem::replace(&mut jobs.is_disk_failing, true) {
+                    tracing::warn!(slice, %error, "cannot compact: changes pile up in memory");
                 }
             }
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
 
         let assets = self.assets.lock().clone();
-        match crew.scrubber.step(&slices, &assets, self.records_to_scrub) {
+        match jobs.scrubber.step(&slices, &assets, self.records_to_scrub) {
             Ok(()) => {}
             // A batch with a new asset was published in the middle of the step.
             Err((_, Error::UnknownAsset { .. })) if assets.count() < self.assets.lock().count() => {
             }
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
-        self.scrubs.inc_by(crew.scrubber.rounds() - self.scrubs.get());
-        has_folded
+        self.scrubs.inc_by(jobs.scrubber.rounds() - self.scrubs.get());
+        has_compacted
     }
 }

@@ -69,7 +69,8 @@ fn rows_digest(slicing: Slicing, kind: Kind, rows: &[Row<'_>]) -> Digest {
     Digest::of(&Vec::from_iter([kind as u8].into_iter().chain(digests)))
 }
 
-/// Few entries in many rows. Without `faults` every entry ends in range, whatever it passes through.
+/// Few entries in many rows. Without `faults` every entry ends in range, whatever it passes
+/// through.
 fn draw<'a>(
     random: &mut StdRng,
     model: &Model,

@@ -112,7 +112,7 @@ async fn strides_of_any_length_land_on_the_same_window() {
 
 /// The first stride is taken as the segments are opened, and may end before some of them begin.
 #[tokio::test(start_paused = true)]
-async fn a_restart_leaps_from_segments_of_any_age_in_strides_of_any_length() {
+async fn a_restart_merges_deltas_onto_segments_of_any_age_in_strides_of_any_length() {
     let mut chain = Chain::new(2, 30);
     chain.grow(60);
     let (world, disk) = (World::new(chain.clone(), 1).await, MemoryDisk::new());
@@ -132,7 +132,7 @@ async fn a_restart_leaps_from_segments_of_any_age_in_strides_of_any_length() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leap_that_lands_on_a_wrong_root_is_traced_to_its_batch() {
+async fn a_merged_replay_that_ends_on_a_wrong_root_is_traced_to_its_batch() {
     let mut chain = Chain::new(2, 30);
     chain.grow(3);
     let draft = chain.draft(24);

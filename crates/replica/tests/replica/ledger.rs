@@ -21,7 +21,7 @@ pub struct Node {
     host: Host,
     pub replica: Replica,
     archive: Archive,
-    fold_limit: watch::Sender<BatchNumber>,
+    compaction_limit: watch::Sender<BatchNumber>,
     _running: DropGuard,
 }
 
@@ -65,10 +65,10 @@ impl Node {
         let (writing, stop) = (archive.clone(), shutdown.clone());
         tokio::spawn(async move { writing.run(stop).await });
         let mut replica = Replica::new(host.clone(), settings(WINDOW));
-        let (fold_limit, limit) = watch::channel(0);
+        let (compaction_limit, limit) = watch::channel(0);
         tokio::spawn(replica.upkeep(Some(limit), shutdown.clone()));
         replica.restore(&world.feed(&host), Some(&archive), at_least).await.unwrap();
-        Self { host, replica, archive, fold_limit, _running: shutdown.drop_guard() }
+        Self { host, replica, archive, compaction_limit, _running: shutdown.drop_guard() }
     }
 
     pub async fn repair(&mut self, world: &World) {
@@ -151,14 +151,14 @@ async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_re
 }
 
 #[tokio::test(start_paused = true)]
-async fn pieces_pass_neither_the_fold_limit_nor_the_window() {
+async fn pieces_pass_neither_the_compaction_limit_nor_the_window() {
     let mut chain = Chain::new(2, 200);
     chain.grow(24);
     let mut node = Node::start(&lone_world(&chain).await, &found(&chain), 0).await;
     let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
     for batch in 1..=24 {
         let limit = if batch <= 14 { 3 } else { batch };
-        node.fold_limit.send_replace(limit);
+        node.compaction_limit.send_replace(limit);
         node.commit(&chain, batch).await;
         for (slice, form) in (0..4).flat_map(|slice| [(slice, Form::Open), (slice, Form::Blind)]) {
             let chunks: Vec<_> =
@@ -169,7 +169,7 @@ async fn pieces_pass_neither_the_fold_limit_nor_the_window() {
             assert_eq!(piece, chain.piece(at, form, slice));
         }
     }
-    assert!(node.replica.reader().oldest_segment() > Some(14), "folding went on");
+    assert!(node.replica.reader().oldest_segment() > Some(14), "compaction went on");
 }
 
 #[tokio::test(start_paused = true)]
@@ -179,7 +179,7 @@ async fn after_a_power_cut_the_window_comes_back_with_no_peer() {
     let (world, disk) = (lone_world(&chain).await, found(&chain));
     let mut node = Node::start(&world, &disk, 0).await;
     for batch in 1..=14 {
-        node.fold_limit.send_replace(batch - 1);
+        node.compaction_limit.send_replace(batch - 1);
         node.commit(&chain, batch).await;
     }
     drop(node);
@@ -246,14 +246,14 @@ async fn pieces_whose_batch_is_pruned_during_the_restore_are_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_segment_is_written_for_a_batch_that_was_leapt_over() {
+async fn no_segment_is_written_for_a_batch_that_a_merged_replay_skipped() {
     let mut chain = Chain::new(2, 200);
     chain.grow(20);
     let (disk, world) = (found(&chain), World::new(chain.clone(), 1).await);
     let mut node = Node::start(&world, &disk, 20).await;
     let pieces = Pieces::new(&node.host, node.replica.reader(), SECRET);
     for (limit, expected) in [(10, 0), (17, 17)] {
-        node.fold_limit.send_replace(limit);
+        node.compaction_limit.send_replace(limit);
         for _ in 0..2 * WINDOW {
             let head = world.grow(1);
             let chain = world.chain();

@@ -1,8 +1,17 @@
-//! The bytes of a segment file, as `docs/engine.md` gives them.
+//! The bytes of a segment file. Numbers are big-endian, and CRC-32 is the one in zlib.
 //!
-//! ```text
-//! head ‖ records ‖ a CRC-32 for each block of records ‖ count ‖ CRC-32 of all but the records
-//! ```
+//! | Bytes | Field |
+//! |---|---|
+//! | 4 | `RBSG` |
+//! | 1 | version, 1 |
+//! | 1 | form, `O` or `B` |
+//! | 1 | the number of bits that name a slice |
+//! | 1 | slice |
+//! | 8 | batch |
+//! | count × 50 or 64 | records in strictly rising path order, as in a delta, with no deletes |
+//! | ⌈count / 1024⌉ × 4 | CRC-32 of each block of 1,024 records |
+//! | 8 | count |
+//! | 4 | CRC-32 of every field above except the records |
 
 use rootbook_protocol::{BatchNumber, Form, Slicing};
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use rootbook_protocol::{Path, Record};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 use crate::prefix::Grid;
 
 #[derive(Clone, Copy, Default)]
@@ -103,7 +103,7 @@ impl Index {
     }
 
     #[inline]
-    pub fn want(&self, cell: u32, ahead: &mut Ahead) {
+    pub fn prefetch(&self, cell: u32, ahead: &mut Prefetcher) {
         ahead.add_all(&self.cells[cell as usize..][..2]);
     }
 

@@ -1,27 +1,27 @@
 //! A slice's records at one batch, in a file that never changes while it is read, and the index
 //! that finds a bucket in it.
 
-mod draft;
 mod format;
 mod index;
 mod piece;
+mod writer;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::compiler_fence;
 
 use rootbook_protocol::Record;
 
-pub use draft::{Draft, Finished, Purpose, Spare};
 pub use format::{BLOCK_RECORDS, Label, file_name};
 pub use index::{Index, Span, checksum_of};
 pub use piece::{Piece, check};
+pub use writer::{FinishedSegment, Purpose, SegmentWriter, Spare};
 
 use crate::Damage;
-use crate::ahead::Ahead;
+use crate::prefetch::Prefetcher;
 
 /// Further on, the processor sees the pattern by itself.
 const MAX_PREFETCH_BYTES: usize = 2048;
-/// A longer span is that of a crowded cell, which is not read from here.
+/// A longer span is that of an overflow cell, which is not read from here.
 const MAX_READ_AHEAD_RECORDS: usize = 4096;
 
 pub struct Segment<R> {
@@ -43,7 +43,7 @@ impl<R: Record> Segment<R> {
 
     /// A cell's records, if they are in memory. It reads the index.
     #[inline]
-    pub fn want(&self, cell: u32, ahead: &mut Ahead) {
+    pub fn prefetch(&self, cell: u32, ahead: &mut Prefetcher) {
         let bytes = self.piece.unchecked(self.index.span(cell).records).filter(|_| !self.is_cold);
         let bytes = bytes.unwrap_or_default();
         ahead.add_all(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);

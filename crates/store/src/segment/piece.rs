@@ -12,8 +12,8 @@ use rootbook_protocol::{BatchNumber, Record, Slicing};
 use super::format::{BLOCK_RECORDS, Fault, HEAD_BYTES, Label, Layout, file_name, slice_named};
 use crate::{Damage, Error};
 
-/// A slice's records at one batch. It stays readable for as long as it is held, even once folding
-/// has replaced the file, and it holds back no memory.
+/// A slice's records at one batch. It stays readable for as long as it is held, even once
+/// compaction has replaced the file, and it holds back no memory.
 #[derive(Clone)]
 pub struct Piece<R> {
     file: Arc<dyn File>,

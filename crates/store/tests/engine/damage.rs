@@ -74,7 +74,7 @@ fn rot_a_segment(memory_mib: u64) {
     assert!(rig.readers()[0].piece().encoded(1024, 1024).is_err());
     assert!(names_it(rig.slices[0].apply_records(2, &ASSETS, &[*victim]).unwrap_err()));
     assert!(names_it(rig.scrub().unwrap_err().1));
-    assert!(names_it(rig.folder.fold_all(&rig.readers(), 1).unwrap_err().1));
+    assert!(names_it(rig.compactor.compact_all(&rig.readers(), 1).unwrap_err().1));
     assert!(covers(&check(&*disk).unwrap()[0], amount_byte));
     let right = genesis.iter().filter(|&(path, record)| match pinned.get(path) {
         Ok(found) => {
@@ -99,7 +99,7 @@ fn a_flipped_bit_in_the_tree_is_scrubbed_out_or_harmless_and_never_panics() {
 
         match rig.scrub() {
             Err((_, Error::Damaged(Damage::Memory { .. }))) => {}
-            // Some bits of a head only change how long ago it says that its chain was folded.
+            // Some bits of a head only change how long ago it says that its chain was compacted.
             Ok(()) if bit >= 256 => rig.assert_readable(2, &[path.0]),
             other => panic!("trial {trial}, bit {bit}: {other:?}"),
         }

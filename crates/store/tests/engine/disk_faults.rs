@@ -9,7 +9,7 @@ use rootbook_store::{Error, check};
 
 use crate::rig::*;
 
-/// A store with batches to fold, and a write that is under test: folding, or loading a piece.
+/// A store with batches to compact, and a write that is under test: compaction, or loading a piece.
 struct Trial {
     setup: Setup,
     keys: Vec<[u8; 32]>,
@@ -30,7 +30,11 @@ impl Trial {
     fn write(&mut self) -> Result<(), Error> {
         let rig = &mut self.rig;
         if !self.is_load {
-            return rig.folder.fold_all(&rig.readers(), 3).map(drop).map_err(|(_, error)| error);
+            return rig
+                .compactor
+                .compact_all(&rig.readers(), 3)
+                .map(drop)
+                .map_err(|(_, error)| error);
         }
         let mut loader = rig.store.load(0, 3)?;
         loader.push(&share(rig.slicing, 0, &rig.models[3]))?;
@@ -44,7 +48,7 @@ impl Trial {
         assert_eq!(check(&self.disk).unwrap(), []);
         self.rig.store = self.setup.store(Arc::new(self.disk.clone()));
         self.rig.reopen();
-        assert_eq!(self.disk.list().unwrap().len(), 2, "a draft was left");
+        assert_eq!(self.disk.list().unwrap().len(), 2, "a temporary file was left");
         for (reader, promised) in self.rig.readers().iter().zip(durable) {
             assert!(reader.segment_batch() >= promised);
         }
@@ -88,7 +92,7 @@ fn any_call_may_fail_whether_or_not_it_landed() {
                 let mut trial = Trial::new(is_load);
                 trial.disk.fail_after(calls, DiskFault::Error(kind, aftermath));
                 assert!(matches!(trial.write(), Err(Error::Io(_))));
-                assert_eq!(trial.disk.list().unwrap().len(), 2, "a draft was left");
+                assert_eq!(trial.disk.list().unwrap().len(), 2, "a temporary file was left");
                 trial.rig.assert_readable(3, &trial.keys[..5]);
                 if retries {
                     trial.write().unwrap();
@@ -101,7 +105,7 @@ fn any_call_may_fail_whether_or_not_it_landed() {
 }
 
 #[test]
-fn a_full_disk_stops_folding_but_not_batches_until_there_is_room() {
+fn a_full_disk_stops_compaction_but_not_batches_until_there_is_room() {
     let mut trial = Trial::new(false);
     trial.disk.set_capacity(Some(trial.disk.used_bytes() + 100));
     let calls = trial.disk.calls();

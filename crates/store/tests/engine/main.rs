@@ -1,8 +1,8 @@
 //! The engine against a plain map whose root is rebuilt from scratch, and against other libraries.
 
+mod compaction;
 mod damage;
 mod disk_faults;
-mod folding;
 mod memory;
 mod recycling;
 mod resizing;

@@ -7,7 +7,8 @@ use crate::rig::*;
 
 const LARGEST_BATCH: usize = 1000;
 
-/// After a full window of the largest batches and more than a cycle of folding, with its peak in MiB.
+/// After a full window of the largest batches and more than a cycle of compaction, with its peak in
+/// MiB.
 fn loaded(memory_mib: u64) -> (Rig<BlindRecord>, u64) {
     let (rng, mut setup, mut peak) = (&mut rng(1), Setup::new(3, 4, 100), 0);
     setup.settings.fold_cycle_batches = 250;
@@ -23,7 +24,7 @@ fn loaded(memory_mib: u64) -> (Rig<BlindRecord>, u64) {
         }
         let trees = rig.slices.iter().map(|slice| slice.usage().tree + slice.usage().index);
         peak = u64::max(peak, trees.sum::<u64>() + rig.store.overlay_bytes());
-        rig.fold_step();
+        rig.compact_step();
     }
     assert!(rig.readers().iter().all(|reader| reader.retained() == (301..=400)));
     for reader in rig.readers() {

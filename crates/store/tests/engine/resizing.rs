@@ -24,7 +24,7 @@ fn a_large_slice_is_resized_by_the_folder_and_keeps_its_window() {
     let inserts = keys[8000..].chunks(1000).map(|keys| (keys, 1));
     for (keys, value) in inserts.chain(keys[2000..].chunks(1000).map(|keys| (keys, 0))) {
         rig.stage(filled(&keys[..500], value));
-        rig.fold_step();
+        rig.compact_step();
         rig.amend(filled(&keys[500..], value));
         rig.publish(rig.batch() - 1);
         let oldest = rig.batch().saturating_sub(VERSIONS);
@@ -45,7 +45,7 @@ fn a_small_batch_never_waits_for_a_large_slice_to_be_resized() {
     let mut rig = Rig::new(&Setup::new(0, 4, 2), filled(&keys[..8000], 1));
     keys[8000..].chunks(1000).for_each(|keys| rig.commit(filled(keys, 1)));
     assert_eq!(cells(&rig), 4096);
-    rig.fold_step();
+    rig.compact_step();
     rig.commit([]);
     assert_eq!(cells(&rig), 8192);
 }
@@ -60,15 +60,15 @@ fn a_huge_batch_gets_its_tree_at_once_and_a_mass_delete_gives_the_memory_back() 
     (1..=2).for_each(|batch| rig.assert_readable(batch, &keys[..6]));
     for _ in 0..4 {
         rig.commit([]);
-        rig.fold_all();
+        rig.compact_all();
     }
     assert_eq!(cells(&rig), 4);
     assert!(rig.slices[0].usage().tree + rig.store.overlay_bytes() < 200_000);
     rig.assert_readable(rig.batch(), &keys[..6]);
 }
 
-/// The folder once kept the asset list of the batch that asked for a resize. If that batch was undone
-/// and another gave the same index to another asset, it reported a sound slice as damaged.
+/// The compactor once kept the asset list of the batch that asked for a resize. If that batch was
+/// undone and another gave the same index to another asset, it reported a sound slice as damaged.
 #[test]
 fn a_resize_survives_the_undoing_of_the_batch_that_named_an_asset() {
     let keys = keys(&mut rng(4), 12_000);
@@ -88,7 +88,7 @@ fn a_resize_survives_the_undoing_of_the_batch_that_named_an_asset() {
     let subtree = slice.apply_records(batch + 1, &kept, &[record]).unwrap().subtree;
     slice.publish(batch + 1).unwrap();
 
-    rig.fold_step();
+    rig.compact_step();
     assert_eq!(rig.slices[0].apply_records(batch + 2, &kept, &[]).unwrap().subtree, subtree);
     assert!(rig.slices[0].usage().index > before);
 }

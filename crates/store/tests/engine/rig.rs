@@ -12,7 +12,9 @@ use rootbook_protocol::{
     Amount, AssetList, BatchNumber, BlindRecord, Leaf, OpenRecord, Path, PathProof, TopTree,
 };
 use rootbook_protocol::{Root, Slicing, Subtree, Tag, ValueHash};
-use rootbook_store::{Applied, Folder, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store};
+use rootbook_store::{
+    Applied, Compactor, Hashable, Pinned, Reader, Scrubber, Settings, Slice, Store,
+};
 
 pub static ASSETS: LazyLock<AssetList> = LazyLock::new(|| {
     let mut assets = AssetList::default();
@@ -122,7 +124,7 @@ pub struct Rig<R> {
     pub slicing: Slicing,
     pub store: Store,
     pub slices: Vec<Slice<R>>,
-    pub folder: Folder<R>,
+    pub compactor: Compactor<R>,
     /// The contents at each batch, from 0.
     pub models: Vec<Model<R>>,
 }
@@ -142,7 +144,8 @@ impl<R: Sample> Rig<R> {
             loader.finish(&ASSETS).unwrap().keep().unwrap()
         };
         let slices = (0..slicing.count()).map(load).collect();
-        let rig = Self { slicing, store, slices, folder: Folder::default(), models: vec![model] };
+        let rig =
+            Self { slicing, store, slices, compactor: Compactor::default(), models: vec![model] };
         rig.assert_subtrees();
         rig
     }
@@ -219,17 +222,17 @@ impl<R: Sample> Rig<R> {
         self.assert_subtrees();
     }
 
-    pub fn fold_step(&mut self) {
-        self.folder.step(&self.readers(), BatchNumber::MAX).unwrap();
+    pub fn compact_step(&mut self) {
+        self.compactor.step(&self.readers(), BatchNumber::MAX).unwrap();
     }
 
-    pub fn fold_all(&mut self) {
-        self.folder.fold_all(&self.readers(), BatchNumber::MAX).unwrap();
+    pub fn compact_all(&mut self) {
+        self.compactor.compact_all(&self.readers(), BatchNumber::MAX).unwrap();
     }
 
     /// As after a restart: opens each segment, and replays every later batch.
     pub fn reopen(&mut self) {
-        self.folder = Folder::default();
+        self.compactor = Compactor::default();
         for index in 0..self.slices.len() {
             let mut seen = Vec::new();
             let mut slice =

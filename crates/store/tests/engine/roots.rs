@@ -10,8 +10,8 @@ use rootbook_store::{ApplyError, Error, Flaw, SubtreeHasher};
 
 use crate::rig::*;
 
-/// Grows, churns and drains a ledger, with steps, stacked batches, discards, folds and restarts
-/// between.
+/// Grows, churns and drains a ledger, with steps, stacked batches, discards, compactions and
+/// restarts between.
 fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32]>) {
     println!("seed {seed}");
     let rng = &mut rng(seed);
@@ -38,10 +38,10 @@ fn wander<R: Sample>(seed: u64, make_keys: fn(&mut StdRng, usize) -> Vec<[u8; 32
         }
         rig.publish(published);
         match rng.random_range(0..12) {
-            0 => rig.fold_all(),
+            0 => rig.compact_all(),
             1 if published == rig.batch() => rig.reopen(),
             2..=4 => {}
-            _ => rig.fold_step(),
+            _ => rig.compact_step(),
         }
         let oldest = (published + 1).saturating_sub(setup.settings.retained_versions as u64);
         let probes: Vec<_> = keys.choose_multiple(rng, 4).copied().chain([rng.random()]).collect();
@@ -81,7 +81,7 @@ fn fuel_merkle_has_the_same_root_after_every_batch() {
                 if record.is_delete() { fuel.delete(key) } else { fuel.update(key, &value) }
             }
             rig.commit(batch.into_values());
-            rig.fold_step();
+            rig.compact_step();
             assert_eq!(rig.root().0, fuel.root(), "seed {seed}, round {round}");
         }
     }
@@ -102,7 +102,7 @@ fn every_back_end_depth_budget_and_way_of_loading_gives_one_root() {
 
             let mut stepwise = Rig::new(&setup, []);
             records.chunks(5000).for_each(|batch| stepwise.commit(batch.to_vec()));
-            stepwise.fold_all();
+            stepwise.compact_all();
             let piece = |reader: &rootbook_store::Reader<_>| reader.piece().records(0, usize::MAX);
             let pieces: Vec<OpenRecord> =
                 stepwise.readers().iter().flat_map(|reader| piece(reader).unwrap()).collect();

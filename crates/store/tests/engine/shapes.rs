@@ -74,16 +74,17 @@ fn crowd_one_prefix(memory_mib: u64) {
         rig.commit(updates(rng, &keys, 300, 0.3));
         rig.assert_readable(rig.batch(), &[keys[0], keys[3001], keys[5999], key(243, "11")]);
         if round % 2 == 1 {
-            rig.fold_all();
+            rig.compact_all();
         }
     }
     rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
     rig.scrub().unwrap();
 }
 
-/// A bucket becomes a crowd, which is emptied and becomes a bucket again, with every version read.
+/// A bucket becomes an overflow cell, which is emptied and becomes a bucket again, with every
+/// version read.
 #[test]
-fn crowds_come_and_go_under_readers_of_old_versions() {
+fn overflow_cells_come_and_go_under_readers_of_old_versions() {
     for serves_proofs in [true, false] {
         let (rng, mut setup) = (&mut rng(4), Setup::new(0, 4, 6));
         setup.settings.serves_proofs = serves_proofs;
@@ -102,7 +103,7 @@ fn crowds_come_and_go_under_readers_of_old_versions() {
             rig.stage(all(round % 2));
             rig.discard_after(rig.batch() - 1);
             rig.publish(rig.batch());
-            rig.fold_step();
+            rig.compact_step();
             rig.readers()[0].retained().for_each(|batch| rig.assert_readable(batch, &probes));
             rig.scrub().unwrap();
         }
@@ -112,7 +113,7 @@ fn crowds_come_and_go_under_readers_of_old_versions() {
 
 /// Rehashing the one bucket for each would take hours.
 #[test]
-fn single_changes_to_a_huge_crowd_do_not_rehash_it() {
+fn single_changes_to_a_huge_overflow_cell_do_not_rehash_it() {
     let keys = Vec::from_iter((0..200_000).map(|n| key(40, &format!("{n:018b}"))));
     let mut rig = Rig::new(&Setup::new(0, 4, 1), keys.iter().map(|&key| BlindRecord::new(key, 1)));
     let before = rig.root();

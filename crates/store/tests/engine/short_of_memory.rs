@@ -1,4 +1,4 @@
-//! A window that memory has no room for. Its oldest versions were once refused, and folded away.
+//! A window that memory has no room for. Its oldest versions were once refused, and compacted away.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ fn the_whole_window_is_provable_whatever_is_spilled_and_after_a_restart() {
     let mut rig = Rig::<OpenRecord>::on(disk.clone(), &pressed(1), updates(rng, &keys, 3000, 0.0));
     for batch in 1..=40 {
         rig.commit(updates(rng, &keys, 5000, 0.3));
-        rig.fold_step();
+        rig.compact_step();
         assert!(rig.store.overlay_bytes() < 1 << 20, "{}", rig.store.overlay_bytes());
         let oldest = assert_window(&rig);
         rig.assert_readable(oldest, &keys[..3]);
@@ -53,16 +53,16 @@ fn the_whole_window_is_provable_whatever_is_spilled_and_after_a_restart() {
 
     for _ in 0..2 * WINDOW {
         rig.commit([]);
-        rig.fold_step();
+        rig.compact_step();
     }
-    rig.fold_all();
+    rig.compact_all();
     assert_eq!(rig.readers()[0].segment_batch(), assert_window(&rig));
     assert_eq!(disk.list().unwrap().len(), 2);
 }
 
 /// Nearly all cells are empty after the first batch, or have one leaf.
 #[test]
-fn lone_leaves_empty_cells_and_crowds_give_the_plain_proofs() {
+fn lone_leaves_empty_cells_and_overflow_cells_give_the_plain_proofs() {
     for memory_mib in [0, 1] {
         let (rng, mut setup) = (&mut rng(2), pressed(0));
         setup.settings.memory_mib = memory_mib;
@@ -88,7 +88,7 @@ fn no_failed_call_to_the_disk_costs_a_version() {
         rig.commit(updates(rng, &keys, 4000, 0.3));
         let aftermath = [Aftermath::Lost, Aftermath::Landed, Aftermath::Short][batch as usize % 3];
         disk.fail_after(batch % 23, DiskFault::Error(ErrorKind::StorageFull, aftermath));
-        failures += usize::from(rig.folder.step(&rig.readers(), BatchNumber::MAX).is_err());
+        failures += usize::from(rig.compactor.step(&rig.readers(), BatchNumber::MAX).is_err());
         disk.fail_after(u64::MAX / 2, DiskFault::PowerOff);
         let oldest = assert_window(&rig);
         rig.assert_readable(oldest, &keys[..1]);
@@ -120,7 +120,7 @@ fn follow_the_model<R: Sample>(keys: &[[u8; 32]]) {
             assert!((WINDOW * 5000..WINDOW * 50_000).contains(&kept), "{kept} at batch {batch}");
         }
         rig.publish(if batch % 3 == 0 { batch - 1 } else { batch });
-        rig.fold_step();
+        rig.compact_step();
     }
     rig.scrub().unwrap();
 }

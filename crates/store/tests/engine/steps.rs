@@ -19,9 +19,9 @@ fn only_the_net_of_a_batch_counts_however_it_is_cut() {
         }
         stepped.assert_readable(batch - 1, &keys[..20]);
         stepped.publish(batch);
-        stepped.fold_all();
+        stepped.compact_all();
         whole.commit(updates);
-        whole.fold_all();
+        whole.compact_all();
         assert_eq!(stepped.root(), whole.root());
         stepped.assert_readable(batch.saturating_sub(4), &keys[..20]);
         for (ours, theirs) in stepped.readers().iter().zip(whole.readers()) {
@@ -58,27 +58,27 @@ fn a_step_that_fails_leaves_the_earlier_ones_and_discarding_undoes_them_all() {
     rig.assert_readable(1, &keys[..20]);
 }
 
-/// A leap of this size takes three steps.
+/// A merged replay of this size takes three steps.
 #[test]
-fn a_long_leap_shows_every_change_once_and_leaves_nothing_if_its_last_step_fails() {
+fn a_long_merged_replay_shows_every_change_once_and_leaves_nothing_if_its_last_step_fails() {
     let (rng, setup) = (&mut rng(9), Setup::new(0, 4, 3));
     let keys = keys(rng, 20_000);
     let genesis = Vec::from_iter(keys.iter().map(|&key| OpenRecord::new(key, 9)));
-    let [mut whole, mut leaping] = [(); 2].map(|()| Rig::new(&setup, genesis.clone()));
+    let [mut whole, mut merging] = [(); 2].map(|()| Rig::new(&setup, genesis.clone()));
     let mut records = updates::<OpenRecord>(rng, &keys, 80_000, 0.2);
     whole.commit(records.clone());
-    let (slice, before) = (&mut leaping.slices[0], whole.readers()[0].pin(0).unwrap().subtree());
+    let (slice, before) = (&mut merging.slices[0], whole.readers()[0].pin(0).unwrap().subtree());
 
     let last = *whole.model().values().next_back().unwrap();
     records.push(OpenRecord { asset: 77, ..last });
-    let failed = slice.leap(9, &ASSETS, &records, |_| {});
+    let failed = slice.apply_merged(9, &ASSETS, &records, |_| {});
     assert!(matches!(failed, Err(Error::UnknownAsset { .. })));
     assert_eq!((slice.batch(), slice.subtree()), (0, before));
 
     let mut changed = Vec::new();
     let note =
         |changes: &[rootbook_store::Change<_>]| changed.extend(changes.iter().map(|it| it.new));
-    slice.leap(9, &ASSETS, &records[..80_000], note).unwrap();
+    slice.apply_merged(9, &ASSETS, &records[..80_000], note).unwrap();
     assert!(changed.iter().eq(by_path(records[..80_000].to_vec()).values()));
     assert_eq!((slice.batch(), slice.subtree()), (9, whole.slices[0].subtree()));
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Path};
-use rootbook_store::{Error, Folder, Scrubber};
+use rootbook_store::{Compactor, Error, Scrubber};
 
 use crate::rig::*;
 
@@ -17,7 +17,7 @@ fn repeated_roots_all_stay_provable() {
     rig.commit(state(1));
     for _ in 0..110 {
         rig.commit([]);
-        rig.fold_step();
+        rig.compact_step();
         rig.assert_readable(rig.batch().saturating_sub(99), &keys[..3]);
     }
     (13..=112).for_each(|batch| rig.assert_readable(batch, &keys[..3]));
@@ -36,7 +36,7 @@ fn absence_beside_an_untouched_entry_is_provable_at_all_100_roots() {
     let mut rig = Rig::new(&Setup::new(0, 4, 100), [BlindRecord::new(untouched.0, 1)]);
     for _ in 0..150 {
         rig.commit(updates(rng, &busy, 10, 0.4));
-        rig.fold_step();
+        rig.compact_step();
     }
     (51..=150).for_each(|batch| rig.assert_readable(batch, &beside));
 }
@@ -51,7 +51,7 @@ fn a_pin_is_right_or_refused_through_200_batches_and_holds_no_memory() {
     let mut most = 0;
     for batch in 1..=400 {
         rig.commit(updates(rng, &keys, 60, 0.3));
-        rig.fold_step();
+        rig.compact_step();
         if batch < 20 {
             rig.assert_pinned(0, &pinned, &keys[..30]);
         } else {
@@ -78,7 +78,7 @@ fn churn_with_resizes_and_discards_leaks_no_memory() {
             rig.stage(updates(rng, &keys, 50, 0.5));
             rig.discard_after(rig.batch() - 1);
             rig.commit(updates(rng, &keys, 100, round as f64 / 20.0));
-            rig.fold_all();
+            rig.compact_all();
         }
         rig.commit(keys.iter().map(|&key| BlindRecord::new(key, 0)));
         usage.push((rig.slices[0].usage(), rig.store.overlay_bytes()));
@@ -97,7 +97,7 @@ fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
         let updates = updates(rng, &keys, 80, 0.3);
         stacked.stage(updates.clone());
         stacked.publish(batch.saturating_sub(8));
-        stacked.fold_all();
+        stacked.compact_all();
         single.commit(updates);
         assert_eq!(stacked.root(), single.root());
         assert_eq!(*stacked.readers()[0].retained().end(), batch.saturating_sub(8));
@@ -133,10 +133,10 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
             }
         };
         let tend = || {
-            let (mut folder, mut scrubber) = (Folder::default(), Scrubber::default());
+            let (mut compactor, mut scrubber) = (Compactor::default(), Scrubber::default());
             while !is_done.load(SeqCst) {
-                folder.fold_all(&readers, BatchNumber::MAX).unwrap();
-                folder.step(&readers, BatchNumber::MAX).unwrap();
+                compactor.compact_all(&readers, BatchNumber::MAX).unwrap();
+                compactor.step(&readers, BatchNumber::MAX).unwrap();
                 scrubber.step(&readers, &ASSETS, 1).unwrap();
                 std::thread::yield_now();
             }
@@ -160,18 +160,18 @@ fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
 }
 
 #[test]
-fn folding_gives_back_the_memory_for_changes_and_so_does_a_dropped_slice() {
+fn compaction_gives_back_the_memory_for_changes_and_so_does_a_dropped_slice() {
     let (rng, mut setup) = (&mut rng(8), Setup::new(1, 1024, 1));
     setup.settings.fold_cycle_batches = 16;
     let mut rig = Rig::<BlindRecord>::new(&setup, []);
     let keys = keys(rng, 2000);
     for value in 1..=50 {
         rig.commit(keys.iter().map(|&key| BlindRecord::new(key, value)));
-        rig.fold_step();
+        rig.compact_step();
         assert!(rig.store.overlay_bytes() < 16 * 2000 * 72, "{}", rig.store.overlay_bytes());
     }
     assert!(rig.store.overlay_bytes() > 0);
     rig.slices.clear();
-    rig.folder = Folder::default();
+    rig.compactor = Compactor::default();
     assert_eq!(rig.store.overlay_bytes(), 0);
 }

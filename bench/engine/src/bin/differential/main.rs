@@ -2,7 +2,7 @@
 //!
 //! A run is a series of ledgers, each with settings drawn from its own seed. Their batches come in
 //! steps, are refused, discarded and stacked, and grow and shrink the ledger. Meanwhile one thread
-//! folds and scrubs, and another proves at every retained root. Now and then the store restarts.
+//! compacts and scrubs, and another proves at every retained root. Now and then the store restarts.
 
 mod model;
 mod onlookers;

@@ -1,4 +1,4 @@
-//! The threads that work beside the writer: one folds and scrubs, and one proves.
+//! The threads that work beside the writer: one compacts and scrubs, and one proves.
 
 use std::collections::BTreeMap;
 use std::sync::RwLock;
@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rootbook_protocol::{AssetList, BatchNumber, Path, Slicing, Subtree};
-use rootbook_store::{Error, Folder, Pinned, Reader, Scrubber};
+use rootbook_store::{Compactor, Error, Pinned, Reader, Scrubber};
 
 use crate::model::{Drawn, near};
 
@@ -35,11 +35,13 @@ pub struct Onlookers<'a, R> {
 
 impl<R: Drawn> Onlookers<'_, R> {
     /// Returns how many segments it wrote.
-    pub fn fold_and_scrub(&self) -> Result<u64> {
-        let (mut folder, mut scrubber, mut segments) = (Folder::default(), Scrubber::default(), 0);
+    pub fn compact_and_scrub(&self) -> Result<u64> {
+        let (mut compactor, mut scrubber, mut segments) =
+            (Compactor::default(), Scrubber::default(), 0);
         let name = |(slice, error): (usize, Error)| anyhow!("the upkeep of slice {slice}: {error}");
         while !self.is_done.load(Relaxed) {
-            segments += folder.step(&self.readers, BatchNumber::MAX).map_err(name)?.segments as u64;
+            segments +=
+                compactor.step(&self.readers, BatchNumber::MAX).map_err(name)?.segments as u64;
             scrubber.step(&self.readers, self.assets, 2000).map_err(name)?;
             std::thread::sleep(Duration::from_millis(1));
         }

@@ -24,7 +24,7 @@ pub struct Counts {
     steps: u64,
     refused_steps: u64,
     discarded_batches: u64,
-    folded_segments: u64,
+    compacted_segments: u64,
     restarts: u64,
     proofs: u64,
     most_entries: usize,
@@ -37,7 +37,7 @@ impl Counts {
         self.steps += other.steps;
         self.refused_steps += other.refused_steps;
         self.discarded_batches += other.discarded_batches;
-        self.folded_segments += other.folded_segments;
+        self.compacted_segments += other.compacted_segments;
         self.restarts += other.restarts;
         self.proofs += other.proofs;
         self.most_entries = self.most_entries.max(other.most_entries);
@@ -187,14 +187,14 @@ impl<R: Drawn> Trial<'_, R> {
         };
         let seed = self.random.random();
         std::thread::scope(|scope| {
-            let upkeep = scope.spawn(|| onlookers.fold_and_scrub());
+            let upkeep = scope.spawn(|| onlookers.compact_and_scrub());
             let prover = scope.spawn(|| onlookers.prove(seed));
             let mut outcome = Ok(());
             while self.published < until && outcome.is_ok() {
                 outcome = self.advance().with_context(|| format!("after batch {}", self.published));
             }
             onlookers.is_done.store(true, Relaxed);
-            self.counts.folded_segments += upkeep.join().expect("a panic ends the process")?;
+            self.counts.compacted_segments += upkeep.join().expect("a panic ends the process")?;
             self.counts.proofs += prover.join().expect("a panic ends the process")?;
             outcome
         })
@@ -327,7 +327,8 @@ impl<R: Drawn> Trial<'_, R> {
         Ok(())
     }
 
-    /// Opens the segments afresh, and replays the deltas after each, some of them in one leap.
+    /// Opens the segments afresh, and replays the deltas after each, some of them in one merged
+    /// replay.
     fn restart(&mut self, store: &Store) -> Result<()> {
         self.discard_all_but(0)?;
         self.counts.restarts += 1;
@@ -343,7 +344,12 @@ impl<R: Drawn> Trial<'_, R> {
                     break;
                 } else if batch + 1 < landing {
                     let records = pair.deltas.range(batch + 1..=landing).flat_map(|it| it.1);
-                    slice.leap(landing, assets, &Vec::from_iter(records.copied()), |_| {})?;
+                    slice.apply_merged(
+                        landing,
+                        assets,
+                        &Vec::from_iter(records.copied()),
+                        |_| {},
+                    )?;
                 } else {
                     slice.apply_records(batch + 1, assets, &pair.deltas[&(batch + 1)])?;
                 }
@@ -370,7 +376,8 @@ impl<R: Drawn> Trial<'_, R> {
 }
 
 impl<R: Drawn> Pair<R> {
-    /// With a `refusal`, the step is first tried with one update refused, which must change nothing.
+    /// With a `refusal`, the step is first tried with one update refused, which must change
+    /// nothing.
     fn step(
         &mut self,
         is_first: bool,

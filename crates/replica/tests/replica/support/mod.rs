@@ -93,7 +93,7 @@ pub fn host(disk: &MemoryDisk) -> Host {
     Host::inline(disk.clone())
 }
 
-/// Folds every few batches, and leaves damage for batches and proofs to find.
+/// Compacts every few batches, and leaves damage for batches and proofs to find.
 pub fn settings(retained_versions: usize) -> Settings {
     let mut settings = Settings::retaining(retained_versions);
     (settings.upkeep_ms, settings.scrub_records_per_s) = (30, 0);

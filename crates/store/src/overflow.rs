@@ -1,7 +1,10 @@
-//! The entries of cells that would cost too much to rehash at every touch.
+//! The entries of *overflow cells*, whose buckets would cost too much to rehash at every touch.
 //!
-//! Hashed paths do not crowd, but a ledger can send an auditor any paths it likes. Those go into a
-//! plain binary trie in memory, which versions share. It is slow and large, but by a fixed factor.
+//! Hashed paths spread evenly, but a ledger can send a blind auditor any paths it likes. A cell
+//! overflows once it has 256 entries more than four times the average, or two paths that share 64
+//! bits. Its entries then go into a plain binary trie in memory, which versions share. A change
+//! there costs a few hundred hashes however many entries there are, and an entry about 350 bytes,
+//! which the memory budget does not count.
 
 use std::sync::Arc;
 
@@ -25,18 +28,18 @@ enum Kind<R> {
 /// Whether two of these rising paths share 64 bits, as hashed ones all but never do. Each further
 /// bit would cost one more hash at every touch of their bucket.
 #[inline]
-pub fn has_twins(paths: &[Path]) -> bool {
+pub fn has_shared_word(paths: &[Path]) -> bool {
     paths.windows(2).any(|pair| leading_word(&pair[0]) == leading_word(&pair[1]))
 }
 
 /// A path's new record and the hash of its leaf, or its removal.
 pub type Edit<R> = (Path, Option<(R, Hash)>);
 
-/// Every entry of every crowded cell in one version of a slice. Nearly always there is none.
+/// Every entry of every overflow cell in one version of a slice. Nearly always there is none.
 #[derive(Clone)]
-pub struct Crowds<R>(Option<Arc<Node<R>>>);
+pub struct OverflowTrie<R>(Option<Arc<Node<R>>>);
 
-impl<R: Copy> Crowds<R> {
+impl<R: Copy> OverflowTrie<R> {
     pub const NONE: Self = Self(None);
 
     #[inline]

@@ -1,8 +1,10 @@
 //! Rewriting segments in the background, so that the overlay and a restart's replay stay short.
 //!
-//! Slices take turns, oldest segment first, at an even pace. The pace is a share of one cycle over
-//! all of them for each batch and for each change, whichever is more.
-//! A segment never passes the window, so that a restart can prove all of it.
+//! Slices take turns, oldest segment first, at an even pace. A *cycle* rewrites every slice once,
+//! and takes `fold_cycle_batches` batches, or fewer if changes arrive fast. So a restart replays at
+//! most about `fold_cycle_batches + retained_versions` deltas.
+//!
+//! A segment never passes the window's oldest version, so that a restart can prove all of it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use rootbook_io::{Workers, reached};
 use rootbook_protocol::BatchNumber;
 
 use crate::budget::waiting;
-use crate::merge::Fold;
+use crate::compaction::Compaction;
 use crate::segment::{Segment, Spare};
 use crate::state::Shared;
 use crate::{Damage, Error, Reader, resize, spill};
@@ -30,7 +32,7 @@ const PARTS_AT_ONCE: u64 = 8;
 
 /// What one call did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Folded {
+pub struct Compacted {
     /// Segments that were finished and made durable.
     pub segments: usize,
     pub bytes_written: u64,
@@ -42,28 +44,28 @@ enum Pace {
     Full,
 }
 
-/// The segment that a fold replaced, and its file if that can be written over.
+/// The segment that a compaction replaced, and its file if that can be written over.
 struct Retired<R> {
     segment: Arc<Segment<R>>,
     spare: Option<Spare>,
 }
 
-/// Folds the slices of one store. There is one for each store, on a background thread.
-pub struct Folder<R> {
+/// Compacts the slices of one store. There is one for each store, on a background thread.
+pub struct Compactor<R> {
     /// The newest batch and the changes published, at the last step.
     seen: Option<(BatchNumber, u64)>,
     /// How many slices' worth of rewriting is due.
     due: f64,
-    under_way: Option<Fold<R>>,
+    under_way: Option<Compaction<R>>,
     /// Replaced segments. Freeing a large file is slow, so it must fall to this thread and not to
     /// whichever reader lets go last.
     replaced: Vec<Arc<Segment<R>>>,
-    /// The files that the last folds retired, by slice, for the next to write over. Each has the name
-    /// of its slice's draft, so a fold of that slice must take that one.
+    /// The files that the last compactions retired, by slice, for the next to write over. Each has
+    /// the name of its slice's temporary file, so a compaction of that slice must take that one.
     spares: BTreeMap<usize, Spare>,
 }
 
-impl<R> Default for Folder<R> {
+impl<R> Default for Compactor<R> {
     fn default() -> Self {
         Self {
             seen: None,
@@ -75,71 +77,72 @@ impl<R> Default for Folder<R> {
     }
 }
 
-impl<R: Hashable> Folder<R> {
-    /// Does the folding that has come due since the last call. It also resizes trees, and spills
+impl<R: Hashable> Compactor<R> {
+    /// Does the compaction that has come due since the last call. It also resizes trees, and spills
     /// changes that memory has no room for. Call it about once a batch.
     ///
     /// No segment goes past batch `limit`, or past its slice's oldest retained version. An error
-    /// names its slice. After one the fold under way is dropped, and a later call starts it again.
+    /// names its slice. After one the compaction under way is dropped, and a later call starts it
+    /// again.
     pub fn step(
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
-    ) -> Result<Folded, (usize, Error)> {
+    ) -> Result<Compacted, (usize, Error)> {
         self.accrue(slices);
-        let folded = self.work(slices, limit, Pace::Even);
-        self.end_step(slices, folded)
+        let compacted = self.work(slices, limit, Pace::Even);
+        self.end_step(slices, compacted)
     }
 
-    /// Whether a quarter more changes are ready to be folded than an even pace would leave. That
-    /// happens when batches take every core, or come faster than one thread can fold.
+    /// Whether a quarter more changes are ready to be compacted than an even pace would leave. That
+    /// happens when batches take every core, or come faster than one thread can compact.
     pub fn is_behind(slices: &[Reader<R>], limit: BatchNumber) -> bool {
         let Some(first) = slices.first() else { return false };
         let (mut entries, mut ready, count) = (0, 0, slices.len() as u64);
         for state in slices.iter().map(|slice| slice.shared.state()) {
             entries += state.newest().version.subtree.count;
-            ready += state.foldable(limit).map_or(0, |it| it.changes - state.segment.changes);
+            ready += state.compactable(limit).map_or(0, |it| it.changes - state.segment.changes);
         }
         let cycle = first.shared.store.budget::<R>(entries / count).changes_in_a_cycle;
         ready / 5 * 4 > waiting(cycle, count)
     }
 
-    /// A step for a folder that [is behind](Self::is_behind). It folds a whole slice on each of half
-    /// the compute threads, this one included. Batches have the other half meanwhile, on which they
-    /// make changes more slowly than these fold them.
+    /// A step for a compactor that [is behind](Self::is_behind). It compacts a whole slice on each
+    /// of half the compute threads, this one included. Batches have the other half meanwhile, on
+    /// which they make changes more slowly than these compact them.
     pub fn catch_up(
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
         workers: &(dyn Workers + 'static),
-    ) -> Result<Folded, (usize, Error)> {
-        reached!("store: folding catches up");
+    ) -> Result<Compacted, (usize, Error)> {
+        reached!("store: compaction catches up");
         self.accrue(slices);
         let count = workers.compute_threads().div_ceil(2);
-        let folded = self.work_together(slices, limit, workers, count);
-        self.end_step(slices, folded)
+        let compacted = self.work_together(slices, limit, workers, count);
+        self.end_step(slices, compacted)
     }
 
     fn end_step(
         &mut self,
         slices: &[Reader<R>],
-        folded: Result<Folded, (usize, Error)>,
-    ) -> Result<Folded, (usize, Error)> {
-        // Nor may a spell of errors end in a burst.
-        let folded = folded.inspect_err(|_| self.due = self.due.min(1.0));
+        compacted: Result<Compacted, (usize, Error)>,
+    ) -> Result<Compacted, (usize, Error)> {
+        // Work that errors held up must not all come due at once afterwards.
+        let compacted = compacted.inspect_err(|_| self.due = self.due.min(1.0));
         let (resized, spilled) = (resize::step(slices), spill::step(slices));
-        resized.and(spilled).and(folded)
+        resized.and(spilled).and(compacted)
     }
 
-    /// Folds every slice as far as it may go, at full speed, and keeps no spare file.
-    pub fn fold_all(
+    /// Compacts every slice as far as it may go, at full speed, and keeps no spare file.
+    pub fn compact_all(
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
-    ) -> Result<Folded, (usize, Error)> {
+    ) -> Result<Compacted, (usize, Error)> {
         (self.under_way, self.due) = (None, slices.len() as f64);
-        let folded = self.work(slices, limit, Pace::Full)?;
-        self.keep_spares(0).map(|()| folded)
+        let compacted = self.work(slices, limit, Pace::Full)?;
+        self.keep_spares(0).map(|()| compacted)
     }
 
     fn accrue(&mut self, slices: &[Reader<R>]) {
@@ -167,83 +170,87 @@ impl<R: Hashable> Folder<R> {
         slices: &[Reader<R>],
         limit: BatchNumber,
         pace: Pace,
-    ) -> Result<Folded, (usize, Error)> {
+    ) -> Result<Compacted, (usize, Error)> {
         self.let_go(slices);
-        let mut folded = Folded::default();
+        let mut compacted = Compacted::default();
         while self.due > 0.0 {
-            let Some(fold) = self.next_fold(slices, limit)? else {
-                // Time with nothing to fold must not come due later, all at once.
+            let Some(compaction) = self.next_compaction(slices, limit)? else {
+                // Time with nothing to compact must not come due later, all at once.
                 self.due = 0.0;
                 self.keep_spares(0)?;
                 break;
             };
-            let slice = fold.shared.slice;
-            let Some(is_read) = self.advance(fold, &mut folded).map_err(|error| (slice, error))?
+            let slice = compaction.shared.slice;
+            let Some(is_read) =
+                self.advance(compaction, &mut compacted).map_err(|error| (slice, error))?
             else {
                 continue;
             };
             // A batch or a proof will have let go of the spare file by the next step.
-            if pace == Pace::Even && (is_read || folded.bytes_written >= BYTES_IN_A_STEP) {
+            if pace == Pace::Even && (is_read || compacted.bytes_written >= BYTES_IN_A_STEP) {
                 break;
             }
         }
         if self.due <= 0.0 {
             self.keep_spares(usize::from(self.under_way.is_none()))?;
         }
-        Ok(folded)
+        Ok(compacted)
     }
 
-    /// Finishes up to `count` folds, each on a thread of its own.
+    /// Finishes up to `count` compactions, each on a thread of its own.
     fn work_together(
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
         workers: &(dyn Workers + 'static),
         count: usize,
-    ) -> Result<Folded, (usize, Error)> {
+    ) -> Result<Compacted, (usize, Error)> {
         self.let_go(slices);
         let mut chosen = oldest_first(slices, limit);
-        // A disk with little room still takes one fold at a time.
+        // A disk with little room still takes one compaction at a time.
         let room = chosen.first().map_or(0, |first| {
             let free = first.store.disk.free_bytes().unwrap_or(0);
             let largest = chosen.iter().map(|it| it.state().newest().version.subtree.count).max();
             free / (2 * largest.unwrap_or(0) * R::BYTES as u64).max(1)
         });
         chosen.truncate(count.min(room.max(1) as usize));
-        // A fold under way is of the oldest, unless a repair has brought in an older one.
-        self.under_way.take_if(|fold| chosen.iter().all(|it| it.slice != fold.shared.slice));
+        // A compaction under way is of the oldest, unless a repair has brought in an older one.
+        self.under_way
+            .take_if(|compaction| chosen.iter().all(|it| it.slice != compaction.shared.slice));
         let mut spares = Vec::from_iter(chosen.iter().map(|it| self.spares.remove(&it.slice)));
         let turns = chosen.into_iter().zip(&mut spares).map(|(shared, own_spare)| {
-            let begun = self.under_way.take_if(|fold| fold.shared.slice == shared.slice);
+            let begun =
+                self.under_way.take_if(|compaction| compaction.shared.slice == shared.slice);
             let spare = begun.is_none().then(|| own_spare.take().or_else(|| self.any_spare()));
             (shared, begun, spare.flatten())
         });
         let outcomes = workers.map(turns, |(shared, begun, spare)| {
             let whole = || {
-                let mut fold = begun.map_or_else(|| Fold::start(&shared, limit, spare), Ok)?;
-                let (share, bytes) = merge_share(&mut fold, 1.0)?;
-                Ok((share, bytes, install(fold)?))
+                let mut compaction =
+                    begun.map_or_else(|| Compaction::start(&shared, limit, spare), Ok)?;
+                let (share, bytes) = merge_share(&mut compaction, 1.0)?;
+                Ok((share, bytes, install(compaction)?))
             };
             whole().map_err(|error| (shared.slice, error))
         });
-        let (mut folded, mut failure) = (Folded::default(), None);
+        let (mut compacted, mut failure) = (Compacted::default(), None);
         for outcome in outcomes {
             match outcome {
                 Ok((share, bytes, retired)) => {
                     self.due = (self.due - share).max(0.0);
-                    folded.bytes_written += bytes;
-                    self.retire(retired, &mut folded);
+                    compacted.bytes_written += bytes;
+                    self.retire(retired, &mut compacted);
                 }
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
-        failure.map_or(Ok(folded), Err)
+        failure.map_or(Ok(compacted), Err)
     }
 
     fn let_go(&mut self, slices: &[Reader<R>]) {
         // A slice that was opened afresh is another slice, though it has the same file.
         let is_held = |shared: &_| slices.iter().any(|slice| Arc::ptr_eq(&slice.shared, shared));
-        self.under_way.take_if(|fold| !is_held(&fold.shared));
+        self.under_way.take_if(|compaction| !is_held(&compaction.shared));
         self.close_unread();
     }
 
@@ -264,40 +271,45 @@ impl<R: Hashable> Folder<R> {
         Ok(())
     }
 
-    /// The fold under way, or else one of the slice with the oldest segment that can move forward.
-    fn next_fold(
+    /// The compaction under way, or else one of the slice with the oldest segment that can move
+    /// forward.
+    fn next_compaction(
         &mut self,
         slices: &[Reader<R>],
         limit: BatchNumber,
-    ) -> Result<Option<Fold<R>>, (usize, Error)> {
+    ) -> Result<Option<Compaction<R>>, (usize, Error)> {
         if self.under_way.is_some() {
             return Ok(self.under_way.take());
         }
         let Some(shared) = oldest_first(slices, limit).into_iter().next() else { return Ok(None) };
         let spare = self.spares.remove(&shared.slice).or_else(|| self.any_spare());
-        Fold::start(&shared, limit, spare).map(Some).map_err(|error| (shared.slice, error))
+        Compaction::start(&shared, limit, spare).map(Some).map_err(|error| (shared.slice, error))
     }
 
-    /// Does as much of a fold as is due. If that finishes it, says whether the segment that it
-    /// replaced is still being read.
-    fn advance(&mut self, mut fold: Fold<R>, folded: &mut Folded) -> Result<Option<bool>, Error> {
-        let (share, bytes) = merge_share(&mut fold, self.due)?;
+    /// Does as much of a compaction as is due. If that finishes it, says whether the segment that
+    /// it replaced is still being read.
+    fn advance(
+        &mut self,
+        mut compaction: Compaction<R>,
+        compacted: &mut Compacted,
+    ) -> Result<Option<bool>, Error> {
+        let (share, bytes) = merge_share(&mut compaction, self.due)?;
         self.due -= share;
-        folded.bytes_written += bytes;
-        if fold.next_part < fold.parts() {
-            self.under_way = Some(fold);
+        compacted.bytes_written += bytes;
+        if compaction.next_part < compaction.parts() {
+            self.under_way = Some(compaction);
             return Ok(None);
         }
-        Ok(Some(self.retire(install(fold)?, folded)))
+        Ok(Some(self.retire(install(compaction)?, compacted)))
     }
 
-    /// Takes what a finished fold left. Returns whether somebody is still reading it.
-    fn retire(&mut self, retired: Option<Retired<R>>, folded: &mut Folded) -> bool {
+    /// Takes what a finished compaction left. Returns whether somebody is still reading it.
+    fn retire(&mut self, retired: Option<Retired<R>>, compacted: &mut Compacted) -> bool {
         let Some(Retired { segment, spare }) = retired else {
             self.due += 1.0;
             return false;
         };
-        folded.segments += 1;
+        compacted.segments += 1;
         self.spares.extend(spare.map(|spare| (segment.piece.slice(), spare)));
         let is_read = Arc::strong_count(&segment) > 1;
         self.replaced.push(segment);
@@ -308,31 +320,35 @@ impl<R: Hashable> Folder<R> {
 
 /// The slices whose segments can move forward.
 fn oldest_first<R: Hashable>(slices: &[Reader<R>], limit: BatchNumber) -> Vec<Arc<Shared<R>>> {
-    let movable = slices.iter().filter(|slice| slice.shared.state().foldable(limit).is_some());
+    let movable = slices.iter().filter(|slice| slice.shared.state().compactable(limit).is_some());
     let mut movable = Vec::from_iter(movable.map(|slice| slice.shared.clone()));
     movable.sort_by_cached_key(|shared| shared.state().segment.piece.batch());
     movable
 }
 
 /// Merges about this `share` of a slice, or what is left of it. Returns the share and bytes merged.
-fn merge_share<R: Hashable>(fold: &mut Fold<R>, share: f64) -> Result<(f64, u64), Error> {
-    let (parts, mut bytes) = (fold.parts(), 0);
-    let now = fold.next_part..parts.min(fold.next_part + (share * parts as f64).ceil() as u64);
+fn merge_share<R: Hashable>(
+    compaction: &mut Compaction<R>,
+    share: f64,
+) -> Result<(f64, u64), Error> {
+    let (parts, mut bytes) = (compaction.parts(), 0);
+    let now = compaction.next_part
+        ..parts.min(compaction.next_part + (share * parts as f64).ceil() as u64);
     for first in now.clone().step_by(PARTS_AT_ONCE as usize) {
-        bytes += fold.merge(first..now.end.min(first + PARTS_AT_ONCE))?;
+        bytes += compaction.merge(first..now.end.min(first + PARTS_AT_ONCE))?;
     }
-    fold.next_part = now.end;
+    compaction.next_part = now.end;
     Ok(((now.end - now.start) as f64 / parts as f64, bytes))
 }
 
 /// Makes the new segment durable, then shows it to readers, unless the slice has been resized.
-fn install<R: Hashable>(fold: Fold<R>) -> Result<Option<Retired<R>>, Error> {
-    let Fold { shared, base, target, draft, index, .. } = fold;
+fn install<R: Hashable>(compaction: Compaction<R>) -> Result<Option<Retired<R>>, Error> {
+    let Compaction { shared, base, target, writer, index, .. } = compaction;
     let _no_resize = shared.resizing.lock();
     if !Arc::ptr_eq(&shared.state().segment, &base) {
         return Ok(None);
     }
-    let (piece, file) = draft.finish()?;
+    let (piece, file) = writer.finish()?;
     if piece.count() != target.subtree.count {
         return Err(Damage::in_memory(shared.prefix, "the changes do not fit the segment").into());
     }
@@ -342,8 +358,8 @@ fn install<R: Hashable>(fold: Fold<R>) -> Result<Option<Retired<R>>, Error> {
     let is_cold = shared.store.budget::<R>(piece.count()).is_cold;
     let segment = Arc::new(Segment::new(piece, index, target.changes, is_cold));
     shared.update(|state| {
-        let later = state.unfolded.iter_from(0).rev().take_while(|it| it.batch > target.batch);
-        state.unfolded.keep_last(later.count());
+        let later = state.uncompacted.iter_from(0).rev().take_while(|it| it.batch > target.batch);
+        state.uncompacted.keep_last(later.count());
         state.overlay.forget_up_to(target.changes);
         state.segment = segment;
     });

@@ -1,10 +1,10 @@
-//! The pace of folding, its limits, and snapshot pieces.
+//! The pace of compaction, its limits, and snapshot pieces.
 
 use std::sync::Arc;
 
 use rootbook_io::{Disk, MemoryDisk, Threads};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Record};
-use rootbook_store::Folder;
+use rootbook_store::Compactor;
 
 use crate::rig::*;
 
@@ -22,8 +22,8 @@ fn an_idle_ledger_is_rewritten_evenly_once_a_cycle() {
             slice.apply_records(batch, &ASSETS, &[]).unwrap();
             slice.publish(batch).unwrap();
         }
-        let folded = rig.folder.step(&rig.readers(), BatchNumber::MAX).unwrap();
-        assert!(folded.bytes_written <= 64 * (40_000 / 20 + 2 * 1024), "{folded:?}");
+        let compacted = rig.compactor.step(&rig.readers(), BatchNumber::MAX).unwrap();
+        assert!(compacted.bytes_written <= 64 * (40_000 / 20 + 2 * 1024), "{compacted:?}");
         let oldest = rig.readers().iter().map(|reader| reader.segment_batch()).min().unwrap();
         assert!(batch - oldest <= 2 + 20 + 20 / 4 + 1, "batch {batch} has a segment at {oldest}");
     }
@@ -37,18 +37,18 @@ fn many_changes_shorten_the_cycle() {
     let mut rig = Rig::<BlindRecord>::new(&setup, []);
     for value in 1..=20 {
         rig.commit(filled(&keys, value));
-        rig.fold_step();
+        rig.compact_step();
     }
     assert!(rig.readers().iter().all(|reader| reader.segment_batch() >= 14));
 }
 
 #[test]
-fn folding_stops_at_the_limit_and_at_the_oldest_retained_version() {
+fn compaction_stops_at_the_limit_and_at_the_oldest_retained_version() {
     let keys = keys(&mut rng(3), 50);
     let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 4), []);
     (1..=10).for_each(|value| rig.commit(filled(&keys, value)));
     for (limit, expected) in [(3, 3), (2, 3), (10, 7)] {
-        rig.folder.fold_all(&rig.readers(), limit).unwrap();
+        rig.compactor.compact_all(&rig.readers(), limit).unwrap();
         assert_eq!(rig.readers()[0].segment_batch(), expected);
     }
     rig.reopen();
@@ -63,7 +63,7 @@ fn a_piece_stays_readable_once_replaced_and_deletes_give_the_disk_back() {
     let piece = rig.readers()[0].piece();
     assert!(disk.used_bytes() < 3000 * 51);
     rig.commit(filled(&keys, 0));
-    rig.fold_all();
+    rig.compact_all();
     assert!(disk.used_bytes() < 100);
 
     let parts = (0..piece.count()).step_by(700).map(|first| piece.encoded(first, 700).unwrap());
@@ -77,23 +77,24 @@ fn a_replay_of_a_whole_cycle_does_not_end_in_a_burst() {
     let mut setup = Setup::new(4, 12, 1);
     setup.settings.fold_cycle_batches = 200;
     let mut rig = Rig::<BlindRecord>::new(&setup, filled(&keys(&mut rng(5), 100), 1));
-    rig.fold_step();
+    rig.compact_step();
     (0..200).for_each(|_| rig.commit([]));
-    assert_eq!(rig.folder.step(&rig.readers(), BatchNumber::MAX).unwrap().segments, 1);
+    assert_eq!(rig.compactor.step(&rig.readers(), BatchNumber::MAX).unwrap().segments, 1);
 }
 
-/// Rounds on several threads take turns with lone steps, which leave folds under way and spare files.
+/// Rounds on several threads take turns with lone steps, which leave compactions under way and
+/// spare files.
 #[test]
 fn a_folder_that_is_behind_catches_up_on_several_threads() {
     let (rng, disk, mut setup) = (&mut rng(6), Arc::new(MemoryDisk::new()), Setup::new(2, 4, 2));
     (setup.settings.fold_cycle_batches, setup.settings.fold_cycle_changes) = (600, 1);
     let (keys, workers) = (keys(rng, 9000), Threads::new(6).unwrap());
     let mut rig = Rig::<OpenRecord>::on(disk.clone(), &setup, filled(&keys, 1));
-    let is_behind = |rig: &Rig<_>, limit| Folder::is_behind(&rig.readers(), limit);
-    rig.fold_step();
+    let is_behind = |rig: &Rig<_>, limit| Compactor::is_behind(&rig.readers(), limit);
+    rig.compact_step();
     for value in 2..40 {
         rig.commit(filled(&keys[..2000], value));
-        rig.fold_step();
+        rig.compact_step();
         assert!(!is_behind(&rig, BatchNumber::MAX), "an even pace is not behind");
     }
     for rounds in 2..5 {
@@ -101,12 +102,13 @@ fn a_folder_that_is_behind_catches_up_on_several_threads() {
         (0..4).for_each(|value| rig.commit(filled(&keys, 100 + value)));
         assert!(is_behind(&rig, BatchNumber::MAX) && !is_behind(&rig, before));
         for _ in 0..rounds {
-            let folded = rig.folder.catch_up(&rig.readers(), BatchNumber::MAX, &workers).unwrap();
-            assert_eq!(folded.segments, 3);
+            let compacted =
+                rig.compactor.catch_up(&rig.readers(), BatchNumber::MAX, &workers).unwrap();
+            assert_eq!(compacted.segments, 3);
             rig.commit(updates(rng, &keys, 50, 0.3));
         }
         assert!(!is_behind(&rig, BatchNumber::MAX));
-        rig.fold_step();
+        rig.compact_step();
         assert!(disk.list().unwrap().len() <= 4 + 1, "{:?}", disk.list());
         rig.assert_readable(rig.batch(), &keys[..20]);
     }

@@ -1,14 +1,14 @@
 //! The headers that a follower has accepted, kept so that it never accepts a fork of them.
 //!
-//! The file is a ring of slots, so accepting a batch is one sync and no rename. Each entry is in the
-//! ring twice, far apart: losing the newest to a flipped bit would let the node accept another
+//! The file is a ring of slots, so accepting a batch is one sync and no rename. Each entry is in
+//! the ring twice, far apart: losing the newest to a flipped bit would let the node accept another
 //! header for a batch that it has already cosigned.
 //!
 //! A second, longer ring follows, of every 64th header: the *milestones*. Any follower's recent
 //! headers include one, so two followers can compare histories that were taken days apart.
 //!
-//! When replay begins anew, the last entry of the *stretch* that has ended goes to a file of its own,
-//! so that an auditor still knows which older batches it may cosign again.
+//! When replay begins anew, the last entry of the *stretch* that has ended goes to a file of its
+//! own, so that an auditor still knows which older batches it may cosign again.
 //!
 //! ```text
 //! entry = "RBl" 1 ‖ signed header ‖ u8 open ‖ u8 first slice ‖ u8 last slice ‖ u64 since ‖ SHA-256 of all that
@@ -162,7 +162,7 @@ fn check_file(data: &dyn Disk, name: &str) -> io::Result<Vec<Damage>> {
 }
 
 /// Every call blocks.
-pub struct Logbook {
+pub struct AcceptedLog {
     disk: Arc<dyn Disk>,
     /// `None` until the whole file has been written, and again after any failure.
     file: Option<Arc<dyn File>>,
@@ -170,19 +170,19 @@ pub struct Logbook {
     entries: VecDeque<Accepted>,
 }
 
-impl Logbook {
+impl AcceptedLog {
     /// Everything in it is durable on return, even if the last process died before its sync.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let bytes = read_one_copy_of_each(&*disk)?;
         let [recent, _] = read(&bytes);
-        let mut logbook = Self { disk, file: None, entries: recent.into() };
-        if !logbook.entries.is_empty() {
-            logbook.drop_torn_group();
-            logbook.rewrite(&[])?;
+        let mut log = Self { disk, file: None, entries: recent.into() };
+        if !log.entries.is_empty() {
+            log.drop_torn_group();
+            log.rewrite(&[])?;
         } else if !bytes.is_empty() {
             tracing::warn!("no accepted header can be read back, so this node joins afresh");
         }
-        Ok(logbook)
+        Ok(log)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Accepted> {

@@ -1,4 +1,4 @@
-//! Merging a slice's changes into its segment.
+//! One compaction: merging a slice's changes into a new segment.
 //!
 //! The index says where each changed cell lies. Only those are decoded: the bytes in between are
 //! copied, and so is their part of the index.
@@ -12,7 +12,7 @@ use rootbook_protocol::{BatchNumber, Path};
 
 use crate::fetch::Entries;
 use crate::prefix::{Prefix, compare, leading_word};
-use crate::segment::{BLOCK_RECORDS, Draft, Index, Label, Segment, Spare, checksum_of};
+use crate::segment::{BLOCK_RECORDS, Index, Label, Segment, SegmentWriter, Spare, checksum_of};
 use crate::state::{Shared, State, Version};
 use crate::{Damage, Error};
 
@@ -20,14 +20,15 @@ use crate::{Damage, Error};
 const PILE: u64 = 4096;
 
 /// One slice's next segment, part-way written.
-pub struct Fold<R> {
+pub struct Compaction<R> {
     pub shared: Arc<Shared<R>>,
     pub base: Arc<Segment<R>>,
     pub target: Version,
-    pub draft: Draft,
+    pub writer: SegmentWriter,
     pub index: Index,
     pub next_part: u64,
-    /// The changes, dealt into piles of `pile_cells` cells each, and the first cell of the next pile.
+    /// The changes, dealt into piles of `pile_cells` cells each, and the first cell of the next
+    /// pile.
     piles: std::vec::IntoIter<Entries<R>>,
     pile_cells: u32,
     next_pile: u32,
@@ -36,17 +37,18 @@ pub struct Fold<R> {
     merged: usize,
 }
 
-impl<R: Hashable> Fold<R> {
-    /// Folds up to `limit` or the start of the window. Some version must lie that early.
+impl<R: Hashable> Compaction<R> {
+    /// Compacts up to `limit` or the start of the window. Some version must lie that early.
     pub fn start(
         shared: &Arc<Shared<R>>,
         limit: BatchNumber,
         spare: Option<Spare>,
     ) -> Result<Self, Error> {
         let (store, state) = (&shared.store, State::clone(&shared.state()));
-        let target = state.foldable(limit).expect("only the folder takes versions off the list");
+        let target =
+            state.compactable(limit).expect("only the compactor takes versions off the list");
 
-        // A fold that filled the disk would fail anyway, and could take the log down with it.
+        // A compaction that filled the disk would fail anyway, and could take the log down with it.
         let room = store.disk.free_bytes()? + spare.as_ref().map_or(0, Spare::bytes);
         if room < 2 * target.subtree.count * R::BYTES as u64 {
             return Err(Error::Io(ErrorKind::StorageFull.into()));
@@ -58,7 +60,11 @@ impl<R: Hashable> Fold<R> {
             shared: shared.clone(),
             base: state.segment,
             target,
-            draft: Draft::over(&store.disk, Label { form: R::FORM, slicing, slice, batch }, spare)?,
+            writer: SegmentWriter::over(
+                &store.disk,
+                Label { form: R::FORM, slicing, slice, batch },
+                spare,
+            )?,
             index: Index::new(state.tree.grid),
             next_part: 0,
             piles: piles.into_iter(),
@@ -134,7 +140,7 @@ impl<R: Hashable> Fold<R> {
         }
         out.extend_from_slice(bytes_of(next_cell..end)?);
         self.index.copy(old_index, next_cell..end);
-        self.draft.push(&out)?;
+        self.writer.push(&out)?;
         Ok(out.len() as u64)
     }
 }

@@ -1,4 +1,4 @@
-//! Where the past comes from: the node's own archive first, then the feed.
+//! Where past batches come from: the node's own archive first, then the feed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,9 +10,9 @@ use rootbook_protocol::{
 };
 use tokio::time::timeout;
 
-use crate::edition::{Edition, require_link, require_same};
+use crate::batch_info::{BatchInfo, require_link, require_same};
 
-pub struct History<'a> {
+pub struct Sources<'a> {
     pub feed: &'a FeedClient,
     archive: Option<&'a Archive>,
     form: Form,
@@ -27,7 +27,7 @@ pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
     FeedError::Contradiction(*evidence)
 }
 
-impl<'a> History<'a> {
+impl<'a> Sources<'a> {
     pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
         Self { feed, archive, form, assets: Mutex::default(), patience: None }
     }
@@ -53,13 +53,13 @@ impl<'a> History<'a> {
         self.feed.published(batch).await
     }
 
-    pub async fn edition(&self, batch: BatchNumber) -> Result<Arc<Edition>, FeedError> {
+    pub async fn info(&self, batch: BatchNumber) -> Result<Arc<BatchInfo>, FeedError> {
         let published = self.published(batch).await?;
         let assets = match self.form {
             Form::Open => self.assets(published.header()).await?,
             Form::Blind => Arc::default(),
         };
-        Edition::new(published, assets).map_err(contradiction)
+        BatchInfo::new(published, assets).map_err(contradiction)
     }
 
     async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
@@ -92,7 +92,7 @@ impl<'a> History<'a> {
 
     /// The batches after `last`, with at least the slices in `range`.
     pub fn after(&self, last: SignedHeader, range: SliceRange) -> Deltas<'_> {
-        Deltas { history: self, last, range, stream: None }
+        Deltas { sources: self, last, range, stream: None }
     }
 
     /// Makes sure that the archive, if there is one, has `batch`.
@@ -116,7 +116,7 @@ impl<'a> History<'a> {
 
 /// Batches in order, each linked to the one before and with the digests that it names.
 pub struct Deltas<'a> {
-    history: &'a History<'a>,
+    sources: &'a Sources<'a>,
     last: SignedHeader,
     range: SliceRange,
     stream: Option<Follower>,
@@ -124,7 +124,7 @@ pub struct Deltas<'a> {
 
 impl Deltas<'_> {
     pub async fn next(&mut self) -> Result<Batch, FeedError> {
-        let History { feed, archive, form, patience, .. } = *self.history;
+        let Sources { feed, archive, form, patience, .. } = *self.sources;
         let batch = if let Some(archive) = archive
             && let Ok(batch) =
                 archive.batch(self.last.header.batch + 1, form, Some(self.range)).await
@@ -141,7 +141,7 @@ impl Deltas<'_> {
                 Some(patience) => timeout(patience, stream.next()).await.map_err(late)??,
                 None => stream.next().await?,
             };
-            self.history.keep(&batch).await?;
+            self.sources.keep(&batch).await?;
             batch
         };
         self.last = batch.published.signed;

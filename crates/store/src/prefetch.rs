@@ -13,12 +13,12 @@ const LINES_A_CALL: usize = 26;
 
 /// Cache lines that will be read soon, in the order to ask for them.
 #[derive(Default)]
-pub struct Ahead {
+pub struct Prefetcher {
     lines: Vec<*const u8>,
     asked: usize,
 }
 
-impl Ahead {
+impl Prefetcher {
     pub fn with_capacity(lines: usize) -> Self {
         Self { lines: Vec::with_capacity(lines), asked: 0 }
     }

@@ -1,4 +1,4 @@
-//! Getting one slice at some batch, checked against that batch's signed slice table.
+//! Getting one slice at some batch, from disk or a peer, checked against that batch's signed table.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,20 +8,20 @@ use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{BatchNumber, Totals};
 use rootbook_store::{Error, Store};
 
-use super::leap::Leap;
-use super::{Goal, History, PieceReader, Setback};
+use super::merged::MergedDeltas;
+use super::{AttemptError, Goal, PieceReader, Sources};
 use crate::Reader;
-use crate::books::{Books, Kept, count_in};
 use crate::slice::Slice;
+use crate::totals::{Kept, SliceTotals, count_in};
 
-pub struct Bases<'a> {
+pub struct SliceLoader<'a> {
     pub workers: Arc<dyn Workers>,
     pub store: Store,
-    pub history: &'a History<'a>,
+    pub sources: &'a Sources<'a>,
     pub goal: &'a Goal,
 }
 
-impl Bases<'_> {
+impl SliceLoader<'_> {
     /// The batches of those of `slices` that have a segment whose framing is sound.
     pub async fn segment_batches<R: Kept>(&self, slices: &[usize]) -> BTreeMap<usize, BatchNumber> {
         let (store, slices) = (self.store.clone(), slices.to_vec());
@@ -29,14 +29,14 @@ impl Bases<'_> {
         self.workers.run(Lane::Disk, move || slices.into_iter().filter_map(batch).collect()).await
     }
 
-    /// From the node's own disk, and then on by `leap` if that goes well. A segment that is damaged,
-    /// or too old to check, counts as missing.
+    /// From the node's own disk, and then through the `merged` deltas if that goes well. A segment
+    /// that is damaged, or too old to check, counts as missing.
     pub async fn open<R: Kept>(
         &self,
         slice: usize,
         reader: &Reader<R>,
-        leap: Option<Leap>,
-    ) -> Result<Option<Slice<R>>, Setback> {
+        merged: Option<MergedDeltas>,
+    ) -> Result<Option<Slice<R>>, AttemptError> {
         let unusable = |cause: &dyn std::fmt::Display| {
             tracing::warn!(slice, %cause, "a segment is of no use, so its slice will be fetched");
             Ok(None)
@@ -53,8 +53,8 @@ impl Bases<'_> {
             Err(Error::NoSegment { .. }) => return Ok(None),
             Err(error) => return unread(error),
         };
-        let edition = match self.history.edition(batch).await {
-            Ok(edition) => edition,
+        let info = match self.sources.info(batch).await {
+            Ok(info) => info,
             Err(error @ FeedError::Gone) => return unusable(&error),
             // Up to the goal the batch is known to exist, and the sources are merely behind.
             Err(error @ FeedError::NotYet) if batch > self.goal.batch => return unusable(&error),
@@ -64,14 +64,14 @@ impl Bases<'_> {
         let store = self.store.clone();
         let build = move || {
             let mut totals = Totals::default();
-            let tree = store
-                .open::<R>(slice, &edition.assets, |records| count_in(&mut totals, records))?;
+            let tree =
+                store.open::<R>(slice, &info.assets, |records| count_in(&mut totals, records))?;
             // The subtree binds every amount, so it vouches for the totals too.
-            if (tree.batch(), tree.subtree()) != (batch, edition.published.table[slice].subtree) {
+            if (tree.batch(), tree.subtree()) != (batch, info.published.table[slice].subtree) {
                 return Ok(None);
             }
-            let mut slice = Slice::new(tree, Books::new(totals, None), edition);
-            let _or_left_to_the_replay = leap.map(|leap| leap.take(&mut slice));
+            let mut slice = Slice::new(tree, SliceTotals::new(totals, None), info);
+            let _or_left_to_the_replay = merged.map(|merged| merged.take(&mut slice));
             Ok(Some(slice))
         };
         match self.workers.run(Lane::Compute, build).await {
@@ -87,19 +87,19 @@ impl Bases<'_> {
         slice: usize,
         earliest: BatchNumber,
         attempt: usize,
-    ) -> Result<Slice<R>, Setback> {
-        let mut piece = PieceReader::start(self.history.feed, R::FORM, slice, attempt).await?;
+    ) -> Result<Slice<R>, AttemptError> {
+        let mut piece = PieceReader::start(self.sources.feed, R::FORM, slice, attempt).await?;
         let head = piece.head;
         if head.batch < earliest {
             return Err(piece.refuse("is older than any delta that is kept").into());
         } else if self.goal.is_exact && head.batch > self.goal.batch {
-            return Err(Setback::Passing(format!(
-                "batch {} is unjudged, and slice {slice} can only be had from after it",
+            return Err(AttemptError::Transient(format!(
+                "batch {} is unverified, and slice {slice} can only be had from after it",
                 self.goal.batch + 1
             )));
         }
-        let edition = self.history.edition(head.batch).await?;
-        let signed = edition.published.table[slice];
+        let info = self.sources.info(head.batch).await?;
+        let signed = info.published.table[slice];
         // Checked first, so that no source can fill the disk.
         if head.count != signed.subtree.count {
             return Err(piece.refuse("has another count than the ledger signed").into());
@@ -107,7 +107,8 @@ impl Bases<'_> {
 
         let store = self.store.clone();
         let loader = self.workers.run(Lane::Disk, move || store.load::<R>(slice, head.batch));
-        let (mut loader, mut totals) = (loader.await.map_err(Setback::passing)?, Totals::default());
+        let (mut loader, mut totals) =
+            (loader.await.map_err(AttemptError::transient)?, Totals::default());
         while let Some(bytes) = piece.next().await? {
             let push = move || {
                 let records: Vec<_> = bytes.chunks_exact(R::BYTES).map(R::read).collect();
@@ -117,24 +118,24 @@ impl Bases<'_> {
             let pushed = self.workers.run(Lane::Disk, push).await;
             (loader, totals) = pushed.map_err(|error| not_loaded(&piece, error))?;
         }
-        let assets = edition.assets.clone();
+        let assets = info.assets.clone();
         let loaded = self.workers.run(Lane::Compute, move || loader.finish(&assets)).await;
         let loaded = loaded.map_err(|error| not_loaded(&piece, error))?;
 
-        let books = Books::new(totals, head.blinder);
+        let slice_totals = SliceTotals::new(totals, head.blinder);
         if loaded.subtree() != signed.subtree {
             return Err(piece.refuse("has another subtree than the ledger signed").into());
-        } else if books.contradict(signed.totals) {
+        } else if slice_totals.contradict(signed.totals) {
             return Err(piece.refuse("has other totals than the ledger signed").into());
         }
         let tree = self.workers.run(Lane::Disk, move || loaded.keep()).await;
-        Ok(Slice::new(tree.map_err(Setback::passing)?, books, edition))
+        Ok(Slice::new(tree.map_err(AttemptError::transient)?, slice_totals, info))
     }
 }
 
-fn not_loaded(piece: &PieceReader, error: Error) -> Setback {
+fn not_loaded(piece: &PieceReader, error: Error) -> AttemptError {
     match error {
-        Error::Io(_) | Error::Damaged(_) => Setback::passing(error),
+        Error::Io(_) | Error::Damaged(_) => AttemptError::transient(error),
         flaw => piece.refuse(format_args!("is malformed: {flaw}")).into(),
     }
 }

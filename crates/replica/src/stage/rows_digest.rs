@@ -1,4 +1,4 @@
-//! Knowing a saved batch's rows again.
+//! The digest of a batch's rows without a tree, to recognise a retry of a batch that is published.
 
 use rootbook_client::submit::{Kind, Malformed};
 use rootbook_hash::Lanes;

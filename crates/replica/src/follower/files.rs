@@ -12,31 +12,36 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Progress;
-use super::blinders::{BLINDERS_FILE, RECORD_BYTES};
-use super::logbook::{Accepted, Logbook};
+use super::accepted_log::{Accepted, AcceptedLog};
 use super::salvage::salvage;
 
 /// Under `data/`. While this file exists, the node stays halted.
 pub const EVIDENCE_FILE: &str = "evidence";
 
-/// Under `data/`. Holds the number of a batch whose replay differed through our own damage.
-const UNJUDGED_FILE: &str = "unjudged";
+/// Under `data/`. Holds the number of a batch whose replay differed, perhaps through our own
+/// damage. The node must replay that very batch before it accepts a later one.
+const UNVERIFIED_FILE: &str = "unjudged";
 
-pub struct Records {
-    disk: Patient,
-    logbook: Arc<Mutex<Logbook>>,
-    unjudged: Option<BatchNumber>,
+/// Under `data/`. Records of a slice's number and a blinder, which the signed table checks.
+const BLINDERS_FILE: &str = "blinders";
+pub const BLINDER_RECORD_BYTES: usize = 33;
+
+pub struct Files {
+    disk: RetryingDisk,
+    log: Arc<Mutex<AcceptedLog>>,
+    unverified: Option<BatchNumber>,
 }
 
+/// The node's disk, with each call repeated until it succeeds.
 #[derive(Clone)]
-pub struct Patient {
+pub struct RetryingDisk {
     pub host: Host,
     pub pause: Duration,
     pub progress: watch::Sender<Progress>,
 }
 
-impl Patient {
-    async fn insist<T: Send + 'static>(
+impl RetryingDisk {
+    async fn retry<T: Send + 'static>(
         &self,
         call: impl Fn(&Arc<dyn Disk>) -> io::Result<T> + Clone + Send + 'static,
     ) -> T {
@@ -64,7 +69,7 @@ impl Patient {
 
     /// The bytes of the evidence on which an earlier run halted.
     pub async fn evidence(&self) -> Option<Vec<u8>> {
-        self.insist(|disk| disk.read(EVIDENCE_FILE)).await
+        self.retry(|disk| disk.read(EVIDENCE_FILE)).await
     }
 
     /// Waits for another process to put evidence there, as a comparison of heads does.
@@ -80,52 +85,52 @@ impl Patient {
     }
 }
 
-impl Records {
-    pub async fn open(disk: Patient) -> Self {
-        let logbook = disk.insist(|disk| Logbook::open(disk.clone())).await;
-        let marker = disk.insist(|disk| disk.read(UNJUDGED_FILE)).await;
-        let unjudged = marker.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
-        Self { disk, logbook: Arc::new(Mutex::new(logbook)), unjudged }
+impl Files {
+    pub async fn open(disk: RetryingDisk) -> Self {
+        let log = disk.retry(|disk| AcceptedLog::open(disk.clone())).await;
+        let marker = disk.retry(|disk| disk.read(UNVERIFIED_FILE)).await;
+        let unverified = marker.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+        Self { disk, log: Arc::new(Mutex::new(log)), unverified }
     }
 
     /// The newest hundred or so, oldest first.
     pub fn accepted(&self) -> Vec<Accepted> {
-        self.logbook.lock().entries().copied().collect()
+        self.log.lock().entries().copied().collect()
     }
 
     pub fn last(&self) -> Option<Accepted> {
-        self.logbook.lock().last()
+        self.log.lock().last()
     }
 
     /// Makes headers durable. One such call must end before any other call begins.
     pub fn accept(&self, group: Vec<Accepted>) -> impl Future<Output = ()> + Send + use<> {
-        let (disk, logbook) = (self.disk.clone(), self.logbook.clone());
-        async move { disk.insist(move |_| logbook.lock().add(&group)).await }
+        let (disk, log) = (self.disk.clone(), self.log.clone());
+        async move { disk.retry(move |_| log.lock().add(&group)).await }
     }
 
     /// Whether the batch after the last accepted one must be replayed, whatever it takes.
-    pub fn is_next_unjudged(&self) -> bool {
-        self.last().is_some_and(|last| self.unjudged == Some(last.batch() + 1))
+    pub fn is_next_unverified(&self) -> bool {
+        self.last().is_some_and(|last| self.unverified == Some(last.batch() + 1))
     }
 
     /// The mark lapses by itself once the batch is accepted.
-    pub async fn mark_unjudged(&mut self, batch: BatchNumber) {
-        if self.unjudged.replace(batch) != Some(batch) {
-            self.disk.insist(move |disk| disk.replace(UNJUDGED_FILE, &batch.to_be_bytes())).await;
+    pub async fn mark_unverified(&mut self, batch: BatchNumber) {
+        if self.unverified.replace(batch) != Some(batch) {
+            self.disk.retry(move |disk| disk.replace(UNVERIFIED_FILE, &batch.to_be_bytes())).await;
         }
     }
 
     /// One that cannot be read fails its check, and is asked of the ledger if evidence needs it.
     pub async fn blinders(&self) -> Vec<u8> {
-        self.disk.insist(|disk| salvage(&**disk, BLINDERS_FILE, RECORD_BYTES)).await.bytes
+        self.disk.retry(|disk| salvage(&**disk, BLINDERS_FILE, BLINDER_RECORD_BYTES)).await.bytes
     }
 
     pub async fn keep_blinders(&self, bytes: Vec<u8>) {
-        self.disk.insist(move |disk| disk.replace(BLINDERS_FILE, &bytes)).await;
+        self.disk.retry(move |disk| disk.replace(BLINDERS_FILE, &bytes)).await;
     }
 
     pub async fn keep_evidence(&mut self, evidence: &Evidence) {
         let bytes = Arc::new(evidence.encode());
-        self.disk.insist(move |disk| disk.replace(EVIDENCE_FILE, &bytes)).await;
+        self.disk.retry(move |disk| disk.replace(EVIDENCE_FILE, &bytes)).await;
     }
 }

@@ -1,8 +1,9 @@
-//! Writing a segment, front to back, under a name that nothing opens.
+//! Writing a segment, front to back, under a temporary name that no start reads.
 //!
-//! A fold writes over the file that the last fold retired, if it can. Freeing that file instead
-//! would hand its pages and blocks back to the system, for the next draft to ask for them again,
-//! and a virtual machine can stall while its host takes them.
+//! A compaction writes over the file that the last one retired, if it can. Freeing that file
+//! instead would hand its pages and blocks back to the system only to ask for them again, and a
+//! virtual machine can stall while its host takes them. A file is written over only if it has no
+//! other link and no process has it open or mapped, so a reader or a backup keeps what it had.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -20,24 +21,24 @@ const WRITE_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy)]
 pub enum Purpose {
     Loading,
-    Folding,
+    Compacting,
     /// Changes that memory has no room for, for the moment that they have a name.
     Spilling,
 }
 
 impl Purpose {
-    pub fn draft_name(self, slice: usize) -> String {
+    pub fn temp_name(self, slice: usize) -> String {
         match self {
             Self::Loading => format!("{}.loading", file_name(slice)),
-            Self::Folding => format!("{}.folding", file_name(slice)),
+            Self::Compacting => format!("{}.folding", file_name(slice)),
             Self::Spilling => format!("{}.trailing", file_name(slice)),
         }
     }
 }
 
 /// After an error it must be dropped, which removes the file.
-pub struct Draft {
-    name: DraftName,
+pub struct SegmentWriter {
+    name: TempName,
     file: Arc<dyn File>,
     label: Label,
     written_bytes: u64,
@@ -47,11 +48,11 @@ pub struct Draft {
     block_hasher: crc32fast::Hasher,
 }
 
-impl Draft {
-    /// Removes the drafts of a slice that a crash left behind.
+impl SegmentWriter {
+    /// Removes the temporary files of a slice that a crash left behind.
     pub fn sweep(disk: &dyn Disk, slice: usize) {
-        let names =
-            [Purpose::Loading, Purpose::Folding, Purpose::Spilling].map(|it| it.draft_name(slice));
+        let names = [Purpose::Loading, Purpose::Compacting, Purpose::Spilling]
+            .map(|it| it.temp_name(slice));
         // Release 0.3.0 could also leave a whole segment, waiting for the window to reach it.
         for name in names.into_iter().chain([format!("{}.waiting", file_name(slice))]) {
             // Usually there is none, and one that stays only takes space.
@@ -60,17 +61,18 @@ impl Draft {
     }
 
     pub fn create(disk: &Arc<dyn Disk>, label: Label, purpose: Purpose) -> io::Result<Self> {
-        let name = DraftName::new(disk, purpose, label.slice);
+        let name = TempName::new(disk, purpose, label.slice);
         let file = disk.create(name.as_str())?;
         Ok(Self::in_file(name, file, label))
     }
 
-    /// A fold's draft, in the `spare` file unless somebody may still be reading that.
+    /// A compaction's temporary file, in the `spare` file unless somebody may still be reading
+    /// that.
     pub fn over(disk: &Arc<dyn Disk>, label: Label, spare: Option<Spare>) -> io::Result<Self> {
         match spare.map(Spare::reclaim).transpose()?.flatten() {
-            None => Self::create(disk, label, Purpose::Folding),
+            None => Self::create(disk, label, Purpose::Compacting),
             Some(old_name) => {
-                let name = DraftName::new(disk, Purpose::Folding, label.slice);
+                let name = TempName::new(disk, Purpose::Compacting, label.slice);
                 old_name.rename(name.as_str())?;
                 let file = disk.open(name.as_str())?;
                 Ok(Self::in_file(name, file, label))
@@ -78,7 +80,7 @@ impl Draft {
         }
     }
 
-    fn in_file(name: DraftName, file: Arc<dyn File>, label: Label) -> Self {
+    fn in_file(name: TempName, file: Arc<dyn File>, label: Label) -> Self {
         Self {
             file,
             name,
@@ -127,7 +129,7 @@ impl Draft {
         Ok(())
     }
 
-    pub fn finish<R: Record>(mut self) -> Result<(Piece<R>, Finished), Error> {
+    pub fn finish<R: Record>(mut self) -> Result<(Piece<R>, FinishedSegment), Error> {
         if !self.count.is_multiple_of(BLOCK_RECORDS) {
             self.end_block();
         }
@@ -138,18 +140,18 @@ impl Draft {
         }
         let Label { slicing, slice, .. } = self.label;
         let piece = Piece::open(self.file.clone(), slicing, slice)?;
-        Ok((piece, Finished { name: self.name, file: self.file, slice }))
+        Ok((piece, FinishedSegment { name: self.name, file: self.file, slice }))
     }
 }
 
 /// A whole segment that is not yet the slice's. Dropping it removes the file.
-pub struct Finished {
-    name: DraftName,
+pub struct FinishedSegment {
+    name: TempName,
     file: Arc<dyn File>,
     slice: usize,
 }
 
-impl Finished {
+impl FinishedSegment {
     /// Durably makes this the slice's segment.
     pub fn install(self) -> io::Result<()> {
         self.file.sync()?;
@@ -180,10 +182,10 @@ impl Finished {
 
 /// A file that is durably no longer a segment. Dropping it removes the file.
 ///
-/// It has a draft's name, so after a crash it is swept away unread, whatever mix of old and new
-/// blocks it holds.
+/// It has a temporary file's name, so after a crash it is swept away unread, whatever mix of old
+/// and new blocks it holds.
 pub struct Spare {
-    name: DraftName,
+    name: TempName,
 }
 
 impl Spare {
@@ -200,7 +202,7 @@ impl Spare {
     }
 
     /// The file's name, if nobody else has it. Otherwise it is theirs alone from now on.
-    fn reclaim(self) -> io::Result<Option<DraftName>> {
+    fn reclaim(self) -> io::Result<Option<TempName>> {
         // Repairing its slice sweeps it away. That, or any other doubt, only costs a new file.
         match self.name.disk.open_unshared(self.name.as_str()) {
             Ok(Some(_)) => Ok(Some(self.name)),
@@ -209,15 +211,15 @@ impl Spare {
     }
 }
 
-struct DraftName {
+struct TempName {
     disk: Arc<dyn Disk>,
     /// `None` once the file has been renamed or removed.
     name: Option<String>,
 }
 
-impl DraftName {
+impl TempName {
     fn new(disk: &Arc<dyn Disk>, purpose: Purpose, slice: usize) -> Self {
-        Self { disk: disk.clone(), name: Some(purpose.draft_name(slice)) }
+        Self { disk: disk.clone(), name: Some(purpose.temp_name(slice)) }
     }
 
     fn as_str(&self) -> &str {
@@ -233,10 +235,10 @@ impl DraftName {
     }
 }
 
-impl Drop for DraftName {
+impl Drop for TempName {
     fn drop(&mut self) {
         if let Some(name) = &self.name {
-            // If this fails too, the next draft takes the file's place.
+            // If this fails too, the next temporary file takes the file's place.
             let _ = self.disk.remove(name);
         }
     }

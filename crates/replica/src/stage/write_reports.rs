@@ -1,8 +1,8 @@
-//! How a head comes by its workers' deltas with almost nothing sent after the close.
+//! How a split node's head gets its workers' deltas with almost nothing sent after the close.
 //!
-//! A worker tells what each step wrote, all through the interval. The head tagged the rows, so a write
-//! need only name one of its entry's rows: that row's number in 3 bytes, the amount's length in 1,
-//! and the amount without its leading zeros. An entry's last write counts.
+//! A worker reports what each step wrote, all through the interval. The head tagged the rows, so a
+//! write need only name one of its entry's rows: that row's number in 3 bytes, the amount's length
+//! in 1, and the amount without its leading zeros. An entry's last write counts.
 
 use bytes::Bytes;
 use rootbook_protocol::{
@@ -16,7 +16,7 @@ use super::Dealt;
 const UNCHANGED: u8 = u8::MAX;
 
 /// `amount` is `None` for an entry that is unchanged after all.
-pub fn tell_write(row: u32, amount: Option<Amount>, out: &mut Vec<u8>) {
+pub fn encode_write(row: u32, amount: Option<Amount>, out: &mut Vec<u8>) {
     assert!(row >> 24 == 0, "a batch has a million rows at most");
     let bytes = amount.unwrap_or_default().0.to_be_bytes();
     let bytes = &bytes[amount.unwrap_or_default().0.leading_zeros() as usize / 8..];
@@ -41,8 +41,8 @@ fn read_write(reader: &mut Reader<'_>) -> Result<(usize, Option<Amount>), Decode
 pub struct RowKeys(Vec<(Path, Tag, AssetIndex)>);
 
 impl RowKeys {
-    pub fn note(&mut self, dealt: &Dealt) {
-        for row in dealt.0.iter().flat_map(|run| run.rows()) {
+    pub fn note(&mut self, partitioned: &Dealt) {
+        for row in partitioned.0.iter().flat_map(|run| run.rows()) {
             let number = row.number as usize;
             if number >= self.0.len() {
                 self.0.resize(number + 1, Default::default());
@@ -100,8 +100,8 @@ mod tests {
         let keys = RowKeys(keys.collect());
         let (mut early, mut late) = (Vec::new(), Vec::new());
         for row in (0..entries).rev() {
-            tell_write(row, Some(Amount(5)), &mut early);
-            tell_write(entries + row, records.get(row as usize).map(|it| it.amount), &mut late);
+            encode_write(row, Some(Amount(5)), &mut early);
+            encode_write(entries + row, records.get(row as usize).map(|it| it.amount), &mut late);
         }
 
         let place @ (batch, slice, blinder) = (7, 3, Blinder([9; 32]));

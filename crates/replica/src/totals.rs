@@ -39,7 +39,7 @@ pub fn count_changes<R: Kept>(totals: &mut Totals, changes: impl Iterator<Item =
 
 /// One slice's totals at one batch. In the blind form they stay empty.
 #[derive(Clone)]
-pub struct Books {
+pub struct SliceTotals {
     pub totals: Arc<Totals>,
     /// Kept so that an untouched slice costs one hash a batch, however many assets there are.
     digest: Digest,
@@ -47,7 +47,7 @@ pub struct Books {
     pub blinder: Option<Blinder>,
 }
 
-impl Books {
+impl SliceTotals {
     pub fn new(totals: Totals, blinder: Option<Blinder>) -> Self {
         Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
     }

@@ -12,9 +12,9 @@ use rootbook_protocol::{Reader, SliceDispute, SliceHead, Witness, decode_slice};
 use rootbook_store::Error;
 
 use crate::Replica;
-use crate::books::{Books, Kept};
 use crate::replay::Mismatch;
 use crate::restore::PieceReader;
+use crate::totals::{Kept, SliceTotals};
 
 /// What anybody who reads the evidence's bytes will find, if it shows a fault.
 pub fn confirm(evidence: &Evidence, keyring: &Keyring) -> Option<Finding> {
@@ -23,7 +23,7 @@ pub fn confirm(evidence: &Evidence, keyring: &Keyring) -> Option<Finding> {
 
 impl<R: Kept> Replica<R> {
     /// Gives the evidence if `batch` is at fault. Otherwise the slices are reported as damaged.
-    pub(crate) async fn judge(
+    pub(crate) async fn assign_fault(
         &self,
         feed: &FeedClient,
         batch: &Batch,
@@ -31,7 +31,7 @@ impl<R: Kept> Replica<R> {
     ) -> Result<(), Box<Evidence>> {
         for (slice, mismatch) in mismatches {
             if let Mismatch::Differs = mismatch
-                && let Some(evidence) = self.accuse(feed, batch, *slice).await
+                && let Some(evidence) = self.build_evidence(feed, batch, *slice).await
             {
                 return Err(Box::new(evidence));
             }
@@ -40,15 +40,21 @@ impl<R: Kept> Replica<R> {
         Ok(())
     }
 
-    async fn accuse(&self, feed: &FeedClient, batch: &Batch, slice: usize) -> Option<Evidence> {
+    async fn build_evidence(
+        &self,
+        feed: &FeedClient,
+        batch: &Batch,
+        slice: usize,
+    ) -> Option<Evidence> {
         let slice = &self.slices[&slice];
-        let (before, mut books) = (slice.edition().published.clone(), slice.books().clone());
-        if R::FORM == Form::Open && books.blinder.is_none() {
-            books.blinder = fetch_blinder(feed, &before, slice.number()).await;
+        let (before, mut slice_totals) =
+            (slice.info().published.clone(), slice.slice_totals().clone());
+        if R::FORM == Form::Open && slice_totals.blinder.is_none() {
+            slice_totals.blinder = fetch_blinder(feed, &before, slice.number()).await;
         }
         let (tree, batch, keyring) = (slice.reader(), batch.clone(), feed.keyring());
         let job = move || {
-            let dispute = dispute(&tree, &books, &before, &batch).ok()?;
+            let dispute = dispute(&tree, &slice_totals, &before, &batch).ok()?;
             let evidence = Evidence::BadSlice(Box::new(dispute));
             confirm(&evidence, &keyring).map(|_| evidence)
         };
@@ -67,7 +73,7 @@ async fn fetch_blinder(feed: &FeedClient, published: &Published, slice: usize) -
 
 fn dispute<R: Kept>(
     tree: &rootbook_store::Reader<R>,
-    books: &Books,
+    slice_totals: &SliceTotals,
     before: &Published,
     batch: &Batch,
 ) -> Result<SliceDispute, Error> {
@@ -87,8 +93,8 @@ fn dispute<R: Kept>(
     }
     let books = (R::FORM == Form::Open).then(|| OpenBooks {
         assets: assets.clone(),
-        blinder: books.blinder.unwrap_or_default(),
-        totals: (*books.totals).clone(),
+        blinder: slice_totals.blinder.unwrap_or_default(),
+        totals: (*slice_totals.totals).clone(),
         replaced,
     });
     let (before, after) = (before.clone(), Published::clone(&batch.published));

@@ -7,14 +7,14 @@ use rootbook_protocol::{
 };
 
 /// A published batch whose slice table makes its root.
-pub struct Edition {
+pub struct BatchInfo {
     pub published: Arc<Published>,
     /// Empty in the blind form.
     pub assets: Arc<AssetList>,
     pub top_tree: TopTree,
 }
 
-impl Edition {
+impl BatchInfo {
     pub fn new(
         published: Arc<Published>,
         assets: Arc<AssetList>,

@@ -1,4 +1,4 @@
-//! When a step of upkeep is least in a batch's way.
+//! Timing steps of upkeep so that they delay batches least.
 //!
 //! However low its priority, a thread that has a core keeps it for a tick of the kernel's, and the
 //! batch waits for the slice that it interrupted. Its writes also hold up a batch's reads.
@@ -10,16 +10,16 @@ use rootbook_protocol::BatchNumber;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-pub struct Lulls {
+pub struct Schedule {
     period: Duration,
     published: watch::Receiver<Option<BatchNumber>>,
     last: Instant,
     /// The last step that followed a batch. Only those hold off the next, since a step that found
-    /// no batch had no folding to do.
+    /// no batch had no compaction to do.
     last_after_batch: Instant,
 }
 
-impl Lulls {
+impl Schedule {
     pub fn new(period: Duration, published: watch::Receiver<Option<BatchNumber>>) -> Self {
         let now = Instant::now();
         Self { period, published, last: now, last_after_batch: now }
@@ -53,7 +53,7 @@ mod tests {
         let millis = Duration::from_millis;
         for phase in (0..500).step_by(25) {
             let (publish, published) = watch::channel(None);
-            let mut lulls = Lulls::new(millis(250), published);
+            let mut schedule = Schedule::new(millis(250), published);
             let first = Instant::now() + millis(phase);
             let _batches = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(async move {
                 for batch in 0..20 {
@@ -64,7 +64,7 @@ mod tests {
             }));
             for step in 0..50 {
                 let before = Instant::now();
-                lulls.next().await;
+                schedule.next().await;
                 assert!(before.elapsed() <= millis(282));
                 if (20..30).contains(&step) {
                     assert!(first.elapsed().as_millis() % 500 < 300, "phase {phase}");
@@ -75,12 +75,12 @@ mod tests {
     }
 
     /// A step that found no batch once made the next deaf for a while. Batches that were replayed
-    /// from disk often ended just then, so their folding slid into the next batch's reads.
+    /// from disk often ended just then, so their compaction slid into the next batch's reads.
     #[tokio::test(start_paused = true)]
     async fn every_batch_is_followed_by_a_step_however_uneven_they_are() {
         let (publish, published) = watch::channel(None);
-        let (mut lulls, start) =
-            (Lulls::new(Duration::from_millis(250), published), Instant::now());
+        let (mut schedule, start) =
+            (Schedule::new(Duration::from_millis(250), published), Instant::now());
         let ends = Vec::from_iter((1..=200).map(|batch| 500 * batch + batch * batch * 37 % 101));
         let batches = async {
             for &end in &ends {
@@ -91,7 +91,7 @@ mod tests {
         let mut steps = Vec::new();
         let stepping = async {
             while steps.last() < ends.last() {
-                lulls.next().await;
+                schedule.next().await;
                 steps.push(start.elapsed().as_millis() as u64);
             }
         };

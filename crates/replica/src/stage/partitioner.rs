@@ -11,7 +11,7 @@ use super::tagging::{Run, Tagger, Tagging};
 use super::unlisted::Unlisted;
 use crate::Settings;
 
-/// Tags one batch's rows, and deals them out to slices.
+/// Tags one batch's rows, and partitions them by slice.
 pub struct Dealer {
     kind: Kind,
     tagging: Tagging,

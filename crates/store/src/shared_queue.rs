@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 pub const BLOCK: usize = 8;
 
 /// Copies share their items, so only the longest may be pushed to.
-pub struct Shelf<T> {
+pub struct SharedQueue<T> {
     blocks: Arc<[Arc<[OnceLock<T>; BLOCK]>]>,
     start: usize,
     end: usize,
 }
 
-impl<T> Shelf<T> {
+impl<T> SharedQueue<T> {
     pub fn len(&self) -> usize {
         self.end - self.start
     }
@@ -46,16 +46,16 @@ impl<T> Shelf<T> {
     }
 }
 
-impl<T> Clone for Shelf<T> {
+impl<T> Clone for SharedQueue<T> {
     fn clone(&self) -> Self {
         Self { blocks: self.blocks.clone(), ..*self }
     }
 }
 
-impl<T> FromIterator<T> for Shelf<T> {
+impl<T> FromIterator<T> for SharedQueue<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        let mut shelf = Self { blocks: Arc::new([]), start: 0, end: 0 };
-        items.into_iter().for_each(|item| shelf.push(item));
-        shelf
+        let mut queue = Self { blocks: Arc::new([]), start: 0, end: 0 };
+        items.into_iter().for_each(|item| queue.push(item));
+        queue
     }
 }

@@ -1,0 +1,72 @@
+//! Where a restore should end, and why it may not get there.
+
+use rootbook_feed::FeedError;
+use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
+
+/// Why a restore cannot end. The node must halt and report it.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the ledger broke its rules")]
+    Contradicted(Box<Evidence>),
+    #[error("the settings ask for slices {range}, but the ledger has only {slices}")]
+    Unfit { range: SliceRange, slices: usize },
+}
+
+/// The batch at which a restore should end.
+pub struct Goal {
+    pub batch: BatchNumber,
+    /// Whether to wait for ever rather than land on a later batch.
+    pub is_exact: bool,
+    /// That batch's header, if the node has accepted it. The result must descend from it.
+    pub anchor: Option<SignedHeader>,
+    /// Whether the batch after it is known to be gone, so that landing there would be no use.
+    pub is_outdated: bool,
+    /// Every batch after this one is replayed by itself, and so judged by every rule.
+    pub merge_until: BatchNumber,
+}
+
+impl Goal {
+    pub fn at_least(batch: BatchNumber) -> Self {
+        Self {
+            batch,
+            is_exact: false,
+            anchor: None,
+            is_outdated: false,
+            merge_until: BatchNumber::MAX,
+        }
+    }
+}
+
+/// Why one attempt at a restore ended early. Whatever it got, the next attempt keeps.
+pub enum AttemptError {
+    /// A source or the disk failed. Pause, and try again.
+    Transient(String),
+    /// No source keeps the delta that the oldest slices need next.
+    Outdated,
+    Final(RestoreError),
+}
+
+impl AttemptError {
+    pub fn transient(cause: impl ToString) -> Self {
+        Self::Transient(cause.to_string())
+    }
+
+    pub fn lacking_delta(error: FeedError) -> Self {
+        if let FeedError::Gone = error { Self::Outdated } else { error.into() }
+    }
+}
+
+impl From<Box<Evidence>> for AttemptError {
+    fn from(evidence: Box<Evidence>) -> Self {
+        Self::Final(RestoreError::Contradicted(evidence))
+    }
+}
+
+impl From<FeedError> for AttemptError {
+    fn from(error: FeedError) -> Self {
+        match error {
+            FeedError::Contradiction(evidence) => Box::new(evidence).into(),
+            transient => Self::transient(transient),
+        }
+    }
+}
