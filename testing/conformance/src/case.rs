@@ -2,80 +2,13 @@
 
 use std::fmt;
 
-use rootbook_protocol::{Encoded, Evidence, Fault, Form, Keyring, Path, PublicKey, Root, Secret};
-use rootbook_protocol::{Reader, Signature, SliceFault, SliceHead, Trust, ValueHash};
+use rootbook_protocol::{
+    BatchNumber, Encoded, Evidence, Fault, Keyring, Reader, SliceFault, SliceHead,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::Subject;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "op", rename_all = "lowercase")]
-pub enum Request {
-    Entry {
-        secret: Secret,
-        account: String,
-        asset: String,
-        amount: String,
-    },
-    Root {
-        leaves: Vec<(Path, ValueHash)>,
-    },
-    Signature {
-        key: PublicKey,
-        message: Hex,
-        signature: Signature,
-    },
-    Proof {
-        root: Root,
-        paths: Vec<Path>,
-        proof: Hex,
-    },
-    Receipt {
-        trust: Value,
-        receipt: Value,
-    },
-    #[serde(rename = "joint-receipt")]
-    JointReceipt {
-        trust: Value,
-        receipt: Value,
-    },
-    Totals {
-        trust: Value,
-        statement: Value,
-    },
-    Start {
-        trust: Trust,
-        form: Form,
-        seed: Hex,
-        published: Hex,
-        assets: Option<Hex>,
-        pieces: Vec<Hex>,
-    },
-    Batch {
-        published: Hex,
-        assets: Option<Hex>,
-        slices: Vec<Hex>,
-    },
-    Header {
-        header: Hex,
-    },
-    /// An `op` of a later release.
-    #[serde(other)]
-    Unknown,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Answer {
-    Ok(Value),
-    Refused(String),
-    Halted(Hex),
-    Unsupported(bool),
-}
+use crate::{Answer, Hex, Request, Subject};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -84,7 +17,7 @@ pub enum Expected {
     Refused,
     /// What the evidence must show, by the spec's name for the fault or the slice's rule.
     Halted {
-        batch: u64,
+        batch: BatchNumber,
         fault: String,
     },
 }
@@ -146,11 +79,13 @@ impl Case {
                 (Ok(Answer::Unsupported(_)), _) if index == 0 => return Ok(false),
                 (Ok(Answer::Ok(got)), Expected::Ok(expected)) if got == *expected => continue,
                 (Ok(Answer::Refused(_)), Expected::Refused) => continue,
-                (Ok(Answer::Halted(evidence)), _) => match judge(&evidence, keyring.as_ref()) {
-                    Ok(shown) if shown == *expect => continue,
-                    Ok(shown) => serde_json::json!(shown).to_string(),
-                    Err(flaw) => format!("a halt whose evidence fails: {flaw}"),
-                },
+                (Ok(Answer::Halted(evidence)), _) => {
+                    match check_evidence(&evidence, keyring.as_ref()) {
+                        Ok(shown) if shown == *expect => continue,
+                        Ok(shown) => serde_json::json!(shown).to_string(),
+                        Err(flaw) => format!("a halt whose evidence fails: {flaw}"),
+                    }
+                }
                 (Ok(other), _) => serde_json::json!(other).to_string(),
                 (Err(error), _) => format!("no answer: {error:#}"),
             };
@@ -161,7 +96,7 @@ impl Case {
 }
 
 /// Runs evidence as a third party would.
-fn judge(evidence: &Hex, keyring: Option<&Keyring>) -> anyhow::Result<Expected> {
+fn check_evidence(evidence: &Hex, keyring: Option<&Keyring>) -> anyhow::Result<Expected> {
     let keyring = keyring.ok_or_else(|| anyhow::anyhow!("no auditor was started"))?;
     let finding = Evidence::decode(&evidence.0)?.check(keyring)?;
     let fault = match finding.fault {

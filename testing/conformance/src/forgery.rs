@@ -3,7 +3,7 @@
 use rootbook_model::{Draft, Entry, LEDGER, LEDGER_SEEDS, Model, SECRET, Write};
 use rootbook_protocol::*;
 
-use crate::script::{Delivery, accepted};
+use crate::delivery::{Delivery, accepted};
 use crate::{Expected, Hex, Request, Step};
 
 #[derive(Clone, Copy, Debug)]

@@ -6,8 +6,10 @@
 
 mod case;
 mod command;
+mod delivery;
 mod forgery;
 mod live;
+mod messages;
 mod production;
 mod random;
 mod script;
@@ -15,7 +17,8 @@ mod shrink;
 mod subject;
 pub mod vectors;
 
-pub use case::{Answer, Case, Disagreement, Expected, Hex, Request, Step};
+pub use case::{Case, Disagreement, Expected, Step};
 pub use command::Conform;
+pub use messages::{Answer, Hex, Request};
 pub use production::Production;
 pub use subject::{Process, Subject};

@@ -11,6 +11,7 @@ use indicatif::HumanCount;
 use rootbook_admin::{Cluster, FollowerGenesis, Plan, make_genesis};
 use rootbook_books::Dump;
 use rootbook_protocol::{Root, Slicing};
+use rootbook_workload::Books;
 use serde::Serialize;
 use tokio::task::block_in_place;
 
@@ -22,7 +23,6 @@ use crate::report::Report;
 use crate::run::{Load, Run};
 use crate::stages::{Sent, Stages, Survey};
 use crate::usage::{Meter, Usage};
-use rootbook_workload::Books;
 
 #[derive(clap::Subcommand, Debug)]
 pub enum Bench {

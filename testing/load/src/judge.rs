@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Amount, Asset, Attested, Header, Holding, ProofAnswer, ProofRequest};
+use rootbook_protocol::{
+    Amount, Asset, Attested, BatchNumber, Header, Holding, ProofAnswer, ProofRequest,
+};
 use rootbook_protocol::{Cosignature, Root, Secret, SignedHeader, Tag, Trust, TrustError};
-use tokio::sync::OnceCell;
-
 use rootbook_workload::{Model, Slot};
+use tokio::sync::OnceCell;
 
 use crate::naming::Entry;
 
@@ -20,7 +21,7 @@ pub struct Judge {
     secret: Secret,
     /// Whether no batch can be published that the model lacks.
     knows_every_batch: bool,
-    batches: RwLock<BTreeMap<u64, Arc<Heard>>>,
+    batches: RwLock<BTreeMap<BatchNumber, Arc<Heard>>>,
 }
 
 /// What has been heard of one batch.
@@ -45,9 +46,9 @@ pub enum Failure {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error("a stale answer, from batch {0}, was too old for the model to check")]
-    Forgotten(u64),
+    Forgotten(BatchNumber),
     #[error("the model had not got as far as batch {0}")]
-    Unmodelled(u64),
+    Unmodelled(BatchNumber),
 }
 
 /// A request, and what its answer is checked against.
@@ -59,7 +60,7 @@ pub struct Asked<'a> {
 
 /// An answer that verified and matched the model.
 pub struct Checked {
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub stale: bool,
     pub holdings: Vec<Holding>,
 }
@@ -79,14 +80,14 @@ impl Judge {
     pub async fn prove(
         &self,
         server: &ProofServer,
-        batch: Option<u64>,
+        batch: Option<BatchNumber>,
         slots: &[Slot],
     ) -> Result<Checked, Failure> {
         let asked = self.ask(batch, slots);
         self.check(server, &asked, &server.fetch(&asked.request).await?).await
     }
 
-    pub fn ask<'a>(&self, batch: Option<u64>, slots: &'a [Slot]) -> Asked<'a> {
+    pub fn ask<'a>(&self, batch: Option<BatchNumber>, slots: &'a [Slot]) -> Asked<'a> {
         let name = |&slot| {
             let entry = Entry::of(self.model.books(), slot);
             (entry.tag(&self.secret), entry.asset)
@@ -144,7 +145,7 @@ impl Judge {
         Ok(())
     }
 
-    async fn signed_root(&self, server: &ProofServer, batch: u64) -> Result<Root, Failure> {
+    async fn signed_root(&self, server: &ProofServer, batch: BatchNumber) -> Result<Root, Failure> {
         let fetch = || {
             Box::pin(async {
                 let attested = server.root(Some(batch), 0, Duration::ZERO).await?;
@@ -155,7 +156,7 @@ impl Judge {
     }
 
     /// Checks that the ledger signed this header for `batch`, and has shown no other.
-    pub fn hear_header(&self, batch: u64, attested: &Attested) -> Result<(), String> {
+    pub fn hear_header(&self, batch: BatchNumber, attested: &Attested) -> Result<(), String> {
         let header = self.check_signature(batch, attested)?;
         let heard = self.heard(batch);
         let _already_known = heard.header.set(header);
@@ -166,7 +167,7 @@ impl Judge {
     }
 
     /// Checks every signature, and says whether the trust file demands more of them.
-    pub fn is_cosigned(&self, batch: u64, attested: &Attested) -> Result<bool, String> {
+    pub fn is_cosigned(&self, batch: BatchNumber, attested: &Attested) -> Result<bool, String> {
         let (heard, header) = (self.heard(batch), &attested.header.header);
         if heard.signed.get() != Some(&attested.header) {
             self.hear_header(batch, attested)?;
@@ -187,7 +188,7 @@ impl Judge {
         Ok(self.trust.count_cosigners(header, &attested.cosignatures).is_ok())
     }
 
-    fn check_signature(&self, batch: u64, attested: &Attested) -> Result<Header, String> {
+    fn check_signature(&self, batch: BatchNumber, attested: &Attested) -> Result<Header, String> {
         let keyring = self.trust.keyring().after(&attested.handovers);
         let header = keyring.and_then(|keyring| keyring.check(&attested.header).copied());
         let header = header.map_err(|error| error.to_string())?;
@@ -199,14 +200,14 @@ impl Judge {
     }
 
     /// Checks that everybody gives `batch` the same root.
-    pub fn hear_root(&self, batch: u64, root: Root, from: &str) -> Result<(), String> {
+    pub fn hear_root(&self, batch: BatchNumber, root: Root, from: &str) -> Result<(), String> {
         match *self.heard(batch).root.get_or_init(|| root) {
             first if first == root => Ok(()),
             first => Err(format!("batch {batch} has the root {first}, but {from} gives {root}")),
         }
     }
 
-    pub fn root(&self, batch: u64) -> Option<Root> {
+    pub fn root(&self, batch: BatchNumber) -> Option<Root> {
         self.heard(batch).root.get().copied()
     }
 
@@ -221,7 +222,7 @@ impl Judge {
         })
     }
 
-    fn heard(&self, batch: u64) -> Arc<Heard> {
+    fn heard(&self, batch: BatchNumber) -> Arc<Heard> {
         let known = self.batches.read().get(&batch).cloned();
         known.unwrap_or_else(|| self.batches.write().entry(batch).or_default().clone())
     }

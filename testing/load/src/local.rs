@@ -13,6 +13,7 @@ use rootbook_books::{Dump, Loading, Summary, summarize};
 use rootbook_client::status::status;
 use rootbook_protocol::{Secret, Slicing};
 use rootbook_rpc::{Role, State};
+use rootbook_workload::Books;
 use tempfile::TempDir;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -20,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 use crate::naming::OpeningDump;
 use crate::product::product;
 use crate::recipe::Recipe;
-use rootbook_workload::Books;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// Every follower copies the books, and all of them share one disk.

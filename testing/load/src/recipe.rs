@@ -5,10 +5,9 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_protocol::PROVABLE_ROOTS;
-use serde::{Deserialize, Serialize};
-
+use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_workload::{Books, Model, Traffic};
+use serde::{Deserialize, Serialize};
 
 const FILE: &str = "load.json";
 const VERSION: u32 = 1;
@@ -26,7 +25,7 @@ pub struct Recipe {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Phase {
-    first_batch: u64,
+    first_batch: BatchNumber,
     traffic: Traffic,
 }
 
@@ -61,7 +60,7 @@ impl Recipe {
     }
 
     /// Notes that the batches after `head` will be of `traffic`.
-    pub fn continue_with(&mut self, head: u64, traffic: Traffic) {
+    pub fn continue_with(&mut self, head: BatchNumber, traffic: Traffic) {
         self.phases.retain(|phase| phase.first_batch <= head);
         self.phases.push(Phase { first_batch: head + 1, traffic });
     }
@@ -83,7 +82,7 @@ impl Recipe {
     }
 
     /// The model of a ledger whose newest batch is `head`, and of `ahead` batches more.
-    pub fn replay(&self, head: u64, ahead: u64) -> Result<Model> {
+    pub fn replay(&self, head: BatchNumber, ahead: u64) -> Result<Model> {
         let model = Model::new(self.books);
         for batch in 1..=head + ahead {
             self.extend(&model)?;

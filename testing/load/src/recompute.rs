@@ -2,7 +2,6 @@
 
 use rayon::prelude::*;
 use rootbook_protocol::{Amount, Leaf, Secret, Subtree, value_hash};
-
 use rootbook_workload::{Slot, View};
 
 use crate::naming::Entry;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use indicatif::HumanCount;
-use rootbook_protocol::Root;
+use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::NodeStatus;
+use rootbook_workload::Accounts;
 use serde::Serialize;
 
 use crate::run::Form;
 use crate::tally::{Counts, Tally, Times};
-use rootbook_workload::Accounts;
 
 /// A backlog has grown if its mean rose by more than this, from the run's first quarter to its last.
 const BACKLOG_NOISE: f64 = 2.0;
@@ -113,7 +113,7 @@ fn milliseconds(time: Option<f64>) -> String {
 pub struct Second {
     pub second: u32,
     /// The newest published batch.
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     /// Batches that have closed, and are yet to be cosigned by every live auditor.
     pub backlog: u64,
@@ -152,7 +152,7 @@ pub struct Report {
     /// Those that were live at the end.
     pub auditors: usize,
     /// The last published batch.
-    pub batch: u64,
+    pub batch: BatchNumber,
     pub root: Root,
     /// How many entries the model holds at that batch. A run of proofs alone has no such checks.
     pub entries: Option<u64>,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use indicatif::DecimalBytes;
 use rootbook_ledger::{Stage, Status};
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Role, Transport};
 use serde::Serialize;
 
@@ -37,17 +38,17 @@ pub struct Sent {
 /// What the ledger nodes have said of the batches after some batch.
 pub struct Survey {
     transport: Transport,
-    after: u64,
+    after: BatchNumber,
     is_streamed: bool,
     /// Microseconds, by batch and node.
-    timings: BTreeMap<(u64, String), BTreeMap<Stage, u64>>,
+    timings: BTreeMap<(BatchNumber, String), BTreeMap<Stage, u64>>,
     /// Each node's count, when it last answered.
     counted_bytes: BTreeMap<String, u64>,
     sent: Sent,
 }
 
 impl Survey {
-    pub fn new(transport: Transport, after: u64, is_streamed: bool) -> Self {
+    pub fn new(transport: Transport, after: BatchNumber, is_streamed: bool) -> Self {
         let sent = Sent { leader: 0, all_ledger_nodes: 0 };
         Self {
             transport,

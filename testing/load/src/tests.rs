@@ -6,13 +6,13 @@ use std::time::Duration;
 use rootbook_books::{Dump, Generator, Loading};
 use rootbook_client::submit::{Kind, Sign};
 use rootbook_protocol::{Amount, Asset, Leaf, Secret, Subtree, value_hash};
+use rootbook_workload::arrivals::{RUSH, before_close};
+use rootbook_workload::{Accounts, Books, Model, Purpose, Random, Spread, Traffic};
 
 use crate::naming::{Entry, NamedBatch, OpeningDump};
 use crate::recipe::Recipe;
 use crate::recompute::recompute;
 use crate::report::Backlog;
-use rootbook_workload::arrivals::{RUSH, before_close};
-use rootbook_workload::{Accounts, Books, Model, Purpose, Random, Spread, Traffic};
 
 type Balances = BTreeMap<(String, Asset), u128>;
 

@@ -116,24 +116,24 @@ pub struct Model {
     pub next_signer: u8,
     pub signer: u8,
     pub secret: Secret,
-    pub stamp: fn(u64) -> Stamp,
+    pub stamp: fn(BatchNumber) -> Stamp,
 }
 
 /// The fields of a batch's header that do not follow from its entries.
 pub struct Stamp {
-    pub id: u64,
+    pub id: BatchId,
     pub time_ms: u64,
     pub rows_mark: Digest,
 }
 
 impl Stamp {
     /// Ids count up by one, and batches close twice a second.
-    pub fn regular(batch: u64) -> Self {
+    pub fn regular(batch: BatchNumber) -> Self {
         Self { id: batch, time_ms: START_MS + 500 * batch, rows_mark: Digest::ZERO }
     }
 
     /// Ids skip, and time stands still for every other batch.
-    fn irregular(batch: u64) -> Self {
+    fn irregular(batch: BatchNumber) -> Self {
         let rows_mark = Digest::of(&batch.to_be_bytes());
         Self { id: 1000 + 3 * batch, time_ms: START_MS + 500 * (batch / 2), rows_mark }
     }
@@ -232,7 +232,7 @@ impl Model {
         }
     }
 
-    fn summary(&self, batch: u64, slice: usize) -> SliceSummary {
+    fn summary(&self, batch: BatchNumber, slice: usize) -> SliceSummary {
         let leaves: Vec<_> = self.in_slice(slice).map(|entry| entry.blind).collect();
         let blinder = self.secret.blinder(&LEDGER, batch, slice);
         SliceSummary {

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
 use super::{AUDITOR, RELAY, Relay, roster};
-use crate::script::Delivery;
+use crate::delivery::Delivery;
 use crate::{Answer, Case, Expected, Request, Subject};
 
 const HOST: &str = "127.0.0.1";

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
-use rootbook_protocol::{Cosignature, Encoded, FrameKind, Header, Reader, SignedHeader};
+use rootbook_protocol::{
+    BatchNumber, Cosignature, Encoded, FrameKind, Header, Reader, SignedHeader,
+};
 use rootbook_rpc::{Refusal, Request, Response, Server};
 use rootbook_rpc::{parse, query, read_body, reply, segments};
 use serde_json::json;
@@ -18,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::script::Delivery;
+use crate::delivery::Delivery;
 use crate::{Answer, Hex};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -44,8 +46,8 @@ struct State {
     /// The frames of a batch that no stream has taken yet.
     offer: Option<Bytes>,
     /// Where the newest stream that is still waiting for a batch starts.
-    wanted: Option<u64>,
-    cosignatures: BTreeMap<u64, Cosignature>,
+    wanted: Option<BatchNumber>,
+    cosignatures: BTreeMap<BatchNumber, Cosignature>,
     evidence: Option<Bytes>,
 }
 
@@ -164,7 +166,7 @@ async fn handle(state: Shared, request: Request) -> Result<Response, Refusal> {
 }
 
 impl State {
-    fn get(&mut self, path: &[&str], from: Option<u64>) -> Result<Vec<u8>, Refusal> {
+    fn get(&mut self, path: &[&str], from: Option<BatchNumber>) -> Result<Vec<u8>, Refusal> {
         let start = &self.start;
         let batch = header_of(start).map(|header| header.batch);
         let found = match *path {
@@ -192,7 +194,7 @@ impl State {
 }
 
 /// Heartbeats until there is an offer, then that batch, then the end.
-fn one_batch(state: Shared, from: u64) -> Response {
+fn one_batch(state: Shared, from: BatchNumber) -> Response {
     state.send_modify(|state| state.wanted = Some(from));
     let heartbeat = Bytes::from(frame(FrameKind::Head, &from.saturating_sub(1).to_be_bytes()));
     reply::stream(stream::unfold(Some((state, Duration::ZERO)), move |waiting| {

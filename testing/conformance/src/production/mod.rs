@@ -20,8 +20,8 @@ use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::delivery::Delivery;
 use crate::live::{AUDITOR, RELAY, Relay, roster};
-use crate::script::Delivery;
 use crate::{Answer, Request};
 
 /// Long enough that a busy machine never makes the auditor ask twice, which would be a refusal.

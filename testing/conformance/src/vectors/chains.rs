@@ -4,8 +4,9 @@ use rootbook_model::{Draft, Model, Write};
 use rootbook_protocol::{Form, Path};
 
 use super::proofs::path;
+use crate::delivery::{Delivery, accepted};
 use crate::forgery::FORGERIES;
-use crate::script::{Delivery, Script, accepted};
+use crate::script::Script;
 use crate::{Case, Expected, Request, Step};
 
 const FORMS: [Form; 2] = [Form::Open, Form::Blind];

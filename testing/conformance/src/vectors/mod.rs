@@ -45,10 +45,8 @@ pub const SUITES: [Suite; 12] = [
     suite!("optional/shapes.jsonl", shapes::of_totals),
 ];
 
-/// The protocol crate's tests make these, since they also check why each one is refused.
-const TOTALS: &str = include_str!("../../../../conformance/v1/optional/totals.jsonl");
-
 pub fn released() -> impl Iterator<Item = Case> {
-    let lines = SUITES.into_iter().flat_map(|suite| suite.released.lines()).chain(TOTALS.lines());
+    let lines =
+        SUITES.into_iter().flat_map(|suite| suite.released.lines()).chain(shapes::TOTALS.lines());
     lines.map(|line| serde_json::from_str(line).expect("a test has parsed every vector"))
 }

@@ -4,9 +4,11 @@
 use rootbook_model::{LEDGER_SEEDS, SECRET, key, trust};
 use serde_json::{Value, json};
 
-use super::TOTALS;
 use super::receipts::{Scene, credential, edited, request};
 use crate::{Case, Expected, Request};
+
+/// The protocol crate's tests make the vectors of totals, since they also check why each one is refused.
+pub(super) const TOTALS: &str = include_str!("../../../../conformance/v1/optional/totals.jsonl");
 
 /// An object's values as a list, which some libraries read as the object.
 fn listed(object: &Value, fields: &str) -> Value {

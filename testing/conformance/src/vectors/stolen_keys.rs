@@ -5,7 +5,7 @@ use rootbook_protocol::*;
 use serde_json::{Value, json};
 
 use super::receipts::{Scene, credential, request};
-use crate::script::{Delivery, accepted};
+use crate::delivery::{Delivery, accepted};
 use crate::{Case, Expected, Request};
 
 const RETIRED: u8 = LEDGER_SEEDS[0];

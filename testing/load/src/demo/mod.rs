@@ -10,13 +10,13 @@ use indicatif::HumanCount;
 use rootbook_admin::Plan;
 use rootbook_client::prove::ProofClient;
 use rootbook_protocol::{Amount, Receipt};
+use rootbook_workload::{Books, Traffic};
 use sysinfo::System;
 
 use self::view::View;
 use crate::local::{Interrupt, Local, Scratch};
 use crate::naming::Entry;
 use crate::run::{Load, Run, proof_servers};
-use rootbook_workload::{Books, Traffic};
 
 const SEED: u64 = 1;
 const GIB: u64 = 1 << 30;

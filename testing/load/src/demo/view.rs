@@ -4,6 +4,7 @@ use std::io;
 
 use console::{Term, style, truncate_str};
 use indicatif::HumanCount;
+use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{NodeStatus, Role, State};
 
 use crate::report::{Percentiles, Second};
@@ -80,7 +81,7 @@ impl<'a> View<'a> {
     }
 }
 
-fn light(node: &NodeStatus, newest: u64) -> String {
+fn light(node: &NodeStatus, newest: BatchNumber) -> String {
     let keeps_up = node.batch.is_some_and(|batch| batch + REPORTING_LAG >= newest);
     let shape = match node.role {
         _ if node.leader => "★",

@@ -7,25 +7,25 @@ use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
 use rootbook_client::submit::{Kind, Outcome, Reason, Sign};
-use rootbook_protocol::Amount;
+use rootbook_protocol::{Amount, BatchNumber};
+use rootbook_workload::{Purpose, Random, arrivals};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use super::cosigning;
 use super::handing::{Entrance, Submitted, Way, sleep_until};
-use super::{Form, Shared, cosigning};
+use super::load::Form;
+use super::shared::{Shared, UNDER_WAY};
 use crate::naming::{Entry, NamedBatch, NamedRow};
-use rootbook_workload::{Purpose, Random, arrivals};
 
 /// How many batches are made up before they are due.
 const PREPARED: usize = 2;
-/// Bounds our memory when the ledger is stuck. Later batches wait, and their wait is timed.
-pub const UNDER_WAY: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// What is handed over for one close.
 struct Turn {
     /// The batch that it should become, or that it stands before.
-    number: u64,
+    number: BatchNumber,
     batch: NamedBatch,
     way: Way,
     close: Instant,
@@ -136,7 +136,13 @@ fn overdrawn(shared: &Shared, batch: &NamedBatch, row: u32) -> NamedBatch {
     NamedBatch { id: batch.id, kind: Kind::Changes, rows: rows.into() }
 }
 
-async fn expect_overdraft(shared: &Shared, number: u64, row: u32, close: Instant, sent: Submitted) {
+async fn expect_overdraft(
+    shared: &Shared,
+    number: BatchNumber,
+    row: u32,
+    close: Instant,
+    sent: Submitted,
+) {
     match sent.await {
         Outcome::Rejected(reason) if reason == (Reason::Overdraft { row }) => {
             let time = close.elapsed();
@@ -163,7 +169,7 @@ async fn expect_overdraft(shared: &Shared, number: u64, row: u32, close: Instant
 async fn publish(
     shared: &Shared,
     entrance: &Entrance,
-    number: u64,
+    number: BatchNumber,
     batch: &NamedBatch,
     first_try: Submitted,
 ) {

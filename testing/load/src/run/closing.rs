@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::Subtree;
+use rootbook_protocol::{BatchNumber, Subtree};
 use tokio::time::{Instant, sleep};
 
-use super::Shared;
-use super::proofs::oldest_provable;
+use super::shared::{Shared, oldest_provable};
 use crate::judge::Failure;
 use crate::recompute::recompute;
 
@@ -18,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SLOTS_A_BATCH: usize = 8;
 
 /// The model's tree at `head`, which must have the root that the cluster gave.
-pub async fn check_root(shared: &Arc<Shared>, head: u64) -> Subtree {
+pub async fn check_root(shared: &Arc<Shared>, head: BatchNumber) -> Subtree {
     let owner = shared.clone();
     let work = move || recompute(&owner.judge.model.at(head).expect("the model keeps the head"));
     let tree = tokio::task::spawn_blocking(work).await.expect("hashing does not panic");
@@ -35,13 +34,13 @@ pub fn check_chain(shared: &Shared) {
 }
 
 /// Asks each live proof server for every root in the window. Returns the fewest that one proved.
-pub async fn prove_window(shared: &Shared, head: u64) -> u64 {
+pub async fn prove_window(shared: &Shared, head: BatchNumber) -> u64 {
     let counts = shared.servers.iter().map(|server| provable_roots(shared, server, head));
     futures::future::join_all(counts).await.into_iter().flatten().min().unwrap_or(0)
 }
 
 /// `None` if the server is not there at all.
-async fn provable_roots(shared: &Shared, server: &ProofServer, head: u64) -> Option<u64> {
+async fn provable_roots(shared: &Shared, server: &ProofServer, head: BatchNumber) -> Option<u64> {
     let deadline = Instant::now() + PATIENCE;
     let mut proved = 0;
     for batch in (oldest_provable(head)..=head).rev() {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Attested, Cosignature, TrustError};
+use rootbook_protocol::{Attested, BatchNumber, Cosignature, TrustError};
 
-use super::Shared;
+use super::shared::Shared;
 use crate::judge::Failure;
 
 /// How long one proof server may keep us waiting before we ask the next.
@@ -14,7 +14,7 @@ const TURN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A batch that this gives up on stays in [`Shared::waiting`], and is counted when the run ends.
-pub async fn follow(shared: Arc<Shared>, batch: u64) {
+pub async fn follow(shared: Arc<Shared>, batch: BatchNumber) {
     let mut watch = Watch { shared: &shared, batch, cosigned: false, wanted: 0 };
     watch.wanted = shared.judge.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
     let in_turn = shared.servers.iter().cycle().skip(batch as usize % shared.servers.len());
@@ -30,7 +30,7 @@ pub async fn follow(shared: Arc<Shared>, batch: u64) {
 
 struct Watch<'a> {
     shared: &'a Shared,
-    batch: u64,
+    batch: BatchNumber,
     cosigned: bool,
     /// How many cosigners to wait for next.
     wanted: usize,

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_client::submit::{Kind, Sign};
 use rootbook_exchange::{Balances, Batch, Changes, Exchange, Outcome, Rows};
-use rootbook_protocol::Root;
+use rootbook_protocol::{BatchId, BatchNumber, Root};
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::process::Command;
@@ -81,10 +81,10 @@ impl Entrance {
         open.close().boxed()
     }
 
-    fn by_command(&self, id: u64, file: TempPath) -> BoxFuture<'static, Result<Outcome>> {
+    fn by_command(&self, id: BatchId, file: TempPath) -> BoxFuture<'static, Result<Outcome>> {
         #[derive(Deserialize)]
         struct Saved {
-            batch: u64,
+            batch: BatchNumber,
             root: Root,
         }
         let (folder, program) = (self.folder.clone(), self.program.clone());

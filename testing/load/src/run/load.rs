@@ -6,9 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use serde::Serialize;
-
+use rootbook_protocol::BatchNumber;
 use rootbook_workload::{Traffic, percent};
+use serde::Serialize;
 
 /// The defaults are the rates that Rootbook is built for.
 #[derive(Clone, Debug, clap::Args)]
@@ -214,25 +214,25 @@ pub struct Schedule {
     pub lead: Duration,
     pub interval: Duration,
     /// The ledger's newest batch before the run.
-    pub before: u64,
-    pub last: u64,
+    pub before: BatchNumber,
+    pub last: BatchNumber,
     closes: Vec<Instant>,
 }
 
 impl Schedule {
-    pub fn new(load: &Load, before: u64, lead: Duration) -> Result<Self> {
+    pub fn new(load: &Load, before: BatchNumber, lead: Duration) -> Result<Self> {
         let start = load.start(lead)?;
         let closes: Vec<_> = load.closes().map(|after| start + after).collect();
         let last = before + closes.len() as u64;
         Ok(Self { start, lead, interval: load.interval(), before, last, closes })
     }
 
-    pub fn close_of(&self, batch: u64) -> Instant {
+    pub fn close_of(&self, batch: BatchNumber) -> Instant {
         self.closes[(batch - self.before - 1) as usize]
     }
 
     /// The newest batch that has closed by `time`.
-    pub fn closed_by(&self, time: Instant) -> u64 {
+    pub fn closed_by(&self, time: Instant) -> BatchNumber {
         self.before + self.closes.partition_point(|&close| close <= time) as u64
     }
 }

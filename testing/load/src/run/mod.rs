@@ -11,18 +11,19 @@ mod handing;
 mod load;
 mod onlooker;
 mod proofs;
+mod shared;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rootbook_admin::Cluster;
 use rootbook_client::prove::ProofServer;
-use rootbook_client::status::{auditors, status};
+use rootbook_client::status::status;
 use rootbook_exchange::{Exchange, Outcome};
-use rootbook_protocol::{PROVABLE_ROOTS, Root};
+use rootbook_protocol::{BatchId, BatchNumber, Root};
 use rootbook_rpc::{NodeStatus, State, Transport};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout_at};
@@ -32,11 +33,11 @@ use tokio_util::task::TaskTracker;
 use self::handing::Entrance;
 use self::load::Schedule;
 pub use self::load::{Form, Load};
+use self::shared::{Shared, Waiting};
 use crate::judge::Judge;
 use crate::recipe::Recipe;
 use crate::report::{Backlog, Latency, Percentiles, Report, Second};
 use crate::tally::Tally;
-use rootbook_workload::Slot;
 
 /// Time to make the first batches before they are due, for each 100,000 rows.
 const LEAD: Duration = Duration::from_millis(100);
@@ -44,8 +45,6 @@ const LEAD_A_CONNECTION: Duration = Duration::from_micros(500);
 /// How long the cluster gets, after the load stops, to finish what it was given.
 const DRAIN: Duration = Duration::from_secs(30);
 const STATUS_PAUSE: Duration = Duration::from_millis(700);
-/// The model keeps about this many changes, at 10 bytes each, for the sake of stale servers.
-const REMEMBERED_CHANGES: u64 = 20_000_000;
 
 /// Dropping it stops the load.
 pub struct Run {
@@ -58,28 +57,6 @@ pub struct Run {
     timely_proofs: u64,
     seconds: u32,
     _stop: DropGuard,
-}
-
-/// What the parts of a run have in common.
-struct Shared {
-    load: Load,
-    schedule: Schedule,
-    judge: Judge,
-    servers: Vec<ProofServer>,
-    /// The newest batch that is known to be saved.
-    published: watch::Sender<u64>,
-    waiting: Mutex<Waiting>,
-    nodes: Mutex<Vec<NodeStatus>>,
-    tally: Mutex<Tally>,
-    tasks: TaskTracker,
-    stop: CancellationToken,
-}
-
-/// The batches that have yet to reach each stage. None can slip out of the count unseen.
-struct Waiting {
-    published: BTreeSet<u64>,
-    cosigned: BTreeSet<u64>,
-    audited: BTreeSet<u64>,
 }
 
 impl Run {
@@ -194,7 +171,7 @@ impl Run {
     }
 
     /// The newest batch that the ledger has called saved, and its root.
-    pub fn published(&self) -> (u64, Root) {
+    pub fn published(&self) -> (BatchNumber, Root) {
         let batch = self.shared.published();
         (batch, self.shared.judge.root(batch).expect("a saved batch came with its root"))
     }
@@ -260,85 +237,10 @@ impl Run {
     }
 }
 
-impl Shared {
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
-    }
-
-    fn record(&self, write: impl FnOnce(&mut Tally)) {
-        write(&mut self.tally.lock());
-    }
-
-    fn published(&self) -> u64 {
-        *self.published.borrow()
-    }
-
-    fn note_published(&self, batch: u64) {
-        self.published.send_modify(|newest| *newest = batch.max(*newest));
-    }
-
-    /// How far back from the newest published batch the model must reach.
-    fn remembered_batches(&self) -> u64 {
-        let while_waiting = proofs::PATIENCE.div_duration_f64(self.schedule.interval) as u64;
-        (PROVABLE_ROOTS + batches::UNDER_WAY as u64 + while_waiting)
-            .max(REMEMBERED_CHANGES / u64::from(self.load.traffic.changes).max(1))
-    }
-
-    async fn until_published(&self, batch: u64) {
-        let mut published = self.published.subscribe();
-        drop(published.wait_for(|&newest| newest >= batch).await.expect("we hold the sender"));
-    }
-
-    fn leader(&self) -> Option<String> {
-        self.nodes.lock().iter().find(|node| node.leader).map(|node| node.name.clone())
-    }
-
-    fn live_auditors(&self) -> Vec<String> {
-        let nodes = self.nodes.lock();
-        let live = auditors(&nodes).into_iter().filter(|&(_, is_live)| is_live);
-        live.map(|(name, _)| name.to_owned()).collect()
-    }
-
-    /// Slots whose balances tell `batch` from the batches on either side of it.
-    fn telling_slots(&self, batch: u64, each: usize) -> Vec<Slot> {
-        let written = self.judge.model.at(batch).map(|books| books.written_nearby(each));
-        let slots: BTreeSet<_> = written.into_iter().flatten().chain([0]).collect();
-        slots.into_iter().collect()
-    }
-
-    /// How many batches have closed by `time` that not every live auditor has cosigned. One that
-    /// a later batch has overtaken is not counted: an auditor that joined since may never cosign it.
-    fn backlog(&self, time: Instant) -> u64 {
-        let waiting = self.waiting.lock();
-        let closed = (self.schedule.before + 1..=self.schedule.closed_by(time)).rev();
-        closed.take_while(|batch| waiting.audited.contains(batch)).count() as u64
-    }
-
-    /// Counts the batches that never reached a stage, and times them up to now.
-    fn give_up(&self) {
-        let now = Instant::now();
-        let waited = |batch: &u64| now.checked_duration_since(self.schedule.close_of(*batch));
-        let (waiting, mut tally) = (self.waiting.lock(), self.tally.lock());
-        let Tally { counts, published, cosigned, audited, .. } = &mut *tally;
-        let stages = [
-            (&waiting.published, published, &mut counts.unpublished),
-            (&waiting.cosigned, cosigned, &mut counts.uncosigned),
-            (&waiting.audited, audited, &mut counts.unaudited),
-        ];
-        for (batches, times, count) in stages {
-            for time in batches.iter().filter_map(waited) {
-                times.record(time);
-                *count += 1;
-            }
-        }
-        counts.late_roots += counts.unpublished;
-    }
-}
-
 #[derive(Clone, Copy)]
 struct Head {
-    batch: u64,
-    id: u64,
+    batch: BatchNumber,
+    id: BatchId,
     root: Root,
 }
 

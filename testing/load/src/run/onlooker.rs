@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::executor::block_on;
 use rootbook_client::prove::ProofServer;
 
-use super::Shared;
+use super::shared::Shared;
 use crate::judge::Failure;
 use crate::recipe::Recipe;
 

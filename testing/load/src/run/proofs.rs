@@ -13,20 +13,18 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_client::prove::{FetchError, ProofServer};
-use rootbook_protocol::{Attested, Encoded, Holding, PROVABLE_ROOTS, ProofAnswer};
+use rootbook_protocol::{Attested, BatchNumber, Encoded, Holding, ProofAnswer};
 use rootbook_rpc::CallError;
+use rootbook_workload::{Purpose, Random, SLOTS_AN_ACCOUNT, Slot};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
-use super::Shared;
 use super::caller::Caller;
+use super::shared::{PROOF_PATIENCE, Shared, oldest_provable};
 use crate::judge::{Checked, Failure};
 use crate::tally::Tally;
-use rootbook_workload::{Purpose, Random, SLOTS_AN_ACCOUNT, Slot};
 
-/// How long after its scheduled time a request is no longer sent.
-pub const PATIENCE: Duration = Duration::from_secs(5);
 const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const COSIGNING_WAIT_MS: u64 = 1_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -126,12 +124,12 @@ struct Route {
     connections: Semaphore,
     shunned_until: Cell<Instant>,
     /// The newest batch that the server has answered from.
-    newest: Cell<u64>,
+    newest: Cell<BatchNumber>,
 }
 
 struct Question {
     slots: Vec<Slot>,
-    batch: Option<u64>,
+    batch: Option<BatchNumber>,
     first_route: usize,
 }
 
@@ -226,7 +224,7 @@ impl Users {
 
     async fn request(&self, number: u64, first_route: usize, due: Instant) {
         let question = self.question(number, first_route, due);
-        let (ending, answer_bytes) = self.ask(&question, due + PATIENCE).await;
+        let (ending, answer_bytes) = self.ask(&question, due + PROOF_PATIENCE).await;
         let mut tally = self.tally.lock();
         tally.proof.record(due.elapsed());
         tally.counts.answer_bytes += answer_bytes;
@@ -367,13 +365,17 @@ impl Users {
 
     /// With key ranges, a refusal may come from another server than was asked, which is a batch ahead.
     /// One that is down must not excuse the refusals of the rest.
-    async fn newest_anywhere(&self) -> Result<u64, FetchError> {
+    async fn newest_anywhere(&self) -> Result<BatchNumber, FetchError> {
         let asking = self.routes.iter().map(|route| route.server.root(None, 0, Duration::ZERO));
         let newest = join_all(asking).await.into_iter().map(|root| Ok(root?.header.header.batch));
         newest.max_by_key(|batch| batch.as_ref().ok().copied()).expect("one was just asked")
     }
 
-    async fn fetch_cosignatures(&self, caller: &mut Caller, batch: u64) -> Result<(), Failure> {
+    async fn fetch_cosignatures(
+        &self,
+        caller: &mut Caller,
+        batch: BatchNumber,
+    ) -> Result<(), Failure> {
         let judge = &self.shared.judge;
         let mut wanted = judge.trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
         loop {
@@ -413,8 +415,4 @@ impl Users {
 
 fn decoded<T: Encoded>(body: Result<&[u8], CallError>) -> Result<T, FetchError> {
     Ok(T::decode(body?).map_err(|error| CallError::Malformed(error.to_string()))?)
-}
-
-pub fn oldest_provable(newest: u64) -> u64 {
-    (newest + 1).saturating_sub(PROVABLE_ROOTS)
 }
