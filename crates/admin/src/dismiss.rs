@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use rootbook_ledger::DISMISS_PATH;
-use rootbook_rpc::{Peer, Role};
+use rootbook_rpc::{Peer, Role, Route};
 
 use crate::Cluster;
 
@@ -18,7 +17,7 @@ impl Cluster {
     pub async fn dismiss(&self, names: &BTreeSet<String>) -> Result<BTreeSet<String>> {
         let ledgers = self.transport()?.peers(Role::Ledger);
         let tell = |ledger: &Peer| {
-            ledger.post_json(DISMISS_PATH, names).timeout(PATIENCE).json::<Vec<String>>()
+            ledger.post_json(Route::Dismiss.path(), names).timeout(PATIENCE).json::<Vec<String>>()
         };
         let (mut dismissed, mut silent) = (BTreeSet::new(), String::new());
         for (ledger, answer) in ledgers.iter().zip(join_all(ledgers.iter().map(tell)).await) {

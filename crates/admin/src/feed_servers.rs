@@ -9,8 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
 use rootbook_io::reached;
-use rootbook_ledger::REMOVE_PATH;
-use rootbook_rpc::{Role, StatusCode};
+use rootbook_rpc::{Role, Route, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
@@ -79,7 +78,10 @@ impl Cluster {
         let transport = self.transport()?;
         loop {
             let calls = transport.peers(Role::Ledger).into_iter().map(|peer| {
-                let call = peer.post_json(REMOVE_PATH, &name).repeatable().timeout(ANSWER_PATIENCE);
+                let call = peer
+                    .post_json(Route::RemoveLedgerNode.path(), &name)
+                    .repeatable()
+                    .timeout(ANSWER_PATIENCE);
                 Box::pin(async move {
                     match call.json::<bool>().await {
                         Err(error) if error.status() == Some(StatusCode::GONE) && !is_listed => {

@@ -1,11 +1,11 @@
-//! Why a node stops taking part. It goes on answering `status` and roll calls.
+//! Why a node stops taking part. It goes on answering `status` and peers' recovery.
 
 use rootbook_feed::WriteError;
 use rootbook_protocol::{BatchNumber, HeaderHash, KeyId};
 use rootbook_raft::LogId;
 use rootbook_replica::RestoreError;
 
-use crate::result::CommandResult;
+use crate::rules::result::CommandResult;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {

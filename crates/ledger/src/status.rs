@@ -8,10 +8,8 @@ use rootbook_rpc::{NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
-use crate::timings::BatchTimings;
-use crate::witness::{Reach, Why};
-
-pub const STATUS_PATH: &str = "/v1/status";
+use crate::node::timings::BatchTimings;
+use crate::rollback::{Reach, Why};
 
 /// What every node reports, and what only a ledger node has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,8 +61,8 @@ pub fn status(node: &Node) -> Status {
             node.history.archive.want_of_inodes().or(Some("its disk is full".into())),
         ),
         (_, None) => (State::Joining, Some("restoring its tree".into())),
-        _ if let Some(reason) = node.workers.hindrance() => (State::Joining, Some(reason)),
-        _ if let Some(reason) = node.reports.want_of_upgrades() => (State::Stale, Some(reason)),
+        _ if let Some(reason) = node.workers.why_waiting() => (State::Joining, Some(reason)),
+        _ if let Some(reason) = node.reports.upgrades_needed() => (State::Stale, Some(reason)),
         _ if log.leader.is_none() => (State::Stale, Some("it knows of no leader".into())),
         (_, Some(view)) if view.settled.term < log.term || !node.is_near_log_head(&view.state) => {
             (State::Joining, Some("replaying the log".into()))
@@ -86,7 +84,7 @@ pub fn status(node: &Node) -> Status {
         {
             (State::Stale, Some("it votes no more: finish `rootbook ledger remove`".into()))
         }
-        State::Ready if !witnessed => (State::Joining, Some(node.witnesses.hindrance())),
+        State::Ready if !witnessed => (State::Joining, Some(node.witnesses.why_waiting())),
         _ => (state, detail),
     };
     let archived = node.history.archive.head().map(|head| head.signed.header);

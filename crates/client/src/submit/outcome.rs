@@ -43,6 +43,8 @@ pub enum Reason {
     SavedWithOtherRows { batch: BatchNumber },
     #[error("ids must increase, and the last saved id is {last_id}")]
     IdTooLow { last_id: BatchId },
+    #[error("this id would leave too few for later batches: the highest allowed is {highest_id}")]
+    IdTooHigh { highest_id: BatchId },
     #[error("it must follow id {after}, but the last saved id is {last_id}")]
     NotAfter { after: BatchId, last_id: BatchId },
     #[error("it must follow id {after}, which was rejected")]

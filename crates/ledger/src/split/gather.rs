@@ -12,9 +12,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootbook_io::reached;
 use rootbook_protocol::{AssetList, Digest, Encoded, SignedHeader, SliceRange, Slicing};
+use rootbook_rpc::Route;
 use tokio::time::sleep;
 
-use super::LINK_PATH;
 use super::link::{Link, out_of_turn};
 use super::messages::{Order, Reply};
 use super::remote_tree::{RemoteTree, Worker};
@@ -66,7 +66,7 @@ pub async fn gather(
                     node.history.archive.set_floor(oldest);
                 }
             }
-            _ = node.view_when(|view| view.newest.header.batch > batch) => {}
+            _ = node.views.when(|view| view.newest.header.batch > batch) => {}
         }
     }
     reached!("head: its workers are level");
@@ -156,7 +156,7 @@ async fn connect(
     name: &str,
     range: SliceRange,
 ) -> io::Result<Link<Order, Reply>> {
-    let path = format!("{LINK_PATH}?slices={range}");
+    let path = format!("{}?slices={range}", Route::Work.path());
     let stream = node.transport.peer(name).upgrade(&path, CALL_TIMEOUT).await;
     let (node, name) = (node.clone(), name.to_owned());
     let (link, carry) = Link::over(stream.map_err(io::Error::other)?, move |reply| {

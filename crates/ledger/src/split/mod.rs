@@ -1,10 +1,18 @@
-//! A ledger node whose tree is in other processes. See `docs/split.md`.
+//! A ledger node whose tree is in other processes.
 //!
 //! The *head* is the node as ever, with the log, the secret and the key. Each *worker* holds a key
 //! range. It follows the published batches as any replica would, and computes ahead when its head asks.
+//! A worker is *level* when it is at its head's newest batch, and the head *gathers* until all are.
+//! Meanwhile it *borrows* sealed batches from its peers, and reports no result for them.
 //!
-//! A head either has a [`RemoteTree`], with a link to every worker and all of them at its own batch,
-//! or it is [gathering](gather) one. Any fault ends the links, so nothing is ever resumed.
+//! - A result is that of a whole tree at one batch. The head computes only with a [`RemoteTree`]: one
+//!   link to every worker, each begun at the same signed header. Any fault ends all the links, and
+//!   nothing is resumed, so no old disk or half-applied batch can go into a result.
+//! - A batch is all or nothing. Its parts stay staged until the head says that it is sealed, and a new
+//!   link discards all that is staged.
+//! - A worker cannot undo a published batch, so it publishes none that its head's archive has not
+//!   synced.
+//! - A worker never sees an account's name or the secret, and its key signs nothing.
 
 mod gather;
 mod link;
@@ -15,10 +23,7 @@ mod states;
 mod worker;
 
 pub use gather::{gather, gather_ahead};
-pub use pieces::{BLINDERS_PREFIX, WorkersPieces, serve_blinder};
+pub use pieces::{WorkersPieces, serve_blinder};
 pub use remote_tree::RemoteTree;
 pub use states::WorkerStates;
 pub use worker::{run_worker, run_worker_on};
-
-/// A head opens its link to a worker here.
-const LINK_PATH: &str = "/v1/work";

@@ -7,12 +7,10 @@ use futures::future::BoxFuture;
 use rootbook_feed::{Chunks, Pieces};
 use rootbook_protocol::{BatchNumber, Blinder, Form, LedgerId};
 use rootbook_replica::Blinders;
-use rootbook_rpc::{Caller, Peer, Refusal, Response, Role, Transport, parse, reply};
+use rootbook_rpc::{Peer, Refusal, Response, Route, Transport, parse, reply};
 
 use crate::node::Node;
 
-/// Then `BATCH/SLICE`. A head gives its workers a slice's blinder at a published batch.
-pub const BLINDERS_PREFIX: &str = "/v1/blinders/";
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const SILENCE: Duration = Duration::from_secs(10);
 
@@ -26,7 +24,7 @@ impl Pieces for WorkersPieces {
             let holder = roster.worker_holding(transport.name(), slice);
             let name =
                 &holder.ok_or_else(|| Refusal::unavailable("no worker holds the slice"))?.name;
-            let call = transport.peer(name).get(&format!("/v1/pieces/{form}/{slice}"));
+            let call = transport.peer(name).get(&Route::Piece.with(&[&form, &slice]));
             let reply = call.timeout(CALL_TIMEOUT).send().await;
             let reply = reply.map_err(|error| Refusal::unavailable(format!("{name}: {error}")))?;
             Ok(reply.into_stream(SILENCE))
@@ -45,16 +43,14 @@ impl Blinders for HeadsBlinders {
         batch: BatchNumber,
         slice: usize,
     ) -> BoxFuture<'_, Result<Blinder, Refusal>> {
-        let call = self.0.get(&format!("{BLINDERS_PREFIX}{batch}/{slice}")).timeout(CALL_TIMEOUT);
+        let call = self.0.get(&Route::Blinder.with(&[&batch, &slice])).timeout(CALL_TIMEOUT);
         let failed = |error| Refusal::unavailable(format!("{}: {error}", self.0.name()));
         call.json().map(move |blinder| blinder.map_err(failed)).boxed()
     }
 }
 
-pub fn serve_blinder(node: &Node, caller: &Caller, path: &str) -> Result<Response, Refusal> {
-    caller.require(&[Role::Worker])?;
-    let (batch, slice) =
-        path[BLINDERS_PREFIX.len()..].split_once('/').ok_or_else(Refusal::no_route)?;
+/// A head gives its workers a slice's blinder at a published batch.
+pub fn serve_blinder(node: &Node, batch: &str, slice: &str) -> Result<Response, Refusal> {
     let (batch, slice) = (parse(batch, "the batch")?, parse(slice, "the slice")?);
     let head = node.history.archive.head().filter(|head| head.batch() >= batch);
     let head = head.ok_or_else(|| Refusal::not_found("this node has no such batch yet"))?;

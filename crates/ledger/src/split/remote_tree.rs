@@ -19,10 +19,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::link::{Link, out_of_turn};
 use super::messages::{Order, Reply};
-use crate::execute::{Executed, Execution, reader};
 use crate::node::Node;
-use crate::quorum::Report;
-use crate::timings::Stage;
+use crate::node::timings::Stage;
+use crate::rules::execute::{Executed, Execution, reader};
+use crate::rules::quorum::Report;
 
 pub struct Worker {
     pub name: String,

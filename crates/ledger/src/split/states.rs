@@ -53,7 +53,7 @@ impl WorkerStates {
     }
 
     /// Why the node gives no results, if that is for want of workers.
-    pub fn hindrance(&self) -> Option<String> {
+    pub fn why_waiting(&self) -> Option<String> {
         let awaited =
             self.all().into_iter().filter_map(|(name, why)| Some(format!("{name}: {}", why?)));
         let awaited = Vec::from_iter(awaited).join("; ");

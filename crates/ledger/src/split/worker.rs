@@ -17,26 +17,25 @@ use rootbook_feed::{FeedClient, LiveTrust, Pieces as _, Sources};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{BatchNumber, Encoded, SignedHeader, SliceRange};
 use rootbook_replica::{Hurry, Pieces, Pinned, Reader, Replica, RestoreError, StageError};
-use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, State};
-use rootbook_rpc::{Peer, Transport, parse, query, reply, segments, upgrade};
+use rootbook_rpc::{
+    Caller, Method, NodeStatus, PortKind, Refusal, Request, Response, Role, Route, State,
+};
+use rootbook_rpc::{Peer, Transport, parse, query, reply, upgrade};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::LINK_PATH;
 use super::link::{Link, Outbox, out_of_turn};
 use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
-use crate::status::{STATUS_PATH, Status};
-use crate::witness::is_witness;
-use crate::{Error, Settings, bases};
-
-/// Auditors get their pieces from feed servers, which limit how many each may have open.
-const PIECE_READERS: &[Role] = &[Role::Ledger, Role::Worker, Role::Relay, Role::Exchange];
+use crate::node::pins;
+use crate::rollback::is_witness;
+use crate::status::Status;
+use crate::{Error, Settings};
 
 /// A few kB, which is all that is then left for the close. Fewer would only wake the head more
 /// often.
-const ROWS_A_TELLING: usize = 512;
+const ROWS_PER_WRITES_REPLY: usize = 512;
 
 /// A head that has lost a link calls again sooner than this.
 const FOLLOWING_PAUSE: Duration = Duration::from_millis(250);
@@ -81,7 +80,7 @@ pub async fn run_worker_on(
 ) -> Result<(), Error> {
     let ((head, range), (links, new_links)) = (place(&transport)?, unbounded_channel());
     let (pins, keeper) =
-        bases::open(&host, &transport, &trust, (replica.reader(), None), &settings).await?;
+        pins::open(&host, &transport, &trust, (replica.reader(), None), &settings).await?;
     let feed =
         FeedClient::new(&host, transport.clone(), trust, Sources::Ledgers, settings.feed.client);
     let worker = Arc::new(Worker {
@@ -96,7 +95,7 @@ pub async fn run_worker_on(
         head: transport.peer(&head),
         host,
     });
-    let port = transport.listen().await?;
+    let port = transport.listen().await?.with_kind(PortKind::Worker);
     let (watched, served) = (worker.clone(), worker.clone());
     let _answering = transport.vitals().answer_from(move || ready(watched.status()));
     let upkeep = replica.upkeep(None, shutdown.clone());
@@ -104,7 +103,7 @@ pub async fn run_worker_on(
     tokio::join!(
         biased;
         shutdown.run_until_cancelled(worker.work(Box::new(replica), new_links)),
-        port.serve(bases::serve(Some(pins), transport, others), shutdown.clone()),
+        port.serve(pins::serve(Some(pins), transport, others), shutdown.clone()),
         shutdown.run_until_cancelled(keeper.run()),
         upkeep,
     );
@@ -164,7 +163,7 @@ impl Worker {
     async fn synced_after(&self, reached: Option<BatchNumber>) -> SignedHeader {
         loop {
             sleep(FOLLOWING_PAUSE).await;
-            let status = self.head.get(STATUS_PATH).json::<Status>().await;
+            let status = self.head.get(Route::Status.path()).json::<Status>().await;
             if let Some(batch) =
                 status.ok().and_then(|it| it.archived).filter(|&it| Some(it) != reached)
                 && let Ok(headers) = self.feed.headers(batch, 1).await
@@ -232,7 +231,7 @@ impl Worker {
     ) -> Result<Pinned, RestoreError> {
         reached!("worker: it begins a restore");
         if self.reader.newest().is_none() && self.range.fits(goal.header.slicing) {
-            bases::keep_genesis(&self.host, goal.header.slicing, self.range).await;
+            pins::keep_genesis(&self.host, goal.header.slicing, self.range).await;
         }
         let tell = |detail| *self.state.lock() = (State::Joining, Some(detail));
         replica.restore_from(&self.feed, goal, &tell).await
@@ -254,7 +253,7 @@ impl Worker {
     /// Emptied followers that learnt an old disk's history from here would then vouch for it. So
     /// they get nothing that the head would refuse them.
     async fn require_vouched_head(&self) -> Result<(), Refusal> {
-        let status = self.head.get(STATUS_PATH).json::<Status>().await;
+        let status = self.head.get(Route::Status.path()).json::<Status>().await;
         match status {
             Ok(status) if status.witnessed && status.node.state != State::Halted => Ok(()),
             _ => Err(Refusal::unavailable(format!("{} is not vouched for", self.head.name()))),
@@ -267,18 +266,17 @@ impl Worker {
         request: Request,
     ) -> Result<Response, Refusal> {
         let (uri, status) = (request.uri().clone(), self.status());
-        match (request.method(), &segments(&uri)[..]) {
-            (&Method::GET, ["v1", "status"]) => Ok(reply::json(&status)),
+        match Route::find(request.method(), uri.path())? {
+            (Route::Status, _) => Ok(reply::json(&status)),
             _ if status.state == State::Halted => status.readiness(),
-            (&Method::GET, ["v1", "pieces", form, slice]) => {
-                caller.require(PIECE_READERS)?;
+            (Route::Piece, [form, slice, _]) => {
                 if is_witness(caller.role, &Method::GET) {
                     self.require_vouched_head().await?;
                 }
                 let piece = self.pieces.piece(parse(form, "the form")?, parse(slice, "the slice")?);
                 Ok(reply::stream(piece.await?))
             }
-            (&Method::GET, _) if uri.path() == LINK_PATH => {
+            (Route::Work, _) => {
                 if (caller.role, &*caller.name) != (Role::Ledger, self.head.name()) {
                     return Err(Refusal::forbidden(format!(
                         "this worker works for {}",
@@ -353,7 +351,7 @@ fn obey(
         reached!("worker: a step begins");
         replica.take_rows(&rows).map_err(io::Error::other)?;
         replica.step().map_err(io::Error::other)?;
-        if let Some(writes) = replica.tell_writes(ROWS_A_TELLING) {
+        if let Some(writes) = replica.tell_writes(ROWS_PER_WRITES_REPLY) {
             outbox.send(&Reply::Writes(writes));
         }
     }

@@ -336,3 +336,31 @@ async fn status_shows_a_rejection_until_the_next_batch_but_not_to_auditors() {
     let _ = cluster.save(2, &[(6, "BTC", 1)]).await;
     assert_eq!(cluster.status(0).await.unwrap().node.rejected, None);
 }
+
+/// An id of 2^64 − 1 was once saved, and no batch could follow it.
+#[tokio::test(start_paused = true)]
+async fn an_id_that_would_leave_too_few_to_follow_is_rejected_for_good() {
+    let mut cluster = Cluster::start(3).await;
+    let (deposit, highest_id) = (&[(1, "BTC", 5)], (1 << 63) - 1);
+    let too_high = Outcome::Rejected(Reason::IdTooHigh { highest_id });
+    let late_copy = cluster.request(highest_id + 1, changes(deposit)).await;
+    for id in [u64::MAX, u64::MAX - 1, highest_id + 1] {
+        assert_eq!(cluster.submit(id, changes(deposit)).await, too_high);
+        assert_eq!(cluster.submitter.outcome(id).await, too_high);
+    }
+    let call = cluster.peer(cluster.leader().await).get("/v1/status");
+    assert_eq!(call.json::<Status>().await.unwrap().node.rejected, None);
+
+    // A time in nanoseconds. The limit has now moved past the late copy, but its fence stands.
+    let _ = cluster.save(1_800_000_000_000_000_000, deposit).await;
+    assert!(matches!(cluster.deliver(&late_copy).await, Ok(Answer::Rejected { .. })));
+
+    // The highest id that is allowed is no dead end either.
+    let highest_id = cluster.id.midpoint(u64::MAX);
+    let outcome = cluster.submit(highest_id + 1, changes(deposit)).await;
+    assert_eq!(outcome, Outcome::Rejected(Reason::IdTooHigh { highest_id }));
+    for id in [highest_id, highest_id + 2, highest_id + (1 << 60)] {
+        let _ = cluster.save(id, deposit).await;
+    }
+    cluster.expect_all_level().await;
+}

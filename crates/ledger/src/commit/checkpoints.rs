@@ -1,0 +1,43 @@
+//! Moves the line behind which the log may be trimmed and changes may be folded.
+//!
+//! A restart rebuilds the checkpoint's batch from segments and the archive, then replays the log.
+//! So the order is: the archive syncs a batch, a checkpoint names it, and only then may the log
+//! forget it or a segment absorb it.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use rootbook_protocol::BatchNumber;
+use rootbook_raft::Checkpoint;
+use rootbook_replica::Reader;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::node::Node;
+
+pub async fn run(
+    node: &Node,
+    reader: Reader,
+    fold_limit: watch::Sender<BatchNumber>,
+) -> Infallible {
+    let settings = &node.settings;
+    let mut saved = None;
+    loop {
+        sleep(Duration::from_millis(settings.checkpoint_ms)).await;
+        let view = node.views.when(|view| saved != Some(view.applied)).await;
+        node.history.until_durable(view.state.batch).await;
+        let checkpoint = Checkpoint { applied: view.applied, state: view.state.encode() };
+        if let Err(error) = node.log.save_checkpoint(checkpoint).await {
+            tracing::warn!(%error, "cannot save a checkpoint");
+            continue;
+        }
+        saved = Some(view.applied);
+        fold_limit.send_replace(view.state.batch);
+        if let Some(batch) =
+            reader.oldest_segment().or(node.workers.oldest_segment(view.state.batch))
+        {
+            node.history.archive.set_floor(batch);
+        }
+        node.log.keep_behind_checkpoint(settings.log_kept_entries, settings.log_kept_bytes);
+    }
+}

@@ -1,0 +1,28 @@
+//! The commit: one batch, from the exchange's request to its signed header.
+//!
+//! | Step | On | Where | What happens |
+//! |---|---|---|---|
+//! | 1 | Leader | `frames` in `leader/requests.rs` | Reads the request: an open, rows, a close. |
+//! | 2 | Leader | `Upload::read` in `leader/upload.rs` | Logs the rows as they come. |
+//! | 3 | All | `rootbook_raft` | Replicates and syncs each entry. A root waits for no other disk. |
+//! | 4 | All | `Driver::follow` in `driver.rs`, `Tree::apply` in `tree.rs` | Meanwhile reads the log, and puts the rows in an unpublished version of the tree. |
+//! | 5 | Leader | `Upload::close` in `leader/upload.rs` | Logs the close, which makes the batch a command. |
+//! | 6 | All | `Executor::execute` in `rules/execute.rs` | Works out its result: a header, or a rejection. |
+//! | 7 | All | `reports.rs` | Tells the other nodes of that result. |
+//! | 8 | Leader | `Machine::seal` in `rules/machine/` | Logs a seal once a majority reports the same one. |
+//! | 9 | All | `Machine::apply`, then `Driver::publish` | The seal is committed. Signs the header and hands the batch to the feed, or halts if its own result differs. |
+//! | 10 | Leader | `answer` in `leader/upload.rs` | Tells the exchange. |
+//!
+//! `Machine` decides steps 4 and 6 to 9, and `Driver` carries them out. What a crash leaves:
+//!
+//! - **Before the close is committed:** rows that nobody can read. The exchange sends them again.
+//! - **Before the seal is committed:** a command that the next leader seals, or cancels if it has
+//!   restarted since it logged it. Nothing is signed.
+//! - **After that:** the rows, the close and the seal on a majority of disks. A node that restarts
+//!   replays them to the same header. [`checkpoints`] trims them only once the archive has synced it.
+
+pub mod checkpoints;
+pub mod driver;
+pub mod reports;
+pub mod slow_archive;
+mod tree;

@@ -1,0 +1,139 @@
+//! How ledger nodes hear each other's results.
+//!
+//! Each keeps a call open to every other, whoever leads. So a report costs one trip, and a new leader
+//! has them all already.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, abortable};
+use futures::{Stream, StreamExt, TryStreamExt};
+use rootbook_raft::{Members, Seat};
+use rootbook_rpc::{Body, Peer, Response, Route, StatusCode, reply};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::node::Node;
+use crate::rules::machine::Event;
+use crate::rules::quorum::Report;
+
+/// With nothing to report for this long, a node sends an empty line.
+const KEEP_ALIVE: Duration = Duration::from_millis(250);
+const SILENCE: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+
+/// This node's reports, in groups. A node whose history may be an old one tells nothing, so that
+/// nothing is sealed on its word.
+fn own(node: Arc<Node>) -> impl Stream<Item = Vec<Report>> {
+    stream::unfold((node.reports.own.subscribe(), node, 0), async |(mut own, node, told)| {
+        node.witnesses.until_vouched().await;
+        let (news, told) = {
+            let (newest, count) = &*own.wait_for(|(_, count)| *count > told).await.ok()?;
+            (newest.range(newest.len().saturating_sub(count - told)..).copied().collect(), *count)
+        };
+        Some((news, (own, node, told)))
+    })
+}
+
+pub fn serve(node: &Arc<Node>) -> Response {
+    let lines = stream::unfold(own(node.clone()).boxed(), async |mut own| {
+        let news = timeout(KEEP_ALIVE, own.next()).await.unwrap_or(Some(Vec::new()))?;
+        let lines = news.iter().map(|it| serde_json::to_string(it).expect("a report has no maps"));
+        Some((Ok((Vec::from_iter(lines).join("\n") + "\n").into()), own))
+    });
+    reply::typed(reply::JSON, Body::stream(lines))
+}
+
+/// Who the voters are whenever that changes, and what each reports, this node among them.
+pub fn of_all_voters(node: &Arc<Node>) -> BoxStream<'static, Event> {
+    let mut members = node.log.members();
+    members.mark_changed();
+    let (heard, numbers, next_number) = Default::default();
+    let voters = Voters { node: node.clone(), members, heard, numbers, next_number };
+    stream::unfold(voters, async |mut voters| Some((voters.next().await?, voters))).boxed()
+}
+
+struct Voters {
+    node: Arc<Node>,
+    members: watch::Receiver<Members>,
+    heard: SelectAll<Abortable<BoxStream<'static, Event>>>,
+    /// By name, with the way to stop listening.
+    numbers: BTreeMap<String, (usize, AbortHandle)>,
+    next_number: usize,
+}
+
+impl Voters {
+    async fn next(&mut self) -> Option<Event> {
+        tokio::select! {
+            biased;
+            changed = self.members.changed() => changed.ok()?,
+            Some(event) = self.heard.next() => return Some(event),
+        }
+        let members = self.members.borrow_and_update().clone();
+        let has_left = |name: &String, _: &mut _| !members.seat(name).is_some_and(Seat::votes);
+        for (name, (_, listening)) in self.numbers.extract_if(.., has_left) {
+            self.node.reports.outdated.lock().remove(&name);
+            listening.abort();
+        }
+        for name in members.voters() {
+            self.numbers.entry(name.to_owned()).or_insert_with(|| {
+                self.next_number += 1;
+                let (reports, listening) = abortable(of_voter(&self.node, self.next_number, name));
+                self.heard.push(reports);
+                (self.next_number, listening)
+            });
+        }
+        Some(Event::Voters(self.numbers.values().map(|(number, _)| *number).collect()))
+    }
+}
+
+fn of_voter(node: &Arc<Node>, voter: usize, name: &str) -> BoxStream<'static, Event> {
+    if name == node.transport.name() {
+        return events(voter, own(node.clone()).flat_map(stream::iter)).boxed();
+    }
+    let (node, peer) = (node.clone(), node.transport.peer(name).dedicated());
+    let one_call = move |()| {
+        let reports = stream::once(listen(node.clone(), peer.clone())).flatten();
+        let pause = stream::once(async { sleep(RETRY_PAUSE).await }).flat_map(|()| stream::empty());
+        events(voter, reports).chain(pause)
+    };
+    stream::repeat(()).flat_map(one_call).boxed()
+}
+
+/// `reports`, and then that they are void: the voter may come back with another disk.
+fn events(
+    voter: usize,
+    reports: impl Stream<Item = Report> + Send + 'static,
+) -> impl Stream<Item = Event> {
+    stream::unfold(Some((reports.boxed(), false)), move |state| async move {
+        let (mut reports, has_reported) = state?;
+        match reports.next().await {
+            Some(report) => Some((Event::Reported { voter, report }, Some((reports, true)))),
+            None => has_reported.then_some((Event::Lost { voter }, None)),
+        }
+    })
+}
+
+/// One call's reports, until it fails.
+async fn listen(node: Arc<Node>, peer: Peer) -> BoxStream<'static, Report> {
+    let reply = peer.get(Route::Results.path()).timeout(CALL_TIMEOUT).send().await;
+    let mut outdated = node.reports.outdated.lock();
+    outdated.remove(peer.name());
+    if reply.as_ref().is_err_and(|error| error.status() == Some(StatusCode::NOT_FOUND)) {
+        outdated.insert(peer.name().into());
+    }
+    let Ok(reply) = reply else { return stream::empty().boxed() };
+    let mut uncut = Vec::new();
+    let lines = reply.into_stream(SILENCE).map_ok(move |bytes| {
+        uncut.extend_from_slice(&bytes);
+        let whole = uncut.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+        let reports = Vec::from_iter(
+            serde_json::Deserializer::from_slice(&uncut[..whole]).into_iter().map_while(Result::ok),
+        );
+        uncut.drain(..whole);
+        reports
+    });
+    lines.flat_map(|reports| stream::iter(reports.unwrap_or_default())).boxed()
+}

@@ -1,0 +1,263 @@
+//! `PUT /v1/batches/ID`: a file of CSV or JSON Lines from a stock client, such as curl, in one call.
+//!
+//! The leader does what `rootbook submit` would: it parses the file as it arrives, and logs the same
+//! chunks. Only the body's true end makes a close, so a call that breaks off saves nothing.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use rootbook_books::{ArrivingFile, Cause, DecimalMark, Ending, Error, RowLines};
+use rootbook_client::submit::api::{Answer, TIME_HEADER};
+use rootbook_client::submit::frames::Close;
+use rootbook_client::submit::request::After;
+use rootbook_client::submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
+use rootbook_io::{Lane, Workers};
+use rootbook_protocol::BatchId;
+use rootbook_rpc::header::{CONTENT_TYPE, EXPECT, LOCATION};
+use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
+use serde::Serialize;
+
+use crate::leader::requests::{header, whole_milliseconds};
+use crate::leader::term::deposed;
+use crate::leader::upload::Admission;
+use crate::node::Node;
+
+/// Columns and titles that are not ours make a file longer than its rows need.
+const MOST_BYTES_A_ROW: usize = 1 << 10;
+const MOST_OTHER_BYTES: usize = 1 << 20;
+
+/// What a call says besides its rows.
+struct Asked {
+    id: BatchId,
+    after: Option<BatchId>,
+    ticket: Option<u64>,
+    rows: Option<u64>,
+    closed_ms: Option<u64>,
+    decimal_mark: Option<DecimalMark>,
+    ending: Ending,
+}
+
+impl Asked {
+    /// A misspelt parameter is refused, since leaving one out lifts a check.
+    fn of(call: &rpc::Request, id: &str) -> Result<Self, Refusal> {
+        let (mut after, mut ticket, mut rows, mut decimal_mark) = (None, None, None, None);
+        for pair in call.uri().query().unwrap_or("").split_terminator('&') {
+            let is_repeated = match pair.split_once('=') {
+                Some(("after", "any")) => after.replace(None).is_some(),
+                Some(("after", id)) => after.replace(Some(rpc::parse(id, "after")?)).is_some(),
+                Some(("ticket", it)) => ticket.replace(rpc::parse(it, "ticket")?).is_some(),
+                Some(("rows", count)) => rows.replace(rpc::parse(count, "rows")?).is_some(),
+                Some(("decimal-mark", "point")) => {
+                    decimal_mark.replace(DecimalMark::Point).is_some()
+                }
+                Some(("decimal-mark", "comma")) => {
+                    decimal_mark.replace(DecimalMark::Comma).is_some()
+                }
+                _ => true,
+            };
+            if is_repeated {
+                return Err(Refusal::bad_request(
+                    "the parameters are after, ticket, rows and decimal-mark (point or comma), \
+                     each at most once",
+                ));
+            }
+        }
+        let no_after = "give ?after= with the last saved id, or after=any to follow any";
+        // curl gives a length for `-T FILE`. It gives one with this type for whatever it has read
+        // with `--data`, which may be a pipe whose writer died, or have lost its line breaks.
+        let media_type = call.headers().get(CONTENT_TYPE);
+        let is_form = media_type.is_some_and(|it| it == "application/x-www-form-urlencoded");
+        let is_file = rpc::declared_bytes(call).is_some() && !is_form;
+        Ok(Self {
+            id: rpc::parse(id, "the batch's id")?,
+            after: after.ok_or_else(|| Refusal::bad_request(no_after))?,
+            ticket,
+            rows,
+            closed_ms: header(call, TIME_HEADER, whole_milliseconds)?,
+            decimal_mark,
+            ending: if is_file { Ending::Closed } else { Ending::Piped },
+        })
+    }
+}
+
+/// `admitted` says whether this node takes the exchange's calls.
+pub async fn put(
+    node: &Arc<Node>,
+    call: rpc::Request,
+    id: &str,
+    admitted: Result<(), Refusal>,
+) -> Result<Response, Refusal> {
+    let begun = Asked::of(&call, id)
+        .and_then(|asked| admitted.and_then(|()| Ok((asked, Admission::take(node)?))));
+    let (leader_url, expects_continue) =
+        (leader_url(node, &call), call.headers().contains_key(EXPECT));
+    let max_rows = node.view().ok_or_else(deposed)?.state.max_rows;
+    let limit = MOST_OTHER_BYTES + MOST_BYTES_A_ROW * max_rows as usize;
+    let mut body = BodyReader::new(call, limit)?;
+    // Many clients read no answer until they have sent everything, unless they wait to be asked for it.
+    let (asked, admission) = match begun {
+        Ok(begun) => begun,
+        Err(refusal) => {
+            if !expects_continue {
+                body.discard().await;
+            }
+            return redirect(refusal, leader_url);
+        }
+    };
+    let submitted = submit(node, asked, admission, &mut body).await;
+    body.discard().await;
+    let (answer, lines) = submitted?;
+    respond(node, answer, &lines)
+}
+
+/// The same call on the node that leads, if that is known to be another.
+fn leader_url(node: &Node, call: &rpc::Request) -> Option<String> {
+    let leader = node.log.status().borrow().leader.clone()?;
+    let roster = node.transport.roster();
+    let other = roster.named(&leader).filter(|_| leader != node.transport.name())?;
+    Some(format!("https://{}{}", other.address.as_ref()?, call.uri().path_and_query()?))
+}
+
+fn redirect(refusal: Refusal, leader_url: Option<String>) -> Result<Response, Refusal> {
+    let location = leader_url.filter(|_| refusal.status == StatusCode::SERVICE_UNAVAILABLE);
+    let location = location.and_then(|url| url.try_into().ok()).ok_or(refusal.clone())?;
+    let message = format!("not saved here: {}; follow the redirect", refusal.message);
+    let mut response = Refusal::new(StatusCode::TEMPORARY_REDIRECT, message).into_response();
+    response.headers_mut().insert(LOCATION, location);
+    Ok(response)
+}
+
+async fn submit(
+    node: &Arc<Node>,
+    asked: Asked,
+    admission: Admission,
+    body: &mut BodyReader,
+) -> Result<(Answer, RowLines), Refusal> {
+    let (_, view) = node.require_leader()?;
+    let own_ticket = asked.ticket.unwrap_or(view.state.ticket);
+    // Nobody knows when a call with no ticket began: it may have stalled in the network since before
+    // its id was called rejected. So every fence on the id must stop it.
+    let is_stopped = asked.ticket.is_none() && view.state.fences.may_cover(asked.id);
+    let file = ArrivingFile::new(asked.ending, asked.decimal_mark, view.state.max_rows);
+    let mut parser = Parser::new(node, file);
+    drop(view);
+
+    // The kind of rows, which opens the batch, is in the file's first part.
+    while parser.wants_bytes() {
+        parser.give(body.next().await?);
+    }
+    let (mut parser, kind, mut chunks) = parser.parse().await?;
+    let term = admission.term();
+    let mut upload = admission.open(asked.id, kind, term, None)?;
+    loop {
+        chunks.into_iter().try_for_each(|chunk| upload.push(chunk))?;
+        if parser.has_ended {
+            break;
+        }
+        while parser.wants_bytes() {
+            parser.give(upload.read(body).await?);
+        }
+        (parser, _, chunks) = parser.parse().await?;
+    }
+
+    let (found, digest) = (parser.table.rows(), parser.table.digest(kind));
+    if let Some(stated) = asked.rows.filter(|&stated| stated != u64::from(found)) {
+        return Err(Refusal::bad_request(Cause::WrongCount { stated, found }));
+    }
+    let close = Close {
+        ticket: if is_stopped { 0 } else { own_ticket },
+        rows: found,
+        digest,
+        closed_ms: asked.closed_ms,
+        after: asked.after.map(|id| After { id, ticket: own_ticket }),
+        after_rows: None,
+    };
+    Ok((upload.close(close).await?.answer.await, parser.file.into_lines()))
+}
+
+/// Turns a body's bytes into chunks, a part at a time, off the threads that serve sockets.
+struct Parser {
+    workers: Arc<dyn Workers>,
+    file: ArrivingFile,
+    unread: Bytes,
+    has_ended: bool,
+    next_chunk: Option<ChunkBuilder>,
+    table: ChunkTable,
+}
+
+impl Parser {
+    fn new(node: &Node, file: ArrivingFile) -> Self {
+        let (workers, table) = (node.host.workers.clone(), ChunkTable::default());
+        Self { workers, file, unread: Bytes::new(), has_ended: false, next_chunk: None, table }
+    }
+
+    /// Whether the next part is still short, with all that has come.
+    fn wants_bytes(&mut self) -> bool {
+        self.unread.advance(self.file.fill(&self.unread));
+        !self.file.is_full() && !self.has_ended
+    }
+
+    /// `None` is the body's end.
+    fn give(&mut self, bytes: Option<Bytes>) {
+        (self.has_ended, self.unread) = (bytes.is_none(), bytes.unwrap_or_default());
+    }
+
+    async fn parse(mut self) -> Result<(Self, Kind, Vec<RowsChunk>), Refusal> {
+        let workers = self.workers.clone();
+        let parse = move || {
+            let mut full = Vec::new();
+            let kind = self.file.read(|kind, row| {
+                let chunk = self.next_chunk.get_or_insert_with(|| ChunkBuilder::new(kind));
+                chunk.push(row).expect("the reader has checked it");
+                full.extend(chunk.is_full().then(|| chunk.take()));
+            })?;
+            full.extend(
+                self.next_chunk
+                    .as_mut()
+                    .filter(|last| self.has_ended && last.count() > 0)
+                    .map(ChunkBuilder::take),
+            );
+            let chunks = self.workers.map(full, |chunk| chunk.pack());
+            chunks.iter().for_each(|chunk| self.table.push(chunk));
+            Ok((self, kind, chunks))
+        };
+        workers.run(Lane::Compute, parse).await.map_err(|fault: Error| match fault {
+            Error::Line { cause: Cause::TooManyRows { .. }, .. } => {
+                Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, fault)
+            }
+            _ => Refusal::bad_request(fault),
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Rejected {
+    #[serde(flatten)]
+    answer: Answer,
+    message: String,
+    /// With which a new call for the id passes this rejection's fence.
+    ticket: u64,
+}
+
+/// The status tells the outcome, since that is all that a script may look at.
+fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Refusal> {
+    Ok(match answer {
+        Answer::Saved { .. } => reply::json(&answer),
+        Answer::Rejected { reason } => {
+            let ticket = node.view().map_or(0, |view| view.state.ticket);
+            let message = match reason {
+                Reason::Fenced => format!(
+                    "this id was rejected before, or `outcome` was asked about it; \
+                     to submit it anew, add ticket={ticket}"
+                ),
+                _ => lines.explain(&reason),
+            };
+            let rejected = reply::json(&Rejected { answer, message, ticket });
+            reply::with_status(StatusCode::UNPROCESSABLE_ENTITY, rejected)
+        }
+        Answer::Retry => {
+            let unknown = "the outcome is not known: send the same call again";
+            return Err(Refusal::new(StatusCode::GATEWAY_TIMEOUT, unknown));
+        }
+    })
+}

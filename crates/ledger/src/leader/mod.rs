@@ -1,0 +1,11 @@
+//! What only the leader does: it takes the exchange's requests, and puts them in the log.
+//!
+//! [`requests`] and [`files`] read the formats. Each batch then goes through an [`upload`], into the
+//! log of the [`term`] that [`leadership`] says this node leads.
+
+pub mod fence_dating;
+pub mod files;
+pub mod leadership;
+pub mod requests;
+pub mod term;
+mod upload;

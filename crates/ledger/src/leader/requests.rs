@@ -1,0 +1,179 @@
+//! The exchange's calls: tickets, batches, outcomes and changes of key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use rootbook_client::submit::api::{
+    AFTER_ROWS_HEADER, KeyChange, OutcomeQuery, TIME_HEADER, Ticket, TicketQuery,
+};
+use rootbook_client::submit::frames::{Close, Frame, FrameReader, Open};
+use rootbook_client::submit::request::{Request, RequestReader};
+use rootbook_protocol::Digest;
+use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
+
+use super::fence_dating;
+use crate::leader::term::{busy, deposed};
+use crate::leader::upload::{Admission, Upload, answer, check_count};
+use crate::node::Node;
+use crate::rules::record::Record;
+use crate::status::Status;
+
+/// How long a request of frames may send nothing.
+const MOST_SILENCE: Duration = Duration::from_secs(10);
+/// A chunk may have this many bytes for each row, and as many again. No valid row takes over 167.
+const MOST_ROW_BYTES: usize = 256;
+
+/// If the call waited for an election, `first_unwon` is the first term that this node had not won
+/// when it came. Winning that term or a later one shows that the node is up to date.
+pub async fn ticket(
+    node: &Node,
+    query: TicketQuery,
+    first_unwon: Option<u64>,
+) -> Result<Response, Refusal> {
+    let (leader, _) = node.require_leader()?;
+    // A deposed leader's ticket would be safe, but might be stopped by a fence that it never saw.
+    if first_unwon.is_none_or(|term| leader.term < term) {
+        node.catch_up().await?;
+    }
+    if let Some(index) = node.view().and_then(|view| view.state.fences.asked_by(query.id)) {
+        fence_dating::consult_peers(node, index, leader.term).await;
+    }
+    let (leader, view) = node.require_leader()?;
+    let fence_age = view.state.fences.asked_by(query.id).map(|index| node.fence_ages.age(index));
+    Ok(reply::json(&Ticket {
+        ticket: view.state.ticket,
+        term: leader.term,
+        max_rows: view.state.max_rows,
+        fenced_ms_ago: fence_age.map(|age| age.as_millis() as u64),
+        held: leader.sequencer().held(),
+    }))
+}
+
+/// `POST /v1/batches`.
+pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Refusal> {
+    let admission = Admission::take(node)?;
+    let (mut body, mut reader) = (BodyReader::endless(call, MOST_SILENCE), FrameReader::default());
+    let mut cut = |bytes: Option<bytes::Bytes>| {
+        let bytes = bytes.ok_or_else(|| Refusal::bad_request("the body ends before a close"))?;
+        reader.push(&bytes).map(Vec::into_iter).map_err(Refusal::bad_request)
+    };
+    let mut frames = Vec::new().into_iter();
+    let mut upload = loop {
+        match frames.next() {
+            None => frames = cut(body.next().await?)?,
+            Some(Frame::Open(Open { id, term, kind, submit })) => {
+                break admission.open(id, kind, term, Some(submit))?;
+            }
+            Some(_) => return Err(Refusal::bad_request("the first frame must be an open")),
+        }
+    };
+    loop {
+        match frames.next() {
+            None => frames = cut(upload.read(&mut body).await?)?,
+            Some(Frame::Rows(chunk))
+                if chunk.bytes.len() > MOST_ROW_BYTES * (chunk.count as usize + 1) =>
+            {
+                return Err(Refusal::bad_request("a chunk is longer than its rows can be"));
+            }
+            Some(Frame::Rows(chunk)) => upload.push(chunk)?,
+            Some(Frame::KeepAlive) => {}
+            Some(Frame::Close(close)) => return Ok(upload.close(close).await?.respond(body)),
+            Some(Frame::Abort) => {
+                upload.abort();
+                return Ok(reply::empty());
+            }
+            Some(Frame::Open(_)) => return Err(Refusal::bad_request("a request has one open")),
+        }
+    }
+}
+
+/// `POST /v1/submit`, which is the same steps in one piece.
+pub async fn whole(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Refusal> {
+    let admission = Admission::take(node)?;
+    let closed_ms = header(&call, TIME_HEADER, whole_milliseconds)?;
+    let after_rows =
+        header(&call, AFTER_ROWS_HEADER, |text| text.parse().ok().map(|Digest(it)| it))?;
+    let mut body = BodyReader::new(call, Request::max_bytes(admission.max_rows()?))?;
+    match read_whole(admission, &mut body).await {
+        Ok((upload, close)) => {
+            Ok(upload.close(Close { closed_ms, after_rows, ..close }).await?.respond(body))
+        }
+        Err(refusal) => {
+            // Such a client reads no answer until it has sent everything.
+            body.discard().await;
+            Err(refusal)
+        }
+    }
+}
+
+async fn read_whole(
+    admission: Admission,
+    body: &mut BodyReader,
+) -> Result<(Upload, Close), Refusal> {
+    let (mut reader, short) =
+        (RequestReader::default(), || Refusal::bad_request("the body was cut short"));
+    let head = loop {
+        reader.push(&body.next().await?.ok_or_else(short)?);
+        if let Some(head) = reader.head().map_err(Refusal::bad_request)? {
+            break head;
+        }
+    };
+    check_count(head.close.rows, admission.max_rows()?)?;
+    let mut upload = admission.open(head.id, head.kind, head.term, None)?;
+    loop {
+        while let Some(chunk) = reader.next_chunk() {
+            upload.push(chunk)?;
+        }
+        if reader.is_done() {
+            break;
+        }
+        reader.push(&upload.read(body).await?.ok_or_else(short)?);
+    }
+    if reader.has_surplus() || body.next().await?.is_some() {
+        return Err(Refusal::bad_request("the body goes on after its last chunk"));
+    }
+    Ok((upload, head.close))
+}
+
+/// An HTTP header that may be left out. One that cannot be read is not taken for that.
+pub fn header<T>(
+    call: &rpc::Request,
+    name: &str,
+    parse: impl FnOnce(&str) -> Option<T>,
+) -> Result<Option<T>, Refusal> {
+    let unreadable = || Refusal::bad_request(format!("cannot read the header {name}"));
+    let value = call.headers().get(name);
+    value.map(|value| value.to_str().ok().and_then(parse).ok_or_else(unreadable)).transpose()
+}
+
+/// Many languages give their clock with a fraction.
+pub fn whole_milliseconds(text: &str) -> Option<u64> {
+    let unix_ms: f64 = text.parse().ok()?;
+    (unix_ms >= 0.0).then_some(unix_ms as u64)
+}
+
+pub async fn outcome(node: &Node, OutcomeQuery { id }: OutcomeQuery) -> Result<Response, Refusal> {
+    let _admission = node.admissions.try_acquire().map_err(|_| busy())?;
+    let (leader, _) = node.require_leader()?;
+    let result = leader.decide(Record::Fence { id }).await?;
+    Ok(reply::json(&answer(node, result).await))
+}
+
+/// A node without the chain's key can publish only after a peer has, so each is asked first.
+pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
+    let (leader, _) = node.require_leader()?;
+    let handovers = node.history.archive.handovers().await.map_err(Refusal::unavailable)?;
+    if handovers.iter().any(|handover| handover.header.key_id == key.id()) {
+        return Err(Refusal::new(StatusCode::CONFLICT, "that key has been retired"));
+    }
+    let holds_key = |name: String| async move {
+        let status = node.transport.peer(&name).get(Route::Status.path()).json::<Status>().await;
+        let status = status.map_err(|error| Refusal::unavailable(format!("{name}: {error}")))?;
+        let lacks = || Refusal::new(StatusCode::CONFLICT, format!("{name} does not hold that key"));
+        status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
+    };
+    let members = node.log.members().borrow().clone();
+    try_join_all(members.called().map(str::to_owned).map(holds_key)).await?;
+    leader.decide(Record::ChangeKey { key }).await?.map(|_| reply::empty()).ok_or_else(deposed)
+}

@@ -1,0 +1,157 @@
+//! One term of this node as leader: how requests get into its log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, ready};
+use parking_lot::{Mutex, MutexGuard};
+use rootbook_raft::{Consensus, LogId, Refused};
+use rootbook_rpc::{Refusal, StatusCode};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::Settings;
+use crate::node::Views;
+use crate::rules::machine::{Inherited, MAX_DRAFTS};
+use crate::rules::record::Record;
+use crate::rules::result::CommandResult;
+use crate::rules::sequencer::Sequencer;
+
+/// Ready once an entry has its place in the leader's log.
+pub type Proposed = BoxFuture<'static, Result<LogId, Refused>>;
+
+pub struct Leader {
+    pub term: u64,
+    /// Cancelled when the term ends.
+    pub over: CancellationToken,
+    log: Consensus,
+    views: Arc<Views>,
+    backlog_rows: u32,
+    queue_wait: Duration,
+    /// Locked until what it gives is proposed, so that its order is the log's.
+    sequencer: Mutex<Sequencer>,
+    /// One permit for each command that may be in the log unsealed.
+    room: Arc<Semaphore>,
+    /// The commands that hold those permits.
+    under_way: Mutex<Vec<(Shared<Proposed>, OwnedSemaphorePermit)>>,
+}
+
+impl Leader {
+    pub fn new(
+        log: Consensus,
+        views: Arc<Views>,
+        settings: &Settings,
+        term: u64,
+        mut inherited: Inherited,
+    ) -> Arc<Self> {
+        let undecided = Vec::from_iter(inherited.commands.iter().map(|(position, _)| *position));
+        let decided = views.newest_applied().into_iter().map(|it| (it.position, it.command));
+        inherited.commands.splice(..0, decided);
+        let room = Arc::new(Semaphore::new(settings.max_unsealed.clamp(1, MAX_DRAFTS)));
+        let occupy = |position| {
+            Some((ready(Ok(position)).boxed().shared(), room.clone().try_acquire_owned().ok()?))
+        };
+        Arc::new(Self {
+            term,
+            over: CancellationToken::new(),
+            sequencer: Mutex::new(Sequencer::new(settings.step_rows, inherited)),
+            under_way: Mutex::new(undecided.into_iter().rev().map_while(occupy).collect()),
+            room,
+            log,
+            views,
+            backlog_rows: settings.backlog_rows,
+            queue_wait: settings.queue_wait(),
+        })
+    }
+
+    pub fn sequencer(&self) -> MutexGuard<'_, Sequencer> {
+        self.sequencer.lock()
+    }
+
+    pub fn propose(&self, _in_order: &Sequencer, record: Record) -> Proposed {
+        self.log.propose(self.term, record.encode()).boxed()
+    }
+
+    /// Logs the entry that `step` gives, if any, and does not wait for it.
+    pub fn log_if_any(&self, step: impl FnOnce(&mut Sequencer) -> Option<Record>) {
+        let mut sequencer = self.sequencer();
+        if let Some(record) = step(&mut sequencer) {
+            drop(self.propose(&sequencer, record));
+        }
+    }
+
+    /// Whether a batch with this many rows waiting may start to log them. A few wait for the seal
+    /// before them, which would otherwise queue behind their syncs.
+    pub fn may_open(&self, rows: u32) -> bool {
+        let is_backlog = rows >= self.backlog_rows;
+        self.room.available_permits() > 0 && (is_backlog || self.under_way.lock().is_empty())
+    }
+
+    /// Waits until one more command may be logged.
+    pub async fn room(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let room = self.over.run_until_cancelled(self.room.clone().acquire_owned());
+        let room = timeout(self.queue_wait, room).await.map_err(|_| busy())?;
+        room.and_then(Result::ok).ok_or_else(deposed)
+    }
+
+    /// Keeps `room` until the command is decided, whether or not its caller stays.
+    pub fn hold_room(
+        &self,
+        room: OwnedSemaphorePermit,
+        proposed: Proposed,
+    ) -> impl Future<Output = Result<LogId, Refusal>> {
+        let proposed = proposed.shared();
+        self.under_way.lock().push((proposed.clone(), room));
+        proposed.inspect(|_| self.free_room()).map(|logged| logged.map_err(refusal))
+    }
+
+    /// Takes back the room of commands that have taken effect, or that the log has refused.
+    pub fn free_room(&self) {
+        let (applied, mut was_refused) = (self.views.current().map(|view| view.applied), false);
+        self.under_way.lock().retain(|(proposed, _)| match proposed.clone().now_or_never() {
+            None => true,
+            Some(Ok(position)) => Some(position) > applied,
+            Some(Err(_)) => {
+                was_refused = true;
+                false
+            }
+        });
+        if was_refused {
+            self.log_if_any(|sequencer| sequencer.close_refused());
+        }
+    }
+
+    /// Logs a fence or a change of key, and waits for its result.
+    pub async fn decide(&self, record: Record) -> Result<Option<CommandResult>, Refusal> {
+        let room = self.room().await?;
+        let proposed = {
+            let mut sequencer = self.sequencer();
+            sequencer.interrupt();
+            self.propose(&sequencer, record)
+        };
+        Ok(self.result(self.hold_room(room, proposed).await?).await)
+    }
+
+    /// `None` if the term ends first. The next leader may seal the command all the same.
+    pub async fn result(&self, position: LogId) -> Option<CommandResult> {
+        self.over.run_until_cancelled(self.views.result_at(position)).await.flatten()
+    }
+}
+
+pub fn refusal(refused: Refused) -> Refusal {
+    match refused {
+        Refused::NotLeader => Refusal::unavailable(refused),
+        Refused::TooLarge => Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, refused),
+        Refused::DiskFull => Refusal::new(StatusCode::INSUFFICIENT_STORAGE, refused),
+    }
+}
+
+pub fn busy() -> Refusal {
+    Refusal::new(StatusCode::TOO_MANY_REQUESTS, "the ledger's queue is full")
+}
+
+pub fn deposed() -> Refusal {
+    Refusal::unavailable("the leader changed")
+}

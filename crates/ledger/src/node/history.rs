@@ -1,0 +1,173 @@
+//! The published batches: this node's archive, with its peers' behind it.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use rootbook_feed::{Archive, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources};
+use rootbook_io::{Host, Lane, Retry};
+use rootbook_protocol::{BatchId, BatchNumber, Form, Header, SignedHeader};
+use rootbook_replica::{Replica, RestoreError, oldest_segment};
+use rootbook_rpc::Transport;
+use tokio::time::sleep;
+
+use crate::Settings;
+use crate::halt::Halt;
+
+const SIGNATURE_TRIES: u32 = 100;
+
+pub struct PublishedBatches {
+    pub archive: Archive,
+    peers: FeedClient,
+    retry: Duration,
+}
+
+impl PublishedBatches {
+    pub async fn open(
+        host: &Host,
+        transport: &Transport,
+        trust: LiveTrust,
+        settings: &Settings,
+    ) -> io::Result<Self> {
+        let client = settings.feed.client;
+        let archive = Archive::open(host, settings.feed.archive).await?;
+        // On a full disk the log cannot start until old deltas give way, nor the tree before the log.
+        if let Some(head) = archive.head().filter(|_| settings.workers.is_empty()) {
+            let data = host.disk.clone();
+            let find = move || oldest_segment(&*data, head.header().slicing);
+            match host.workers.run(Lane::Disk, find).await {
+                Ok(batch) => archive.set_floor(batch),
+                Err(error) => {
+                    tracing::info!(%error, "no delta is pruned until the tree is restored")
+                }
+            }
+        }
+        Ok(Self {
+            archive,
+            peers: FeedClient::new(host, transport.clone(), trust, Sources::Ledgers, client),
+            retry: Duration::from_millis(client.retry_ms),
+        })
+    }
+
+    /// Scrubs the archive, and fetches from peers the headers and deltas that it lacks.
+    pub async fn mend(&self) -> Infallible {
+        self.archive.mend(&self.peers).await
+    }
+
+    /// Brings the tree to batch `at_least` or a later one, and the archive at least as far. The
+    /// archive then fetches any older headers that it lacks by itself.
+    pub async fn restore(
+        &self,
+        replica: &mut Replica,
+        at_least: BatchNumber,
+    ) -> Result<SignedHeader, Halt> {
+        let newest =
+            replica.restore(&self.peers, Some(&self.archive), at_least).await?.published().signed;
+        self.archive.set_floor(replica.reader().oldest_segment().unwrap_or(0));
+        tracing::info!(batch = newest.header.batch, root = %newest.header.post_root, "restored");
+        Ok(newest)
+    }
+
+    /// For a head, which has no tree: brings the archive to the sealed `batch`, and gives its header.
+    /// If no peer keeps that batch any more, it goes on to a later one.
+    pub async fn reach(&self, mut batch: BatchNumber) -> Result<SignedHeader, Halt> {
+        while self.archive.head().is_none_or(|head| head.batch() < batch) {
+            match self.peers.batch(batch, Form::Open, None).await {
+                Ok(found) => self.archive.append(found).await?,
+                Err(FeedError::Contradiction(evidence)) => {
+                    return Err(RestoreError::Contradicted(Box::new(evidence)).into());
+                }
+                Err(error) => {
+                    tracing::debug!(batch, %error, "waiting for a batch");
+                    if let (FeedError::Gone, Ok(head)) = (error, self.peers.head().await) {
+                        batch = batch.max(head.batch());
+                    }
+                    sleep(self.retry).await;
+                }
+            }
+        }
+        Ok(self.header(batch).await)
+    }
+
+    /// [`Self::reach`] for the batch after `last`, as soon as any peer has it. `stream` is for the next
+    /// call, if that is for the batch after this one.
+    pub async fn after(
+        &self,
+        last: SignedHeader,
+        stream: &mut Option<Follower>,
+    ) -> Result<SignedHeader, Halt> {
+        let (batch, earlier) = (last.header.batch + 1, stream.take());
+        if self.archive.head().is_none_or(|head| head.batch() < batch) {
+            let mut follower = earlier.unwrap_or_else(|| self.peers.follow(last, Form::Open, None));
+            match follower.next().await {
+                Ok(found) => {
+                    assert_eq!(found.number(), batch, "the stream is in step");
+                    self.archive.append(found).await?;
+                    *stream = Some(follower);
+                }
+                Err(FeedError::Contradiction(evidence)) => {
+                    return Err(RestoreError::Contradicted(Box::new(evidence)).into());
+                }
+                Err(_gone) => {}
+            }
+        }
+        self.reach(batch).await
+    }
+
+    /// A sealed header's signature from this node's archive or a peer's. A node that replays its
+    /// log needs this once the key of the time has been destroyed.
+    pub async fn signed_earlier(&self, header: &Header) -> Result<SignedHeader, Halt> {
+        for _ in 0..SIGNATURE_TRIES {
+            let found = match self.archive.header(header.batch).await {
+                Ok(signed) => Some(signed),
+                Err(_) => self.peers.published(header.batch).await.ok().map(|found| found.signed),
+            };
+            match found {
+                Some(signed) if signed.header == *header => return Ok(signed),
+                _ => sleep(self.retry).await,
+            }
+        }
+        Err(Halt::MissingKey { key: header.key_id })
+    }
+
+    /// The header of a published batch. Waits while a missing or damaged one is fetched.
+    pub async fn header(&self, batch: BatchNumber) -> SignedHeader {
+        self.patiently(|| self.archive.header(batch)).await
+    }
+
+    /// The header that has the exchange's `id`. A result rests on this, so it waits as long as
+    /// it takes to be sure.
+    pub async fn header_with_id(&self, id: BatchId) -> Option<SignedHeader> {
+        self.patiently(|| self.archive.header_by_id(id)).await
+    }
+
+    /// The newest batch that a power cut cannot take from the archive.
+    pub fn durable(&self) -> Option<BatchNumber> {
+        *self.archive.durable().borrow()
+    }
+
+    /// How many of the batches up to `newest` a power cut could still take.
+    pub fn unarchived(&self, newest: BatchNumber) -> u64 {
+        newest.saturating_sub(self.durable().unwrap_or(0))
+    }
+
+    pub async fn until_durable(&self, batch: BatchNumber) {
+        let mut durable = self.archive.durable();
+        drop(
+            durable
+                .wait_for(|durable| *durable >= Some(batch))
+                .await
+                .expect("the archive holds the sender"),
+        );
+    }
+
+    async fn patiently<T, F>(&self, read: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let note = |error: &ReadError| tracing::debug!(%error, "waiting for a header");
+        let found = Retry::every(self.retry).run(|| read().inspect_err(note)).await;
+        found.expect("it has no deadline")
+    }
+}

@@ -1,0 +1,98 @@
+//! Batch 0.
+
+use std::io;
+use std::sync::Arc;
+
+use rootbook_feed::Archive;
+use rootbook_io::Disk;
+use rootbook_protocol::{
+    AssetList, BatchId, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
+};
+use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
+
+use crate::rules::command::highest_id_after;
+use crate::rules::state::State;
+
+/// The most that [`Genesis::max_rows`] may be.
+pub const MAX_ROWS: u32 = 1_000_000;
+
+/// All that is fixed when a ledger begins.
+pub struct Genesis {
+    pub ledger: LedgerId,
+    /// The exchange's id for batch 0.
+    pub id: BatchId,
+    pub time_ms: u64,
+    pub slicing: Slicing,
+    pub assets: AssetList,
+    /// What [`rootbook_replica::GenesisSlice::finish`] gave for each slice.
+    pub table: Vec<SliceSummary>,
+    pub max_rows: u32,
+    /// The ledger nodes' roster names.
+    pub voters: Vec<String>,
+}
+
+/// Signs header 0 and completes a data folder whose slices are written. Blocks.
+///
+/// The folder depends on the arguments alone, and serves for any of the voters.
+pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Result<Published> {
+    let Genesis { ledger, id, time_ms, slicing, assets, table, max_rows, voters } = genesis;
+    if !(1..=MAX_ROWS).contains(&max_rows) {
+        let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let highest_id = highest_id_after(0);
+    if id > highest_id {
+        let message =
+            format!("the genesis id must leave room for later ids: use at most {highest_id}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    let header = Header {
+        ledger,
+        batch: 0,
+        id,
+        time_ms,
+        previous: HeaderHash::ZERO,
+        pre_root: Root::ZERO,
+        post_root: TopTree::new(slicing, table.iter().map(|summary| summary.subtree)).root(),
+        slicing,
+        table: SliceSummary::table_digest(&table),
+        asset_count: assets.count(),
+        assets: assets.digest(),
+        rows_mark: Digest::ZERO,
+        key_id: key.public().id(),
+        next_key: key.public(),
+    };
+    let published = Published { signed: header.sign(key), table };
+    Archive::found(&**data, published.clone(), assets)?;
+    let state = State::at(&header, max_rows);
+    // Last, since a folder with no log never starts a cluster.
+    rootbook_raft::bootstrap(data, &voters, &state.encode())?;
+    Ok(published)
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_io::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_genesis_id_that_would_leave_too_few_to_follow_is_refused() {
+        for id in [1 << 63, u64::MAX - 1, u64::MAX] {
+            let genesis = Genesis {
+                ledger: LedgerId([1; 32]),
+                id,
+                time_ms: 0,
+                slicing: Slicing::new(2).unwrap(),
+                assets: AssetList::default(),
+                table: Vec::new(),
+                max_rows: 1,
+                voters: vec!["only".into()],
+            };
+            let data: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+            let error = found(&data, genesis, &SigningKey::from_seed([1; 32])).unwrap_err();
+            assert!(error.to_string().ends_with("at most 9223372036854775807"), "{error}");
+            assert!(data.list().unwrap().is_empty());
+        }
+    }
+}

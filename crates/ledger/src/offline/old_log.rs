@@ -1,0 +1,76 @@
+//! The batches that a stopped node's log has sealed. Its archive is written behind, so it may lack
+//! the last of them though they were published.
+
+use std::io;
+
+use rootbook_client::submit::RowsChunk;
+use rootbook_io::Disk;
+use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
+use rootbook_raft::{Entry, LogId, Remains};
+
+use crate::rules::command::Command;
+use crate::rules::pending::Pending;
+use crate::rules::record::{Record, Seal};
+use crate::rules::result::CommandResult;
+use crate::rules::state::State;
+
+pub struct OldLog {
+    /// The batch of its checkpoint, which was certainly published. 0 without one.
+    pub checkpoint_batch: BatchNumber,
+    /// Each batch since. A later leader may have voided a seal that was never committed.
+    pub sealed: Vec<Sealed>,
+    pub last: Option<LogId>,
+    /// Where it ended before it was damaged.
+    pub lost_up_to: Option<LogId>,
+}
+
+pub struct Sealed {
+    pub batch: BatchNumber,
+    pub id: BatchId,
+    pub header: HeaderHash,
+    pub(crate) command: Command,
+    pub(crate) chunks: Vec<RowsChunk>,
+    pub(crate) next_key: PublicKey,
+}
+
+impl OldLog {
+    /// Reads a node's `data/` folder, and changes no file. Blocks.
+    pub fn read(data: &dyn Disk) -> io::Result<Self> {
+        let Remains { checkpoint, entries, last, lost_up_to } = Remains::read(data)?;
+        let mut log = Self { checkpoint_batch: 0, sealed: Vec::new(), last, lost_up_to };
+        let Some(checkpoint) = checkpoint else { return Ok(log) };
+        let too_new = || io::Error::other("its log is from a later version");
+        let State { batch, mut next_key, .. } = State::decode(&checkpoint).ok_or_else(too_new)?;
+        log.checkpoint_batch = batch;
+
+        let mut pending = Pending::default();
+        for Entry { id, command } in entries {
+            pending.append(id, Record::decode(command).ok_or_else(too_new)?);
+        }
+        pending.commit(u64::MAX);
+        while let Some(Seal { result, .. }) = pending.decided() {
+            let (command, chunks) = pending.pop_decided();
+            match result {
+                CommandResult::Publish { id, batch, header } => {
+                    log.sealed.push(Sealed { batch, id, header, command, chunks, next_key });
+                }
+                CommandResult::ChangeKey { key } => next_key = key,
+                _ => {}
+            }
+        }
+        Ok(log)
+    }
+
+    pub fn newest_batch(&self) -> BatchNumber {
+        self.sealed.last().map_or(self.checkpoint_batch, |sealed| sealed.batch)
+    }
+
+    /// Whether `header` shows that one of the seals was voided, and with it all later ones.
+    pub fn is_overruled_by(&self, header: &Header) -> bool {
+        self.sealed.iter().any(|sealed| match header.batch.checked_sub(sealed.batch) {
+            Some(0) => sealed.header != header.hash(),
+            Some(1) => sealed.header != header.previous,
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,292 @@
+//! Gathering, after a start, the answers that the [rule](super::rule) decides by.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use rootbook_io::Knowledge::{Has, HasNone, Unknown};
+use rootbook_io::{Lane, reached};
+use rootbook_protocol::SignedHeader;
+use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
+use tokio::time::Instant;
+
+use super::contradiction::{Finding, Signature, examine, signature};
+use super::marks::mark;
+use super::routes::RollbackAnswer;
+use super::rule::{Answers, Awaited, CosignerQuorum, Reach, Rule, Why};
+use super::shown::{examine_shown, remember};
+use super::survey::Survey;
+use crate::node::Node;
+use crate::status::Status;
+
+/// Every ledger node must be heard, so a short `canvass_ms` must not cut them off.
+const PEER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Hears witnesses for as long as the node takes part.
+pub async fn rollback_check(node: &Node) -> Infallible {
+    tokio::select! {
+        biased;
+        never = examine_shown(node) => never,
+        never = check_the_start(node) => never,
+    }
+}
+
+async fn check_the_start(node: &Node) -> Infallible {
+    let mut check = StartCheck { node, answered: BTreeSet::new(), quiet_since: Instant::now() };
+    let mut log = node.log.status();
+    tokio::select! {
+        biased;
+        // By then the log's recovery is over, and followers that start with the ledger are listening.
+        _ = log.wait_for(|log| log.leader.is_some()) => {}
+        never = check.keep_listening() => match never {},
+    }
+    reached!("rollback check: begins");
+    tokio::select! {
+        biased;
+        () = until_most_peers_vouch(node) => reached!("rollback check: its peers vouch for it"),
+        () = check.until_nobody_is_awaited() => reached!("rollback check: witnesses vouch for it"),
+    }
+    node.witnesses.vouched.cancel();
+    node.log.set_dependable();
+    keep_marks(node).await
+}
+
+/// Every published batch is on one node of any majority, and the log's recovery has heard that node.
+/// Fewer would not do: they may be the ones that were left behind.
+async fn until_most_peers_vouch(node: &Node) {
+    let ask = async |peer: Peer| {
+        let status = peer
+            .get(Route::Status.path())
+            .timeout(node.witnesses.patience)
+            .json::<Status>()
+            .await
+            .ok()?;
+        (status.witnessed && status.node.state != State::Halted).then(|| peer.name().to_owned())
+    };
+    loop {
+        let members = node.log.members().borrow().clone();
+        let peers = node.log.peers().into_iter().map(|name| node.transport.peer(&name));
+        let (mut answers, mut vouching) =
+            (FuturesUnordered::from_iter(peers.map(ask)), BTreeSet::new());
+        while let Some(answer) = answers.next().await {
+            vouching.extend(answer);
+            if members.is_majority(|name| vouching.contains(name)) {
+                return;
+            }
+        }
+        node.witnesses.pause().await;
+    }
+}
+
+/// Notes on the disk how far the history has spread, for the next start.
+async fn keep_marks(node: &Node) -> Infallible {
+    loop {
+        let (trust, roster) = (node.trust(), node.transport.roster());
+        let quorum = CosignerQuorum::after(node.newest_seal().unwrap_or(0), &trust, &roster);
+        let furthest = if quorum.is_some() { Reach::Audited } else { Reach::Followed };
+        if node.witnesses.reach() >= furthest {
+            node.witnesses.pause().await;
+            continue;
+        }
+        let (survey, peers) = join(survey(node), ask_peers(node)).await;
+        let holds = |name: &str| match survey.followers.get(name) {
+            Some(Has(seen)) => signature(node, seen) == Signature::Ours,
+            _ => false,
+        };
+        let seen = match survey.followers.keys().any(|name| holds(name)) {
+            false => Reach::Unfollowed,
+            true if quorum.is_some_and(|quorum| quorum.is_met_by(holds)) => Reach::Audited,
+            true => Reach::Followed,
+        };
+        let (reach, disk) = (seen.max(peers.reach), node.host.disk.clone());
+        if reach > node.witnesses.reach()
+            && node.host.workers.run(Lane::Disk, move || mark(&*disk, reach)).await.is_ok()
+        {
+            *node.witnesses.reach.lock() = reach;
+        }
+        node.witnesses.pause().await;
+    }
+}
+
+struct StartCheck<'a> {
+    node: &'a Node,
+    /// The relays and proof servers that have answered at all.
+    answered: BTreeSet<String>,
+    /// When the last of them first did. Auditors and the exchange cannot be called, so they need
+    /// some time from then to speak up.
+    quiet_since: Instant,
+}
+
+impl StartCheck<'_> {
+    async fn keep_listening(&mut self) -> Infallible {
+        loop {
+            self.ask_followers().await;
+            self.node.witnesses.pause().await;
+        }
+    }
+
+    async fn until_nobody_is_awaited(&mut self) {
+        let node = self.node;
+        loop {
+            let began = Instant::now();
+            if let Ok((awaited, reach)) = self.round().await {
+                let has_listened = began >= self.quiet_since + node.witnesses.patience;
+                if awaited.is_nobody() && (has_listened || reach == Reach::Unfollowed) {
+                    return;
+                }
+                if !awaited.is_nobody() {
+                    reached!("rollback check: waits for witnesses");
+                }
+                *node.witnesses.awaited.lock() = awaited;
+            }
+            node.witnesses.pause().await;
+        }
+    }
+
+    /// Hears everybody who can be reached. Fails if the node cannot yet judge what they say.
+    async fn round(&mut self) -> Result<(Awaited, Reach), Refusal> {
+        let node = self.node;
+        let (survey, peers) = join(self.ask_followers(), ask_peers(node)).await;
+        let own_reach = node.witnesses.reach();
+        let peers_reach = peers.reach;
+        let answers = examine_answers(node, survey, peers).await?;
+        let newest = node.newest_seal().ok_or_else(|| Refusal::unavailable("not voting"))?;
+        // At a first start, the node that goes on first is followed at once, and would hold up the
+        // rest.
+        let reach = if newest == 0 { own_reach } else { own_reach.max(peers_reach) };
+        // Batches that were still on their way to this node's own archive at the stop may not have
+        // reached anybody else either.
+        let in_flight = newest.saturating_sub(node.settings.max_unsealed as u64)..=newest;
+        let level = node.witnesses.archived.filter(|batch| in_flight.contains(batch));
+        let rule = Rule {
+            roster: &node.transport.roster(),
+            trust: &node.trust(),
+            reach,
+            newest,
+            level: level.or(Some(newest)),
+            dismissed: &node.witnesses.dismissed.lock().clone(),
+        };
+        Ok((rule.awaited(&answers), reach))
+    }
+
+    /// Remembers what they hold, so that it still counts if they fall silent later.
+    async fn ask_followers(&mut self) -> Survey {
+        let (node, survey) = (self.node, survey(self.node).await);
+        let roster = node.transport.roster();
+        for (name, answer) in survey.followers.iter().filter(|(_, answer)| **answer != Unknown) {
+            if let Has(seen) = answer {
+                remember(node, name, *seen);
+            }
+            let is_server = roster.named(name).is_some_and(|member| !member.role.is_auditor());
+            if is_server && self.answered.insert(name.clone()) {
+                self.quiet_since = Instant::now();
+            }
+        }
+        survey
+    }
+}
+
+/// Holds every header against this node's history.
+async fn examine_answers(node: &Node, survey: Survey, peers: Peers) -> Result<Answers, Refusal> {
+    let mut answers = Answers {
+        followers: BTreeMap::new(),
+        shown: Unknown,
+        silent_ledgers: peers.silent,
+        objections: BTreeMap::new(),
+    };
+    let mut shown = node.witnesses.shown_within(Duration::MAX);
+    shown.extend(peers.shown);
+    // A report from before the start can contradict the history, but cannot vouch for it.
+    let headers = shown.iter().map(|one| (one, true));
+    let older = survey.headers.iter().chain(&peers.ever_shown).map(|one| (one, false));
+    let mut ours = BTreeSet::new();
+    for ((name, seen), is_recent) in headers.chain(older) {
+        let (batch, hash) = (seen.header.batch, seen.header.hash());
+        match if ours.contains(&hash) { Finding::Ours } else { examine(node, *seen).await? } {
+            Finding::Ours => {
+                ours.insert(hash);
+                if is_recent && !matches!(answers.shown, Has(furthest) if furthest > batch) {
+                    answers.shown = Has(batch);
+                }
+            }
+            Finding::Uncheckable | Finding::Contradiction => {
+                reached!("rollback check: a later header cannot be checked");
+                remember(node, name, *seen);
+                answers.objections.insert(name.clone(), Why::Uncheckable);
+            }
+            Finding::Irrelevant => {}
+        }
+    }
+    let newest = node.newest_seal();
+    for (name, _) in survey.numbers.into_iter().filter(|(_, batch)| Some(*batch) > newest) {
+        answers.objections.insert(name, Why::Uncheckable);
+    }
+    for (name, answer) in survey.followers {
+        let held = match answer {
+            Has(seen) if ours.contains(&seen.header.hash()) => Has(seen.header.batch),
+            HasNone => HasNone,
+            Has(_) | Unknown => Unknown,
+        };
+        _ = answers.followers.insert(name, held);
+    }
+    // During a change of certificates, some relays may have yet to hear of this node's key.
+    let roster = node.transport.roster();
+    if roster
+        .with_role(Role::Relay)
+        .all(|relay| answers.followers.get(&relay.name).is_none_or(|held| *held == Unknown))
+    {
+        answers.objections.extend(survey.refusing.into_iter().map(|it| (it, Why::RefusesOurKey)));
+    }
+    Ok(answers)
+}
+
+async fn survey(node: &Node) -> Survey {
+    Survey::take(&node.transport, node.witnesses.patience, node.witnesses.started.elapsed()).await
+}
+
+/// What the other ledger nodes say, all together.
+struct Peers {
+    silent: BTreeSet<String>,
+    reach: Reach,
+    shown: Vec<(String, SignedHeader)>,
+    ever_shown: Vec<(String, SignedHeader)>,
+}
+
+async fn ask_peers(node: &Node) -> Peers {
+    let (silent, shown, ever_shown) = Default::default();
+    let mut peers = Peers { silent, reach: Reach::Unfollowed, shown, ever_shown };
+    let others = node.transport.peers(Role::Ledger);
+    let answers = join_all(others.iter().map(|peer| ask_peer(node, peer))).await;
+    for (peer, answer) in others.iter().zip(answers) {
+        match answer {
+            Ok(RollbackAnswer { reach, shown, ever_shown }) => {
+                peers.reach = peers.reach.max(reach);
+                peers.shown.extend(shown);
+                peers.ever_shown.extend(ever_shown);
+            }
+            Err(_) => _ = peers.silent.insert(peer.name().to_owned()),
+        }
+    }
+    peers
+}
+
+async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError> {
+    let (uptime, patience) =
+        (node.witnesses.started.elapsed(), node.witnesses.patience.max(PEER_PATIENCE));
+    match peer.post_json(Route::RollbackAnswer.path(), &uptime).timeout(patience).json().await {
+        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
+        answer => return answer,
+    }
+    // Release 0.3.0 has another call, which does not say who showed what.
+    let call = peer.post_json("/v1/testimony", &Duration::MAX).timeout(patience);
+    let headers: Vec<SignedHeader> = call.json().await?;
+    let status: Status = peer.get(Route::Status.path()).timeout(patience).json().await?;
+    Ok(RollbackAnswer {
+        reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
+        shown: Vec::new(),
+        ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
+    })
+}

@@ -1,0 +1,25 @@
+//! The rollback check, which keeps a ledger whose disks were put back from signing a batch twice.
+//!
+//! The log's own recovery covers a minority of old disks. If most are old, no ledger node can tell.
+//! So followers and the exchange act as *witnesses*: they show the newest signed header that they
+//! hold. After each start a node reports no result, and serves no follower, until it is *vouched
+//! for*: [`check`] has gathered the witnesses' answers, and [`rule`] awaits nobody more. A signed
+//! header that its history lacks is a [`contradiction`], and halts every ledger node.
+
+mod check;
+mod contradiction;
+mod marks;
+mod routes;
+mod rule;
+mod shown;
+mod survey;
+mod witnesses;
+
+pub use self::check::rollback_check;
+pub use self::contradiction::{hear_exchange, spread};
+pub use self::marks::{Memory, mark};
+pub use self::routes::handle;
+pub use self::rule::{Answers, Awaited, Reach, Rule, Why};
+pub use self::shown::{is_witness, note};
+pub use self::survey::Survey;
+pub use self::witnesses::Witnesses;

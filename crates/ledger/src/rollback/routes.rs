@@ -1,0 +1,53 @@
+//! What ledger nodes and the operator say to one another about witnesses. A halted node answers
+//! too.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rootbook_io::Knowledge::HasNone;
+use rootbook_protocol::SignedHeader;
+use rootbook_rpc::{Refusal, Request, Response, Route, read_json, reply};
+use serde::{Deserialize, Serialize};
+
+use super::contradiction::hear_peer;
+use super::rule::Reach;
+use crate::node::Node;
+
+/// Above the names of a thousand members.
+const MAX_JSON_BYTES: usize = 128 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct RollbackAnswer {
+    pub reach: Reach,
+    /// What witnesses have shown since the caller started. The exchange may call only one node.
+    pub shown: Vec<(String, SignedHeader)>,
+    /// All that they have shown. What is older can contradict a history, but cannot vouch for it.
+    pub ever_shown: Vec<(String, SignedHeader)>,
+}
+
+pub async fn handle(node: &Node, route: Route, request: Request) -> Result<Response, Refusal> {
+    let witnesses = &node.witnesses;
+    match route {
+        Route::RollbackAnswer => {
+            let uptime: Duration = read_json(request, MAX_JSON_BYTES).await?;
+            if witnesses.contradiction() != HasNone {
+                return Err(Refusal::unavailable("a header that it lacks has halted the node"));
+            }
+            let [shown, ever_shown] = [uptime, Duration::MAX].map(|it| witnesses.shown_within(it));
+            Ok(reply::json(&RollbackAnswer { reach: witnesses.reach(), shown, ever_shown }))
+        }
+        Route::Contradiction => {
+            let seen = read_json(request, MAX_JSON_BYTES).await?;
+            if witnesses.contradiction() == HasNone {
+                hear_peer(node, seen).await?;
+            }
+            Ok(reply::empty())
+        }
+        // Gives those of the names that this start was waiting for.
+        Route::Dismiss => {
+            let names: BTreeSet<String> = read_json(request, MAX_JSON_BYTES).await?;
+            Ok(reply::json(&witnesses.dismiss(&names)))
+        }
+        _ => Err(Refusal::no_route()),
+    }
+}

@@ -1,0 +1,136 @@
+//! What the exchange asks of the ledger.
+
+use rootbook_client::submit::frames::SubmitName;
+use rootbook_client::submit::request::{After, Request};
+use rootbook_client::submit::{ChunkTable, Kind, RowsChunk};
+use rootbook_protocol::{BatchId, Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Every node works out a result, which counts once it is sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Submit(Submit),
+    Fence { id: BatchId },
+    ChangeKey { key: PublicKey },
+}
+
+/// A closed batch, without its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Submit {
+    pub open: Open,
+    pub close: Close,
+}
+
+/// What is known of a batch from its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    pub id: BatchId,
+    #[serde(with = "KindFields")]
+    pub kind: Kind,
+    pub submit: SubmitName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Close {
+    pub ticket: u64,
+    pub rows: u32,
+    /// Of the table of chunks.
+    pub digest: Digest,
+    pub time_ms: u64,
+    pub after: Option<After>,
+    /// The `digest` of the submit that `after` stands for.
+    pub after_rows: Option<Digest>,
+    /// Whether [`highest_id_after`] applies. Not to a close that was logged before there was such a
+    /// limit, which must replay to the result that was sealed.
+    #[serde(default)]
+    pub limits_id: bool,
+}
+
+/// The highest id that may follow `last_id`: halfway from there to 2^64 − 1, so 2^63 − 1 at first.
+///
+/// Ids must increase, so a mistyped one could otherwise leave none to follow it, and so could an id
+/// just under any fixed limit. This way every saved id leaves at least as many as it skipped.
+pub fn highest_id_after(last_id: BatchId) -> BatchId {
+    last_id.midpoint(u64::MAX)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Kind", rename_all = "snake_case")]
+enum KindFields {
+    Changes,
+    Balances,
+}
+
+impl Command {
+    /// The exchange's id that it is about.
+    pub fn id(&self) -> Option<BatchId> {
+        match *self {
+            Self::Submit(submit) => Some(submit.open.id),
+            Self::Fence { id } => Some(id),
+            Self::ChangeKey { .. } => None,
+        }
+    }
+}
+
+impl Submit {
+    /// Of a request from the past: one that 0.3.0 logged, or whose header exists already.
+    pub fn of(request: &Request, time_ms: u64) -> Self {
+        let Request { id, attempt, after, ref rows } = *request;
+        let (ticket, digest) = (attempt.ticket, Digest(rows.digest()));
+        Self {
+            open: Open { id, kind: rows.kind(), submit: SubmitName([0; 16]) },
+            close: Close {
+                ticket,
+                rows: rows.count(),
+                digest,
+                time_ms,
+                after,
+                after_rows: None,
+                limits_id: false,
+            },
+        }
+    }
+
+    /// Whether `chunks`, after those in `table`, make the very batch that was closed.
+    pub fn is_completed_by(&self, mut table: ChunkTable, chunks: &[RowsChunk]) -> bool {
+        for chunk in chunks {
+            if chunk.first_row != table.rows() {
+                return false;
+            }
+            table.push(chunk);
+        }
+        table.rows() == self.close.rows && table.digest(self.open.kind) == self.close.digest.0
+    }
+}
+
+#[cfg(test)]
+pub mod examples {
+    use rootbook_client::submit::Encoding;
+
+    use super::*;
+
+    pub fn open(id: BatchId) -> Open {
+        Open { id, kind: Kind::Changes, submit: SubmitName([id as u8; 16]) }
+    }
+
+    /// One for each row.
+    pub fn chunks(rows: std::ops::Range<u32>) -> Vec<RowsChunk> {
+        let deposit = &b"\x01a\x03BTC\x01\x01"[..];
+        rows.map(|row| RowsChunk::new(row, 1, Encoding::Plain, deposit.into())).collect()
+    }
+
+    pub fn close(rows: u32) -> Close {
+        let mut table = ChunkTable::default();
+        chunks(0..rows).iter().for_each(|chunk| table.push(chunk));
+        let digest = Digest(table.digest(Kind::Changes));
+        Close {
+            ticket: 0,
+            rows,
+            digest,
+            time_ms: 0,
+            after: None,
+            after_rows: None,
+            limits_id: true,
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The ledger's rules: the result of one command, given all that came before it.
+//!
+//! Every node must reach the same one, so nothing here reads a clock, a setting or the network.
+
+use std::sync::Arc;
+
+use rootbook_client::submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
+use rootbook_io::{Workers, reached};
+use rootbook_protocol::{BatchId, Header, Secret};
+use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
+
+use crate::rules::command::{Command, Open, Submit, highest_id_after};
+use crate::rules::fences::Rejection;
+use crate::rules::result::CommandResult;
+use crate::rules::state::State;
+
+/// A command, and the ledger as it will stand if every earlier one is sealed as this node expects.
+pub struct Execution {
+    pub command: Command,
+    pub chunks: Vec<RowsChunk>,
+    /// How many of them the tree's open batch has taken.
+    pub applied: usize,
+    pub state: Arc<State>,
+    pub previous: Header,
+    /// The header that already has the command's id, if one does.
+    pub saved: Option<Header>,
+}
+
+pub struct Executed {
+    pub result: CommandResult,
+    /// Present if the result is to publish.
+    pub candidate: Option<Box<Candidate>>,
+}
+
+/// A batch that is in the tree as an unpublished version.
+pub struct Candidate {
+    pub header: Header,
+    pub staged: Staged,
+}
+
+impl From<CommandResult> for Executed {
+    fn from(result: CommandResult) -> Self {
+        Self { result, candidate: None }
+    }
+}
+
+/// The node's own tree is at fault, so it has no result until that is repaired.
+pub struct Damaged {
+    pub slice: usize,
+}
+
+/// For a tree in this process. Its calls block, on all the compute threads.
+pub struct Executor<'a> {
+    pub workers: &'a (dyn Workers + 'static),
+    pub secret: &'a Secret,
+    pub replica: &'a mut Replica,
+    /// Called when a closed batch's last rows have their tags.
+    pub on_applied: &'a dyn Fn(),
+}
+
+impl Executor<'_> {
+    /// Adds rows to the tree's open batch, or opens one with them.
+    pub fn apply(&mut self, kind: Kind, chunks: &[RowsChunk]) {
+        // The close repeats any error.
+        _ = self.opened(kind).apply(chunks, reader(kind));
+    }
+
+    fn opened(&mut self, kind: Kind) -> &mut Replica {
+        if self.replica.open_rows().is_none() {
+            self.replica.open(self.secret, kind);
+        }
+        self.replica
+    }
+
+    /// Leaves the tree with no open batch.
+    pub fn execute(&mut self, execution: &Execution) -> Result<Executed, Damaged> {
+        assert_eq!(self.replica.open_rows().is_some(), execution.applied > 0);
+        let executed = match execution.without_tree(self.workers, self.secret) {
+            Ok(result) => Ok(result.into()),
+            Err(kind) => {
+                _ = self.opened(kind).apply_last(execution.unapplied(), reader(kind));
+                (self.on_applied)();
+                match self.replica.close() {
+                    Ok(staged) => Ok(execution.conclude(self.secret, staged)),
+                    Err(error) => execution.fail(error).map(Executed::from),
+                }
+            }
+        };
+        self.replica.discard_open();
+        executed
+    }
+}
+
+impl Execution {
+    /// The result, or else the kind of the batch that the tree must close. Blocks.
+    pub fn without_tree(
+        &self,
+        workers: &(dyn Workers + 'static),
+        secret: &Secret,
+    ) -> Result<CommandResult, Kind> {
+        let Self { chunks, state, saved, .. } = self;
+        let submit = match &self.command {
+            Command::Submit(submit) => submit,
+            &Command::Fence { id } => return Ok(fence(id, self)),
+            &Command::ChangeKey { key } => return Ok(CommandResult::ChangeKey { key }),
+        };
+        let (last_id, highest_id) = (state.last_id, highest_id_after(state.last_id));
+        let reason = match saved {
+            _ if !submit.is_completed_by(ChunkTable::default(), chunks) => return Ok(garbled()),
+            Some(saved) => match repeat(workers, secret, submit.open, chunks, saved) {
+                CommandResult::Stopped { reason } => reason,
+                result => return Ok(result),
+            },
+            None if submit.open.id < last_id => Reason::IdTooLow { last_id },
+            None if submit.close.limits_id && submit.open.id > highest_id => {
+                Reason::IdTooHigh { highest_id }
+            }
+            None if self.is_fenced() => state.fences.reason_for(submit),
+            None => state.out_of_turn(submit).ok_or(submit.open.kind)?,
+        };
+        Ok(self.reject(reason))
+    }
+
+    /// The chunks that the tree's open batch has yet to take.
+    pub fn unapplied(&self) -> &[RowsChunk] {
+        &self.chunks[self.applied..]
+    }
+
+    fn submit(&self) -> &Submit {
+        let Command::Submit(submit) = &self.command else { unreachable!("only a batch has rows") };
+        submit
+    }
+
+    fn is_fenced(&self) -> bool {
+        let Submit { open, close } = self.submit();
+        self.state.fences.stops(open.id, close.ticket)
+    }
+
+    pub fn reject(&self, reason: Reason) -> CommandResult {
+        let submit @ Submit { open: Open { id, .. }, .. } = self.submit();
+        if self.is_fenced() || *id < self.state.last_id {
+            return CommandResult::Stopped { reason };
+        }
+        CommandResult::Reject { id: *id, rejection: Rejection::of(submit, reason) }
+    }
+
+    /// The result of a batch that could not be staged.
+    pub fn fail(&self, error: StageError) -> Result<CommandResult, Damaged> {
+        Ok(self.reject(match error {
+            StageError::Damaged { slice } => return Err(Damaged { slice }),
+            StageError::Refused(reason) => reason,
+            StageError::Malformed(malformed) => match malformed {
+                Malformed::Checksum => return Ok(garbled()),
+                Malformed::Format => Reason::Unreadable,
+                Malformed::Account { row } => Reason::BadAccount { row },
+                Malformed::Asset { row } => Reason::BadAsset { row },
+                Malformed::NegativeBalance { row } => Reason::NegativeBalance { row },
+            },
+        }))
+    }
+
+    /// Makes the header of a batch that was staged.
+    pub fn conclude(&self, secret: &Secret, staged: Staged) -> Executed {
+        let (Self { state, previous, .. }, Submit { open, close }) = (self, self.submit());
+        assert_eq!(staged.batch, previous.batch + 1, "the tree is at the previous header");
+
+        let is_same_list = staged.assets.count() == previous.asset_count;
+        let header = Header {
+            ledger: previous.ledger,
+            batch: staged.batch,
+            id: open.id,
+            time_ms: close.time_ms.max(previous.time_ms),
+            previous: previous.hash(),
+            pre_root: previous.post_root,
+            post_root: staged.root,
+            slicing: previous.slicing,
+            table: staged.table_digest,
+            asset_count: staged.assets.count(),
+            assets: if is_same_list { previous.assets } else { staged.assets.digest() },
+            rows_mark: secret.rows_mark(&previous.ledger, open.id, &staged.rows_digest),
+            key_id: previous.next_key.id(),
+            next_key: state.next_key,
+        };
+        let result =
+            CommandResult::Publish { id: open.id, batch: header.batch, header: header.hash() };
+        Executed { result, candidate: Some(Box::new(Candidate { header, staged })) }
+    }
+}
+
+fn garbled() -> CommandResult {
+    reached!("ledger: a batch's rows are not those that were closed");
+    CommandResult::Void
+}
+
+fn fence(id: BatchId, Execution { state, saved, .. }: &Execution) -> CommandResult {
+    let earlier = state.fences.rejection(id).map(|rejection| rejection.reason);
+    match (saved, state.last_id) {
+        (Some(saved), _) => CommandResult::AlreadySaved { batch: saved.batch },
+        (None, last_id) if id < last_id => {
+            CommandResult::Stopped { reason: Reason::IdTooLow { last_id } }
+        }
+        (None, _) => CommandResult::Fence { id, reason: earlier.unwrap_or(Reason::Fenced) },
+    }
+}
+
+/// Holds rows against the header that already has their id. Needs no tree, and blocks.
+pub fn repeat(
+    workers: &(dyn Workers + 'static),
+    secret: &Secret,
+    Open { kind, .. }: Open,
+    chunks: &[RowsChunk],
+    &Header { ledger, id, batch, slicing, rows_mark, .. }: &Header,
+) -> CommandResult {
+    let mut digest = RowsDigest::new(secret, slicing, kind);
+    let added = digest.add(workers, chunks, reader(kind));
+    match added.map(|()| secret.rows_mark(&ledger, id, &digest.finish(workers))) {
+        Ok(mark) if mark == rows_mark => CommandResult::AlreadySaved { batch },
+        Err(Malformed::Checksum) => CommandResult::Void,
+        _ => CommandResult::Stopped { reason: Reason::SavedWithOtherRows { batch } },
+    }
+}
+
+pub fn reader(kind: Kind) -> impl Fn(&RowsChunk, &mut Tagger<'_>) -> Result<(), Malformed> {
+    move |chunk, tagger| chunk.read(kind, &mut Vec::new()).map(|rows| tagger.push(&rows))
+}

@@ -1,0 +1,183 @@
+//! What makes "rejected" final.
+//!
+//! Every rejection leaves a fence on its id, at its index in the log. A submit takes its ticket
+//! once, from the index of the newest applied command, and no attempt passes a fence newer than its
+//! ticket. So delayed copies and retries stop at the fence, and a submit begun after it does not.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rootbook_client::submit::Reason;
+use rootbook_protocol::{BatchId, Digest, sha256};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::command::Submit;
+
+/// Past this many, the oldest fence is widened to cover every id, which is safe and takes no room.
+pub const MAX_FENCES: usize = 1024;
+/// Each pipeline needs only its newest.
+const MAX_BROKEN_LINKS: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fences {
+    by_id: BTreeMap<BatchId, Fence>,
+    /// The fence that stands on every id.
+    floor: u64,
+    /// The highest id whose own fence `floor` replaced. A checkpoint that does not say means any.
+    #[serde(default = "any_id")]
+    floor_id: BatchId,
+    /// The newest submits that were rejected, or that repeated a saved batch behind such a one.
+    /// An id below the last saved one has no fence, so only these pass its rejection on.
+    #[serde(default)]
+    broken: VecDeque<Link>,
+}
+
+/// A submit, as the one behind it in a pipeline names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Link {
+    id: BatchId,
+    ticket: u64,
+    rows: Digest,
+}
+
+fn any_id() -> BatchId {
+    u64::MAX
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Fence {
+    index: u64,
+    rejection: Option<Rejection>,
+    /// Only rejections have raised it: `outcome` was never asked about the id.
+    #[serde(default)]
+    is_unasked: bool,
+}
+
+/// Kept so that a retry whose first answer was lost, and `outcome`, can still give the reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    pub reason: Reason,
+    ticket: u64,
+    /// Enough of a digest of what was asked to tell two submits apart. It only picks the message.
+    asked: u32,
+}
+
+impl Rejection {
+    pub fn of(Submit { close, .. }: &Submit, reason: Reason) -> Self {
+        let after = close.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
+        let [a, b, c, d, ..] = sha256(&[&close.digest.0, &after]);
+        Self { reason, ticket: close.ticket, asked: u32::from_be_bytes([a, b, c, d]) }
+    }
+}
+
+impl Fences {
+    /// Whether a submit of `id` with this ticket has been ended.
+    pub fn stops(&self, id: BatchId, ticket: u64) -> bool {
+        ticket < self.floor || self.by_id.get(&id).is_some_and(|fence| ticket < fence.index)
+    }
+
+    /// What to tell a submit that a fence has stopped.
+    pub fn reason_for(&self, submit: &Submit) -> Reason {
+        self.rejection(submit.open.id)
+            .filter(|earlier| *earlier == Rejection::of(submit, earlier.reason))
+            .map_or(Reason::Fenced, |earlier| earlier.reason)
+    }
+
+    /// Whether `id` may ever have been called rejected, if it can still be saved.
+    pub fn may_cover(&self, id: BatchId) -> bool {
+        self.by_id.contains_key(&id) || (self.floor > 0 && id <= self.floor_id)
+    }
+
+    pub fn rejection(&self, id: BatchId) -> Option<Rejection> {
+        self.by_id.get(&id)?.rejection
+    }
+
+    /// The lowest id above `saved_id` that was rejected, which is the one that stopped a pipeline.
+    /// An id that was too high is left out, since no later batch would ever get past it.
+    pub fn first_rejected_after(&self, saved_id: BatchId) -> Option<(BatchId, Reason)> {
+        let later = self.by_id.iter().filter(|(id, _)| **id > saved_id);
+        let mut rejected = later.filter_map(|(id, fence)| Some((*id, fence.rejection?.reason)));
+        rejected.find(|(_, reason)| !matches!(reason, Reason::IdTooHigh { .. }))
+    }
+
+    /// The index of a fence that is no older than any that `outcome` has raised on `id`.
+    pub fn asked_by(&self, id: BatchId) -> Option<u64> {
+        let own = self.by_id.get(&id).filter(|fence| !fence.is_unasked).map(|fence| fence.index);
+        own.or((self.floor > 0 && id <= self.floor_id).then_some(self.floor))
+    }
+
+    /// `rejection` is `None` for `outcome`, which keeps the id's last one.
+    pub fn raise(&mut self, id: BatchId, index: u64, rejection: Option<Rejection>) {
+        let is_unasked = rejection.is_some() && self.by_id.get(&id).is_none_or(|it| it.is_unasked);
+        let rejection = rejection.or(self.rejection(id));
+        self.by_id.insert(id, Fence { index, rejection, is_unasked });
+        if self.by_id.len() > MAX_FENCES
+            && let Some((&oldest, fence)) = self.by_id.iter().min_by_key(|(_, fence)| fence.index)
+        {
+            self.floor_id = if self.floor == 0 { oldest } else { self.floor_id.max(oldest) };
+            self.floor = fence.index;
+            self.by_id.remove(&oldest);
+        }
+    }
+
+    /// Lets nothing be saved that is pipelined behind this submit.
+    pub fn break_link(&mut self, Submit { open, close }: &Submit) {
+        self.broken.push_front(Link { id: open.id, ticket: close.ticket, rows: close.digest });
+        self.broken.truncate(MAX_BROKEN_LINKS);
+    }
+
+    pub fn follows_broken_link(&self, Submit { close, .. }: &Submit) -> bool {
+        close.after.zip(close.after_rows).is_some_and(|(after, rows)| {
+            self.broken.contains(&Link { id: after.id, ticket: after.ticket, rows })
+        })
+    }
+
+    /// No id below a saved one can be saved or followed, so its fence has nothing left to stop.
+    pub fn drop_below(&mut self, saved_id: BatchId) {
+        self.by_id = self.by_id.split_off(&saved_id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fence_stops_older_tickets_of_its_own_id_only() {
+        let mut fences = Fences::default();
+        fences.raise(7, 10, None);
+        assert!(fences.stops(7, 9));
+        assert!(!fences.stops(7, 10));
+        assert!(!fences.stops(8, 9));
+    }
+
+    #[test]
+    fn a_fence_that_is_crowded_out_still_stops_its_tickets() {
+        let mut fences = Fences::default();
+        for id in 1..=2 * MAX_FENCES as u64 {
+            fences.raise(id, 10 * id, None);
+        }
+        assert_eq!(fences.by_id.len(), MAX_FENCES);
+        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.stops(id, 10 * id - 1)));
+        assert!((1..=2 * MAX_FENCES as u64).all(|id| fences.asked_by(id) >= Some(10 * id)));
+        assert_eq!(fences.asked_by(2 * MAX_FENCES as u64 + 1), None);
+    }
+
+    #[test]
+    fn a_rejection_is_no_question_and_hides_none() {
+        let rejection = Some(Rejection { reason: Reason::Unreadable, ticket: 0, asked: 0 });
+        let mut fences = Fences::default();
+        fences.raise(7, 10, rejection);
+        assert_eq!(fences.asked_by(7), None);
+        fences.raise(7, 20, None);
+        assert_eq!((fences.asked_by(7), fences.rejection(7)), (Some(20), rejection));
+        fences.raise(7, 30, rejection);
+        assert_eq!(fences.asked_by(7), Some(30));
+    }
+
+    #[test]
+    fn a_checkpoint_that_does_not_say_what_was_asked_means_everything() {
+        let released = r#"{"by_id":{"7":{"index":10,"rejection":null}},"floor":4}"#;
+        let fences: Fences = serde_json::from_str(released).unwrap();
+        assert_eq!((fences.asked_by(7), fences.asked_by(900)), (Some(10), Some(4)));
+    }
+}

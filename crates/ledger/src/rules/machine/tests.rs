@@ -1,0 +1,201 @@
+//! The machine alone, with a tree that answers whatever the test says.
+
+use std::ops::Range;
+
+use rootbook_protocol::{BatchId, Digest, HeaderHash, LedgerId, Root, SigningKey, Slicing};
+
+use super::*;
+use crate::rules::command::examples::{chunks, close, open};
+
+const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: 0 };
+const WRONG: CommandResult = CommandResult::Void;
+
+const fn at(term: u64, index: u64) -> LogId {
+    LogId { term, index }
+}
+
+fn header(batch: BatchNumber) -> Header {
+    let key = SigningKey::from_seed([1; 32]).public();
+    Header {
+        ledger: LedgerId([1; 32]),
+        batch,
+        id: batch,
+        time_ms: 0,
+        previous: HeaderHash::ZERO,
+        pre_root: Root::ZERO,
+        post_root: Root::ZERO,
+        slicing: Slicing::new(2).unwrap(),
+        table: Digest::ZERO,
+        asset_count: 0,
+        assets: Digest::ZERO,
+        rows_mark: Digest::ZERO,
+        key_id: key.id(),
+        next_key: key,
+    }
+}
+
+/// One of three voters, at genesis.
+fn machine() -> Machine {
+    started(LogId::GENESIS, 0)
+}
+
+/// With a log that ends at `found`, and a tree at `batch`.
+fn started(found: LogId, batch: BatchNumber) -> Machine {
+    let mut machine =
+        Machine::new(LogId::GENESIS, found, State::at(&header(0), 100), header(batch));
+    machine.handle(Event::Voters(vec![0, 1, 2]));
+    machine
+}
+
+fn rows(position: LogId, id: BatchId, rows: Range<u32>, closes: bool) -> Event {
+    let close = closes.then(|| close(rows.end));
+    Event::Appended(position, Record::Rows { open: open(id), chunks: chunks(rows), close })
+}
+
+fn sealed(entry: LogId, position: LogId, result: CommandResult) -> Event {
+    Event::Appended(entry, Record::Seal(Seal { position, result }))
+}
+
+fn reported(voter: usize, position: LogId, result: CommandResult) -> Event {
+    Event::Reported { voter, report: Report { position, result } }
+}
+
+fn worked(result: CommandResult) -> Event {
+    Event::Worked(Some(result.into()))
+}
+
+/// What it does after `events`, in words.
+fn after(machine: &mut Machine, events: impl IntoIterator<Item = Event>) -> Vec<String> {
+    events.into_iter().for_each(|event| machine.handle(event));
+    let describe = |action| match action {
+        Action::ApplyRows { chunks, .. } => {
+            Some(format!("rows {}..{}", chunks[0].first_row, chunks.last()?.end_row()))
+        }
+        Action::Execute { position, execution, .. } => {
+            Some(format!("execute {position} from chunk {}", execution.applied))
+        }
+        Action::Hurry => Some("hurry".into()),
+        Action::Discard { .. } => Some("discard".into()),
+        Action::Report(report) => Some(format!("report {}", report.position)),
+        Action::Seal { seal, .. } => Some(format!("seal {} {:?}", seal.position, seal.result)),
+        Action::Cancel { .. } => Some("cancel".into()),
+        Action::Apply { seal, .. } => Some(format!("apply {}", seal.position)),
+        Action::Lead { inherited, .. } => Some(format!("lead {}", inherited.commands.len())),
+        Action::Show => None,
+    };
+    std::iter::from_fn(|| machine.next_action().unwrap()).filter_map(describe).collect()
+}
+
+#[test]
+fn rows_that_come_during_a_step_make_the_next_and_the_close_takes_the_rest() {
+    let machine = &mut machine();
+    assert_eq!(after(machine, [rows(at(1, 1), 1, 0..2, false)]), ["rows 0..2"]);
+    assert!(
+        after(machine, [rows(at(1, 2), 1, 2..3, false), rows(at(1, 3), 1, 3..5, false)]).is_empty()
+    );
+    assert_eq!(after(machine, [Event::Worked(None)]), ["rows 2..5"]);
+    assert_eq!(after(machine, [rows(at(1, 4), 1, 5..6, true)]), ["hurry"]);
+    assert_eq!(after(machine, [Event::Worked(None)]), ["execute 4@1 from chunk 5"]);
+    assert_eq!(after(machine, [worked(RIGHT)]), ["report 4@1"]);
+    assert!(
+        after(machine, [sealed(at(1, 5), at(1, 4), RIGHT), Event::Committed(at(1, 4))]).is_empty()
+    );
+    assert_eq!(after(machine, [Event::Committed(at(1, 5))]), ["apply 4@1"]);
+}
+
+#[test]
+fn truncated_rows_are_taken_out_by_starting_again_even_if_as_many_replace_them() {
+    let machine = &mut machine();
+    after(machine, [rows(at(1, 1), 1, 0..2, false), rows(at(1, 2), 1, 2..4, false)]);
+    let replaced = [
+        Event::Truncated { from: 2 },
+        Event::Appended(at(2, 2), Record::NewTerm),
+        rows(at(2, 3), 1, 2..4, false),
+    ];
+    assert!(after(machine, replaced).is_empty());
+    assert_eq!(after(machine, [Event::Worked(None)]), ["discard", "rows 0..4"]);
+}
+
+#[test]
+fn work_that_was_built_on_a_truncated_command_is_never_reported() {
+    let machine = &mut machine();
+    after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..1, true)]);
+    assert_eq!(after(machine, [worked(RIGHT)]), ["report 1@1", "execute 2@1 from chunk 0"]);
+    assert!(after(machine, [Event::Truncated { from: 1 }]).is_empty());
+    assert_eq!(after(machine, [worked(RIGHT)]), ["discard"]);
+}
+
+#[test]
+fn a_repeat_of_a_saved_id_leaves_the_tree_alone_until_its_close() {
+    let machine = &mut machine();
+    assert!(after(machine, [rows(at(1, 1), 0, 0..2, false)]).is_empty());
+    assert_eq!(after(machine, [rows(at(1, 2), 0, 2..3, true)]), ["execute 2@1 from chunk 0"]);
+}
+
+#[test]
+fn a_new_leader_seals_what_it_inherits_in_order_and_only_on_a_majoritys_word() {
+    let machine = &mut machine();
+    after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..1, true)]);
+    let second = [0, 1].map(|voter| reported(voter, at(1, 2), RIGHT));
+    let elected = [Event::Leading(Some(2)), Event::Appended(at(2, 3), Record::NewTerm)];
+    assert!(after(machine, second.into_iter().chain(elected)).is_empty());
+    assert_eq!(after(machine, [Event::Committed(at(2, 3))]), ["lead 2"]);
+
+    let split = [reported(0, at(1, 1), WRONG), reported(1, at(1, 1), RIGHT)];
+    assert!(after(machine, split).is_empty());
+    let sealed = [at(1, 1), at(1, 2)].map(|position| format!("seal {position} {RIGHT:?}"));
+    assert_eq!(after(machine, [reported(2, at(1, 1), RIGHT)]), sealed);
+}
+
+#[test]
+fn a_leader_cancels_what_was_unsealed_when_it_started_and_all_that_is_behind_it() {
+    let machine = &mut started(at(1, 1), 0);
+    let positions = [at(1, 1), at(1, 2)];
+    after(machine, positions.map(|position| rows(position, position.index, 0..1, true)));
+    let agreed =
+        positions.into_iter().flat_map(|it| [0, 1].map(|voter| reported(voter, it, RIGHT)));
+    let elected = [Event::Leading(Some(2)), Event::Appended(at(2, 3), Record::NewTerm)];
+    assert_eq!(after(machine, agreed.chain(elected)), ["cancel"]);
+    assert!(after(machine, [Event::Committed(at(2, 3))]).is_empty());
+    assert_eq!(after(machine, [Event::Appended(at(2, 4), Record::Cancel)]), ["lead 0"]);
+    assert_eq!(after(machine, [worked(RIGHT)]), ["report 1@1", "discard"]);
+}
+
+#[test]
+fn a_voter_that_is_lost_no_longer_counts() {
+    let machine = &mut machine();
+    after(machine, [Event::Leading(Some(1)), rows(at(1, 1), 1, 0..1, true)]);
+    let events =
+        [reported(0, at(1, 1), RIGHT), Event::Lost { voter: 0 }, reported(1, at(1, 1), RIGHT)];
+    assert!(after(machine, events).is_empty());
+}
+
+#[test]
+fn a_node_halts_rather_than_apply_a_result_that_is_not_its_own() {
+    let machine = &mut machine();
+    after(machine, [rows(at(1, 1), 1, 0..1, true)]);
+    after(machine, [worked(WRONG), sealed(at(1, 2), at(1, 1), RIGHT)]);
+    machine.handle(Event::Committed(at(1, 2)));
+    assert!(matches!(machine.next_action(), Err(Halt::Disagreed { .. })));
+}
+
+#[test]
+fn a_tree_that_was_restored_past_the_checkpoint_reads_on_without_computing() {
+    let machine = &mut started(LogId::GENESIS, 1);
+    let result = CommandResult::Publish { id: 1, batch: 1, header: header(1).hash() };
+    assert!(
+        after(machine, [rows(at(1, 1), 1, 0..1, true), rows(at(1, 2), 2, 0..2, false)]).is_empty()
+    );
+    let decided = [sealed(at(1, 3), at(1, 1), result), Event::Committed(at(1, 3))];
+    assert_eq!(after(machine, decided), ["apply 1@1", "rows 0..2"]);
+}
+
+#[test]
+fn a_checkpoint_may_pass_an_aborted_batch_but_never_an_open_one() {
+    let machine = &mut machine();
+    after(machine, [rows(at(1, 1), 1, 0..2, false), Event::Committed(at(1, 1))]);
+    assert_eq!(machine.progress().applied, LogId::GENESIS);
+    after(machine, [Event::Appended(at(1, 2), Record::Abort), rows(at(1, 3), 1, 0..2, false)]);
+    after(machine, [Event::Committed(at(1, 3))]);
+    assert_eq!((machine.progress().applied, machine.progress().state.ticket), (at(1, 1), 0));
+}

@@ -1,0 +1,13 @@
+//! Every decision about a batch. Nothing here does I/O, reads a clock or starts a task, so all nodes
+//! decide alike, and tests need only hand in events.
+
+pub mod command;
+pub mod execute;
+pub mod fences;
+pub mod machine;
+pub mod pending;
+pub mod quorum;
+pub mod record;
+pub mod result;
+pub mod sequencer;
+pub mod state;

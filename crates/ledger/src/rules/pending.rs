@@ -1,0 +1,301 @@
+//! The batches and commands in this node's log that have not taken effect yet.
+//!
+//! An entry that closes, seals or drops one may still be truncated away. So it is only a mark until
+//! it is committed.
+
+use std::collections::VecDeque;
+
+use rootbook_client::submit::RowsChunk;
+use rootbook_raft::LogId;
+
+use crate::rules::command::{Command, Open, Submit};
+use crate::rules::record::{Record, Seal};
+use crate::rules::result::CommandResult;
+
+/// Only the last item can be an open batch, since whatever follows one drops it.
+#[derive(Default)]
+pub struct Pending {
+    /// In log order.
+    items: VecDeque<Item>,
+    committed_index: u64,
+}
+
+/// A batch, open or closed, or another command.
+pub struct Item {
+    /// Its entries, each with the number of chunks that it has up to there. Never empty.
+    entries: Vec<(LogId, usize)>,
+    open: Option<Open>,
+    /// From row 0, with no gap.
+    pub chunks: Vec<RowsChunk>,
+    /// What its last entry asks. `None` while it is an open batch.
+    pub command: Option<Command>,
+    is_old: bool,
+    end: Option<End>,
+}
+
+struct End {
+    /// The entry that ended the item.
+    index: u64,
+    /// `None` if the item is dropped.
+    sealed: Option<CommandResult>,
+}
+
+impl Item {
+    /// Its last entry, which fixes all the others.
+    pub fn position(&self) -> LogId {
+        self.entries.last().expect("an item has an entry").0
+    }
+
+    pub fn has_entry(&self, id: LogId) -> bool {
+        self.entries.binary_search_by_key(&id, |(entry, _)| *entry).is_ok()
+    }
+
+    /// If it is a batch that takes rows.
+    pub fn still_open(&self) -> Option<Open> {
+        self.open.filter(|_| self.command.is_none() && self.end.is_none())
+    }
+
+    fn is_unsealed(&self) -> bool {
+        self.command.is_some() && self.end.is_none()
+    }
+
+    fn is_dropped(&self) -> bool {
+        matches!(self.end, Some(End { sealed: None, .. }))
+    }
+
+    fn next_row(&self) -> u32 {
+        self.chunks.last().map_or(0, RowsChunk::end_row)
+    }
+}
+
+impl Pending {
+    pub fn append(&mut self, id: LogId, record: Record) {
+        match record {
+            Record::Rows { open, chunks, close } => {
+                let is_first = chunks.first().is_some_and(|chunk| chunk.first_row == 0);
+                if is_first || self.items.back().and_then(Item::still_open) != Some(open) {
+                    self.begin(id, Some(open));
+                }
+                let item = self.items.back_mut().expect("a batch is open");
+                // A leader's full disk can leave a gap. The close then fails its digest.
+                for chunk in chunks {
+                    if chunk.first_row == item.next_row() {
+                        item.chunks.push(chunk);
+                    }
+                }
+                item.entries.push((id, item.chunks.len()));
+                item.command = close.map(|close| Command::Submit(Submit { open, close }));
+            }
+            Record::Abort => self.drop_open(id),
+            Record::Fence { id: fenced } => self.push(id, Command::Fence { id: fenced }),
+            Record::ChangeKey { key } => self.push(id, Command::ChangeKey { key }),
+            // Leaders seal in order. A seal that matches nothing is for a command in the checkpoint.
+            Record::Seal(Seal { position, result }) => {
+                let oldest = self.items.iter_mut().find(|item| item.is_unsealed());
+                if let Some(item) = oldest.filter(|item| item.position() == position) {
+                    item.end = Some(End { index: id.index, sealed: Some(result) });
+                }
+            }
+            Record::Old(record) => {
+                self.append(id, *record);
+                self.items.back_mut().into_iter().for_each(|item| item.is_old = true);
+            }
+            Record::NewTerm => self.drop_unsealed(id, |item| item.is_old),
+            Record::Cancel => self.drop_unsealed(id, |_| true),
+        }
+    }
+
+    fn drop_unsealed(&mut self, id: LogId, is_meant: impl Fn(&Item) -> bool) {
+        let dropped = self.items.iter_mut().filter(|item| item.is_unsealed() && is_meant(item));
+        dropped.for_each(|item| item.end = Some(End { index: id.index, sealed: None }));
+    }
+
+    fn push(&mut self, id: LogId, command: Command) {
+        let item = self.begin(id, None);
+        item.entries.push((id, 0));
+        item.command = Some(command);
+    }
+
+    fn begin(&mut self, id: LogId, open: Option<Open>) -> &mut Item {
+        self.drop_open(id);
+        let (entries, chunks) = Default::default();
+        self.items.push_back(Item {
+            entries,
+            open,
+            chunks,
+            command: None,
+            is_old: false,
+            end: None,
+        });
+        self.items.back_mut().expect("it was just pushed")
+    }
+
+    fn drop_open(&mut self, id: LogId) {
+        if let Some(item) = self.items.back_mut().filter(|item| item.still_open().is_some()) {
+            item.end = Some(End { index: id.index, sealed: None });
+        }
+    }
+
+    pub fn truncate(&mut self, from: u64) {
+        assert!(from > self.committed_index, "a committed entry is never truncated");
+        self.items.retain_mut(|item| {
+            item.end.take_if(|end| end.index >= from);
+            item.command.take_if(|_| item.entries.iter().any(|(id, _)| id.index >= from));
+            item.entries.retain(|(id, _)| id.index < from);
+            item.entries.last().inspect(|(_, chunks)| item.chunks.truncate(*chunks)).is_some()
+        });
+    }
+
+    /// Forgets what is now dropped for good. If nothing is left up to some entry, it gives that.
+    pub fn commit(&mut self, index: u64) -> Option<LogId> {
+        self.committed_index = index;
+        let is_gone =
+            |item: &Item| matches!(item.end, Some(End { sealed: None, index: at }) if at <= index);
+        let cleared = self.items.iter().take_while(|item| is_gone(item)).last().map(Item::position);
+        self.items.retain(|item| !is_gone(item));
+        cleared
+    }
+
+    /// What stands if the log stays as it is, oldest first.
+    pub fn live(&self) -> impl Iterator<Item = &Item> {
+        self.items.iter().filter(|item| !item.is_dropped())
+    }
+
+    /// The commands that await a seal, oldest first.
+    pub fn unsealed(&self) -> impl Iterator<Item = LogId> {
+        self.items.iter().filter(|item| item.is_unsealed()).map(Item::position)
+    }
+
+    /// The oldest command's seal, if that is committed.
+    pub fn decided(&self) -> Option<Seal> {
+        let item = self.items.front()?;
+        let end = item.end.as_ref().filter(|end| end.index <= self.committed_index)?;
+        Some(Seal { position: item.position(), result: end.sealed? })
+    }
+
+    /// Takes the command that [`Self::decided`] is about, and its rows.
+    pub fn pop_decided(&mut self) -> (Command, Vec<RowsChunk>) {
+        assert!(self.decided().is_some());
+        let item = self.items.pop_front().expect("a command is decided");
+        (item.command.expect("only a command is sealed"), item.chunks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use rootbook_protocol::BatchId;
+
+    use super::*;
+    use crate::rules::command::examples::{chunks, close, open};
+
+    const fn at(term: u64, index: u64) -> LogId {
+        LogId { term, index }
+    }
+
+    fn seal(position: LogId) -> Record {
+        Record::Seal(Seal { position, result: CommandResult::Void })
+    }
+
+    fn rows(id: BatchId, rows: Range<u32>, closes: bool) -> Record {
+        let close = closes.then(|| close(rows.end));
+        Record::Rows { open: open(id), chunks: chunks(rows), close }
+    }
+
+    /// In term 1, from index 1.
+    fn with(records: impl IntoIterator<Item = Record>) -> Pending {
+        let mut pending = Pending::default();
+        records.into_iter().zip(1..).for_each(|(it, index)| pending.append(at(1, index), it));
+        pending
+    }
+
+    fn with_two_old_commands() -> Pending {
+        with([1, 2].map(|id| Record::Old(Box::new(Record::Fence { id }))))
+    }
+
+    /// Each item's position and number of chunks, and whether it is closed.
+    fn live(pending: &Pending) -> Vec<(u64, usize, bool)> {
+        pending
+            .live()
+            .map(|it| (it.position().index, it.chunks.len(), it.command.is_some()))
+            .collect()
+    }
+
+    #[test]
+    fn a_seal_decides_nothing_until_it_is_committed() {
+        let mut pending = with([rows(1, 0..2, true), seal(at(1, 1))]);
+        pending.commit(1);
+        assert_eq!(pending.decided(), None);
+        pending.commit(2);
+        assert_eq!(pending.decided().unwrap().position, at(1, 1));
+    }
+
+    #[test]
+    fn batches_and_closes_outlive_their_term() {
+        let mut pending = with([rows(1, 0..2, true), rows(2, 0..2, false)]);
+        pending.append(at(2, 3), Record::NewTerm);
+        pending.append(at(2, 4), rows(2, 2..3, true));
+        assert_eq!(live(&pending), [(1, 2, true), (4, 3, true)]);
+        assert!(pending.unsealed().eq([at(1, 1), at(2, 4)]));
+    }
+
+    #[test]
+    fn whatever_else_is_asked_drops_the_open_batch_until_it_is_truncated() {
+        let others =
+            [Record::Abort, Record::Fence { id: 1 }, rows(1, 0..1, false), rows(2, 2..3, true)];
+        for other in others {
+            let mut pending = with([rows(1, 0..2, false), other]);
+            assert!(pending.live().all(|item| item.position().index == 2 && item.chunks.len() < 2));
+            assert_eq!(pending.commit(1), None);
+            pending.truncate(2);
+            assert_eq!(live(&pending), [(1, 2, false)]);
+        }
+    }
+
+    #[test]
+    fn a_truncated_close_leaves_its_batch_open_with_the_rows_before() {
+        let mut pending = with([rows(1, 0..2, false), rows(1, 2..5, true), seal(at(1, 2))]);
+        pending.truncate(3);
+        assert_eq!(live(&pending), [(2, 5, true)]);
+        assert!(pending.unsealed().eq([at(1, 2)]));
+        pending.truncate(2);
+        assert_eq!(live(&pending), [(1, 2, false)]);
+    }
+
+    #[test]
+    fn abandoned_batches_leave_nothing_behind() {
+        let mut pending = Pending::default();
+        for index in 1..100 {
+            pending.append(at(1, index), rows(index, 0..2, false));
+            assert_eq!(pending.commit(index), (index > 1).then(|| at(1, index - 1)));
+            assert_eq!(pending.items.len(), 1);
+        }
+    }
+
+    #[test]
+    fn a_new_term_voids_the_unsealed_commands_of_the_old_release() {
+        let mut pending = with_two_old_commands();
+        pending.append(at(1, 3), seal(at(1, 1)));
+        pending.append(at(2, 4), Record::NewTerm);
+        pending.append(at(2, 5), seal(at(1, 2)));
+        pending.commit(5);
+        assert_eq!(live(&pending), [(1, 0, true)]);
+        pending.pop_decided();
+        assert_eq!(pending.decided(), None);
+    }
+
+    #[test]
+    fn such_a_command_comes_back_when_the_term_that_voided_it_is_truncated() {
+        let mut pending = with_two_old_commands();
+        pending.append(at(2, 3), Record::NewTerm);
+        pending.commit(2);
+        assert_eq!(live(&pending), []);
+        pending.truncate(3);
+        pending.append(at(1, 3), seal(at(1, 1)));
+        pending.append(at(3, 4), Record::NewTerm);
+        pending.commit(4);
+        assert_eq!(live(&pending), [(1, 0, true)]);
+        assert!(pending.decided().is_some());
+    }
+}

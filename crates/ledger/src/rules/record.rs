@@ -1,0 +1,179 @@
+//! What the ledger writes in the replicated log.
+//!
+//! An entry's head is a version byte, and [`Head`] in JSON. Only rows have a body: the client's own
+//! frames. This release writes version 2, and also reads the version 1 of 0.3.0.
+
+use bytes::Bytes;
+use rootbook_client::submit::RowsChunk;
+use rootbook_client::submit::frames::{Frame, ROWS_HEAD_BYTES};
+use rootbook_client::submit::request::Request;
+use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
+use rootbook_raft::{self as raft, LogId};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::command::{Close, Open, Submit};
+use crate::rules::result::CommandResult;
+
+const VERSION: u8 = 2;
+/// Release 0.3.0, which halts at an entry of any other version.
+const OLD_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// A leader's first entry.
+    NewTerm,
+    /// The next rows of a batch, and perhaps its close. Row 0 opens it, so a batch that comes in one
+    /// piece is one entry.
+    Rows {
+        open: Open,
+        chunks: Vec<RowsChunk>,
+        close: Option<Close>,
+    },
+    /// Drops the open batch. So does any other batch, fence or change of key.
+    Abort,
+    /// Drops every command that has no seal.
+    Cancel,
+    Fence {
+        id: BatchId,
+    },
+    ChangeKey {
+        key: PublicKey,
+    },
+    Seal(Seal),
+    /// As 0.3.0 wrote it: the next term's first entry voids it, unless it is sealed by then.
+    Old(Box<Record>),
+}
+
+/// The result that a majority reached on the command at `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub position: LogId,
+    #[serde(alias = "verdict")]
+    pub result: CommandResult,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Head {
+    Rows {
+        open: Open,
+        close: Option<Close>,
+    },
+    Abort,
+    Cancel,
+    Fence {
+        id: BatchId,
+    },
+    ChangeKey {
+        key: PublicKey,
+    },
+    Seal(Seal),
+    /// Only 0.3.0 wrote this, with a whole request as its body.
+    Submit {
+        time_ms: u64,
+        after_rows: Option<Digest>,
+    },
+}
+
+impl Head {
+    fn decode(head: &[u8]) -> Option<(u8, Self)> {
+        let (&version, json) = head.split_first()?;
+        [VERSION, OLD_VERSION].contains(&version).then_some(())?;
+        Some((version, serde_json::from_slice(json).ok()?))
+    }
+}
+
+impl Record {
+    /// Whether it asks for a result.
+    pub fn is_command(&self) -> bool {
+        match self {
+            Self::Rows { close, .. } => close.is_some(),
+            Self::Fence { .. } | Self::ChangeKey { .. } => true,
+            Self::Old(record) => record.is_command(),
+            Self::NewTerm | Self::Abort | Self::Cancel | Self::Seal(_) => false,
+        }
+    }
+
+    /// It is flagged if it is the seal of a new batch.
+    pub fn encode(self) -> raft::Command {
+        let mut body = Vec::new();
+        let head = match self {
+            Self::Rows { open, chunks, close } => {
+                body.reserve(chunks.iter().map(|it| ROWS_HEAD_BYTES + it.bytes.len()).sum());
+                chunks.into_iter().for_each(|chunk| Frame::Rows(chunk).encode_into(&mut body));
+                Head::Rows { open, close }
+            }
+            Self::Abort => Head::Abort,
+            Self::Cancel => Head::Cancel,
+            Self::Fence { id } => Head::Fence { id },
+            Self::ChangeKey { key } => Head::ChangeKey { key },
+            Self::Seal(seal) => Head::Seal(seal),
+            Self::NewTerm | Self::Old(_) => unreachable!("these are only ever read"),
+        };
+        let flagged =
+            matches!(head, Head::Seal(Seal { result: CommandResult::Publish { .. }, .. }));
+        let mut encoded = vec![VERSION];
+        serde_json::to_writer(&mut encoded, &head).expect("a head has no maps, so it serializes");
+        raft::Command { head: encoded.into(), body: body.into(), flagged }
+    }
+
+    /// `None` if a later version wrote it.
+    pub fn decode(entry: Option<raft::Command>) -> Option<Self> {
+        let Some(raft::Command { head, body, .. }) = entry else { return Some(Self::NewTerm) };
+        let (version, head) = Head::decode(&head)?;
+        let record = match head {
+            Head::Rows { open, close } => Self::Rows { open, chunks: chunks_in(body)?, close },
+            Head::Abort => Self::Abort,
+            Head::Cancel => Self::Cancel,
+            Head::Fence { id } => Self::Fence { id },
+            Head::ChangeKey { key } => Self::ChangeKey { key },
+            Head::Seal(seal) => return Some(Self::Seal(seal)),
+            Head::Submit { time_ms, after_rows } => {
+                let request = Request::decode(&body).ok()?;
+                let Submit { open, close } = Submit::of(&request, time_ms);
+                let close = Some(Close { after_rows, ..close });
+                Self::Rows { open, chunks: request.rows.to_chunks().collect(), close }
+            }
+        };
+        Some(if version == OLD_VERSION { Self::Old(Box::new(record)) } else { record })
+    }
+}
+
+fn chunks_in(mut body: Bytes) -> Option<Vec<RowsChunk>> {
+    let mut chunks = Vec::new();
+    while !body.is_empty() {
+        let Frame::Rows(chunk) = Frame::take(&mut body).ok()?? else { return None };
+        chunks.push(chunk);
+    }
+    Some(chunks)
+}
+
+impl Seal {
+    /// The batch that a flagged entry's head publishes.
+    pub fn published_batch(head: &[u8]) -> Option<BatchNumber> {
+        match Head::decode(head)?.1 {
+            Head::Seal(Self { result: CommandResult::Publish { batch, .. }, .. }) => Some(batch),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rules::command::examples::{close, open};
+
+    /// Such a close may have saved an id that is now too high.
+    #[test]
+    fn a_close_that_was_logged_before_ids_had_a_limit_is_not_held_to_it() {
+        let limits_id = |entry| match Record::decode(Some(entry)) {
+            Some(Record::Rows { close: Some(close), .. }) => close.limits_id,
+            other => panic!("{other:?}"),
+        };
+        let new =
+            Record::Rows { open: open(1), chunks: Vec::new(), close: Some(close(0)) }.encode();
+        let head = str::from_utf8(&new.head).unwrap().replace(r#","limits_id":true"#, "");
+        assert!(!limits_id(raft::Command { head: head.into(), ..new.clone() }));
+        assert!(limits_id(new));
+    }
+}

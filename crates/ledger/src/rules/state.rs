@@ -1,0 +1,135 @@
+//! All that the ledger knows apart from the tree and the headers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rootbook_client::submit::Reason;
+use rootbook_io::reached;
+use rootbook_protocol::{BatchId, BatchNumber, Digest, Header, PublicKey};
+use rootbook_raft::Checkpoint;
+use serde::{Deserialize, Serialize};
+
+use crate::rules::command::{Command, Submit};
+use crate::rules::fences::Fences;
+use crate::rules::result::CommandResult;
+
+const VERSION: u8 = 1;
+/// Each writer needs only its own.
+const MAX_LAST_DIGESTS: usize = 8;
+
+/// Small enough to be the whole of a checkpoint, and a function of the sealed commands alone, so a
+/// node whose tree is ahead of its log can bring it up to date without computing anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    /// The newest batch.
+    pub batch: BatchNumber,
+    pub last_id: BatchId,
+    /// The digests under which that batch's rows were sent, since each writer may order and cut them
+    /// in its own way. Empty after genesis, a restore, or a checkpoint of 0.3.0.
+    #[serde(default)]
+    last_digests: Vec<Digest>,
+    /// The index of the newest command.
+    #[serde(default = "unknown_ticket")]
+    pub ticket: u64,
+    /// The key that the next header names as the signer of the one after.
+    pub next_key: PublicKey,
+    pub max_rows: u32,
+    pub fences: Fences,
+}
+
+/// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
+fn unknown_ticket() -> u64 {
+    u64::MAX
+}
+
+impl State {
+    /// Of a log that begins after `header`.
+    pub fn at(header: &Header, max_rows: u32) -> Self {
+        let (Header { batch, id, next_key, .. }, fences) = (*header, Fences::default());
+        Self { batch, last_id: id, last_digests: Vec::new(), ticket: 0, next_key, max_rows, fences }
+    }
+
+    /// The state after `command`, which is at `index` of the log.
+    pub fn after(&self, index: u64, command: &Command, result: CommandResult) -> Arc<Self> {
+        assert!(index > self.ticket, "commands take effect in the order of the log");
+        let mut next = Self { ticket: index, ..self.clone() };
+        match result {
+            CommandResult::Publish { id, batch, .. } => {
+                assert!(id > self.last_id, "saved ids increase");
+                (next.batch, next.last_id, next.last_digests) = (batch, id, Vec::new());
+                next.fences.drop_below(id);
+            }
+            CommandResult::Reject { id, rejection } => {
+                next.fences.raise(id, index, Some(rejection))
+            }
+            CommandResult::Fence { id, .. } => next.fences.raise(id, index, None),
+            CommandResult::ChangeKey { key } => next.next_key = key,
+            CommandResult::AlreadySaved { .. }
+            | CommandResult::Stopped { .. }
+            | CommandResult::Void => {}
+        }
+        if let Command::Submit(submit) = command {
+            next.note_submit(submit, result);
+        }
+        Arc::new(next)
+    }
+
+    /// Keeps what the batch behind `submit` in a pipeline will be held against.
+    fn note_submit(&mut self, submit: &Submit, result: CommandResult) {
+        if let CommandResult::Publish { batch, .. } | CommandResult::AlreadySaved { batch } = result
+            && batch == self.batch
+        {
+            self.last_digests.retain(|digest| *digest != submit.close.digest);
+            self.last_digests.insert(0, submit.close.digest);
+            self.last_digests.truncate(MAX_LAST_DIGESTS);
+        }
+        let is_broken = match result {
+            CommandResult::Reject { .. } | CommandResult::Stopped { .. } => true,
+            // A repeat is "saved" whatever it follows, but must not hide a rejection.
+            CommandResult::AlreadySaved { .. } => self.fences.follows_broken_link(submit),
+            _ => false,
+        };
+        if is_broken {
+            self.fences.break_link(submit);
+        }
+    }
+
+    /// Why a batch cannot come next, going by the one that it must follow.
+    pub fn out_of_turn(&self, submit: &Submit) -> Option<Reason> {
+        let after = submit.close.after?;
+        let is_other = |named| !self.last_digests.is_empty() && !self.last_digests.contains(&named);
+        if self.fences.stops(after.id, after.ticket) {
+            Some(Reason::AfterRejected { after: after.id })
+        } else if after.id != self.last_id {
+            Some(Reason::NotAfter { after: after.id, last_id: self.last_id })
+        } else if submit.close.after_rows.is_some_and(is_other)
+            || self.fences.follows_broken_link(submit)
+        {
+            reached!("ledger: another writer saved the id that a batch follows");
+            Some(Reason::AfterRejected { after: after.id })
+        } else {
+            None
+        }
+    }
+
+    /// The version, the batch where [`Self::batch_of`] finds it, and JSON.
+    pub fn encode(&self) -> Bytes {
+        let mut encoded = [&[VERSION][..], &self.batch.to_be_bytes()].concat();
+        serde_json::to_writer(&mut encoded, self).expect("every map has numbers for keys");
+        encoded.into()
+    }
+
+    pub fn decode(checkpoint: &Checkpoint) -> Option<Self> {
+        let state: Self = serde_json::from_slice(split(&checkpoint.state)?.1).ok()?;
+        Some(Self { ticket: state.ticket.min(checkpoint.applied.index), ..state })
+    }
+
+    pub fn batch_of(encoded: &[u8]) -> Option<BatchNumber> {
+        split(encoded).map(|(batch, _)| batch)
+    }
+}
+
+fn split(encoded: &[u8]) -> Option<(BatchNumber, &[u8])> {
+    let (batch, json) = encoded.strip_prefix(&[VERSION])?.split_first_chunk()?;
+    Some((u64::from_be_bytes(*batch), json))
+}

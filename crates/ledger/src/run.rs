@@ -1,0 +1,188 @@
+//! A ledger node's process: opens its files, starts its tasks, and ends them in order.
+
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use rootbook_feed::{CosignatureStore, FeedServer, LiveTrust, WriteError};
+use rootbook_io::{Host, Lane, reached};
+use rootbook_protocol::BatchNumber;
+use rootbook_raft::Consensus;
+use rootbook_replica::{Pieces, Replica};
+use rootbook_rpc::{PortKind, Transport};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::commit::{checkpoints, driver, slow_archive};
+use crate::halt::Halt;
+use crate::node::{Keys, Node, PublishedBatches, pins};
+use crate::rollback::{self, Memory};
+use crate::split::WorkersPieces;
+use crate::{Settings, routes, status};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the ledger node cannot start: {0}")]
+    Start(#[from] io::Error),
+    /// Restart it, and it recovers from what is durable and from its peers.
+    #[error(transparent)]
+    Archive(WriteError),
+    /// Likewise.
+    #[error("the replicated log has failed: {0}")]
+    Log(String),
+}
+
+/// Runs until `shutdown`, or until its disk fails. A node that halts keeps
+/// running, to say why.
+pub async fn run(
+    host: Host,
+    transport: Transport,
+    keys: Keys,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    let replica = Replica::new(host.clone(), settings.replica.clone());
+    run_on(replica, host, transport, keys, trust, settings, shutdown).await
+}
+
+/// [`run`], on a new replica that the caller has kept a reader of, to inspect it or damage it.
+/// A node that is split leaves it empty.
+pub async fn run_on(
+    replica: Replica,
+    host: Host,
+    transport: Transport,
+    keys: Keys,
+    trust: LiveTrust,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
+    reached!("ledger start: opens its archive");
+    let history = PublishedBatches::open(&host, &transport, trust.clone(), &settings).await?;
+    let cosignature_store = CosignatureStore::open_beside(
+        &history.archive,
+        &host,
+        trust.clone(),
+        settings.feed.cosignature_store,
+    )
+    .await?;
+    let disk = host.disk.clone();
+    let memory = host.workers.run(Lane::Disk, move || Memory::read(&*disk)).await?;
+    reached!("ledger start: opens its log");
+    let (pins, keeper) = if settings.workers.is_empty() {
+        if let Some(slicing) = history.archive.head().map(|head| head.header().slicing) {
+            pins::keep_genesis(&host, slicing, slicing.all()).await;
+        }
+        let live = (replica.reader(), Some(cosignature_store.clone()));
+        Some(pins::open(&host, &transport, &trust, live, &settings).await?).unzip()
+    } else {
+        (None, None)
+    };
+    let (log, events) = Consensus::start(&host, &transport, settings.consensus.clone()).await?;
+    // Only now, so that nothing that it has yet to read can pass for something that it lacks.
+    let kind = if settings.workers.is_empty() { PortKind::Usual } else { PortKind::Head };
+    let port = transport.listen().await?.with_kind(kind);
+    reached!("ledger start: listens");
+
+    let pieces: Arc<dyn rootbook_feed::Pieces> = if settings.workers.is_empty() {
+        Arc::new(Pieces::new(&host, replica.reader(), keys.secret))
+    } else {
+        Arc::new(WorkersPieces(transport.clone()))
+    };
+    let archive = history.archive.clone();
+    let feed = FeedServer::new(
+        &host,
+        archive.clone(),
+        cosignature_store.clone(),
+        pieces,
+        settings.feed.server,
+    );
+    let node = Node::new(host, transport, keys, trust.clone(), settings, log, (history, memory));
+    if let Some(halt) = node.witnesses.remembered_halt() {
+        node.halt(&halt);
+    }
+    let watched = node.clone();
+    let _answering =
+        node.transport.vitals().answer_from(move || ready(status::status(&watched).node));
+
+    // Dropping the set ends every task, so a node that is dropped is a node that crashed.
+    let (mut tasks, stop) = (JoinSet::new(), CancellationToken::new());
+    let _stop_when_dropped = stop.clone().drop_guard();
+    let (fold_limit, fold_limits) = watch::channel(0);
+    tasks.spawn(replica.upkeep(Some(fold_limits), stop.clone()));
+    if let Some(keeper) = keeper {
+        tasks.spawn(stop.clone().run_until_cancelled_owned(keeper.run()).map(drop));
+    }
+    let handler =
+        pins::serve(pins, node.transport.clone(), routes::handler(node.clone(), feed.clone()));
+    tasks.spawn(port.serve(handler, stop.clone()));
+    let backfill = backfill_until_halted(node.clone(), feed, trust);
+    tasks.spawn(stop.clone().run_until_cancelled_owned(backfill).map(drop));
+    tasks.spawn(
+        stop.clone()
+            .run_until_cancelled_owned(commit_until_halted(
+                node.clone(),
+                replica,
+                events,
+                fold_limit,
+            ))
+            .map(drop),
+    );
+
+    let wind_down = async {
+        let logged = tokio::select! {
+            biased;
+            () = shutdown.cancelled() => Ok(()),
+            () = stop.cancelled() => Ok(()),
+            cause = node.until_log_fails() => Err(Error::Log(cause)),
+        };
+        // The port stays open until a leader has handed over.
+        node.log.shutdown().await;
+        stop.cancel();
+        logged
+    };
+    let archiving = archive.run(stop.clone()).inspect(|_| stop.cancel());
+    let (archived, (), logged) =
+        tokio::join!(biased; archiving, cosignature_store.run(stop.clone()), wind_down);
+    tasks.join_all().await;
+    archived.map_err(Error::Archive).and(logged)
+}
+
+/// Copies the history that other feed servers have, until the node halts and its feed ends. Then it
+/// tells its peers, if they must halt too.
+async fn backfill_until_halted(node: Arc<Node>, feed: FeedServer, trust: LiveTrust) {
+    let settings = node.settings.feed.client;
+    tokio::select! {
+        biased;
+        () = node.until_halted() => feed.end_streams(),
+        never = feed.backfill(&node.host, &node.transport, trust, settings) => match never {},
+    }
+    rollback::spread(&node).await;
+}
+
+/// All that a node stops doing when it halts.
+async fn commit_until_halted(
+    node: Arc<Node>,
+    replica: Replica,
+    events: rootbook_raft::Events,
+    fold_limit: watch::Sender<BatchNumber>,
+) {
+    let reader = replica.reader();
+    tokio::select! {
+        biased;
+        () = node.until_halted() => {}
+        ended = driver::run(node.clone(), replica, events) => match ended {
+            // A failed disk contradicts nothing: `run` ends, and a restart repairs it.
+            Ok(()) | Err(Halt::Archive(WriteError::Stopped(_))) => {}
+            Err(halt) => node.halt(&halt),
+        },
+        never = node.leadership.watch(&node.log) => match never {},
+        never = checkpoints::run(&node, reader, fold_limit) => match never {},
+        never = slow_archive::watch(&node) => match never {},
+        never = rollback::rollback_check(&node) => match never {},
+        never = node.clocks.watch() => match never {},
+        never = node.history.mend() => match never {},
+    }
+}
