@@ -48,6 +48,8 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
     use parking_lot::Mutex;
 
@@ -85,6 +87,23 @@ mod tests {
         }
     }
 
+    /// Those that had to wait do so in tasks, which must end with their callers.
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_hangs_up_while_it_waits_is_never_run() {
+        let lane = Arc::new(Stalled::default());
+        let turns = Turns::new(lane.clone(), Lane::Disk, 3);
+        let mut callers = Vec::from_iter((0..100).map(|_| turns.run(|| ()).boxed()));
+        callers.iter_mut().for_each(|caller| assert_eq!(caller.now_or_never(), None));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        drop(callers);
+        let queued = std::mem::take(&mut *lane.0.lock());
+        assert_eq!(queued.len(), 3);
+        queued.into_iter().for_each(|job| job());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        assert_eq!(lane.0.lock().len(), 0);
+        assert_eq!(turns.free.available_permits(), 3);
+    }
+
     /// As in a buffered stream whose reader is waiting for a turn of its own.
     #[tokio::test(start_paused = true)]
     async fn a_caller_that_is_no_longer_polled_keeps_no_turn() {
@@ -93,7 +112,7 @@ mod tests {
         let mut callers = [1, 2, 3].map(|number| turns.run(move || number).boxed());
         callers.iter_mut().for_each(|caller| assert_eq!(caller.now_or_never(), None));
         for _turn in 0..3 {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
             let job = lane.0.lock().pop().expect("the next job has its turn");
             job();
         }
